@@ -17,5 +17,5 @@ A holder is never older than such a commit, whose rank is the lowest, so reserva
 
 ## Test and cost
 
-`transactions::a_commit_on_one_shard_waits_for_a_reservation` in the store's simulation failed with `unknown` before the fix. The scenarios
-allow `unknown` for any request, so none can tell the two apart. The fix has no cost.
+`transactions::a_commit_on_one_shard_waits_for_a_reservation` in the store's simulation failed with `unknown` before the fix. The scenario
+`commit-behind-reservation` catches `commit-dies-at-reservation`. The fix has no cost.

@@ -15,4 +15,4 @@ happened. `pass_policy` repeats the grant until it is acknowledged or would have
 ## Tests and cost
 
 `transfers_outlast_a_long_outage`, `transfers_outlast_their_outcomes` and `a_release_covers_the_leases_whose_grants_were_lost` in the store's simulation
-failed before the fix. There is no scenario. If only the acknowledgement was lost, a repeated grant can be stale, and then counts as one lost lease.
+failed before the fix. [bounded-steps-store.md](bounded-steps-store.md#scenarios) lists the scenarios. If only the acknowledgement was lost, a repeated grant can be stale, and then counts as one lost lease.

@@ -3,6 +3,7 @@
 use super::{create_commit, create_plain_store, create_read, create_scan};
 use crate::{Gateway, commit, read_log};
 use pavane::checker::prelude::*;
+use two_phase_commit::Participant;
 
 /// The size from which a value counts toward `reply_bytes_per_second`.
 const LARGE_VALUE_BYTES: usize = 4 << 10;
@@ -20,7 +21,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_parameter("step_weight_limit", 1)
             .add_request("gateway", create_heavy_transaction(1))
             .add_request("gateway", create_heavy_transaction(2))
-            .limit_timeouts_in("admit_attempt", 1),
+            .limit_timeouts_in("admit_attempt", 1)
+            .add_node_invariant("a turn takes one heavy attempt", |node| {
+                node.get_role::<Participant>()
+                    .is_none_or(|shard| shard.heavy_weight < 2 * HEAVY_WRITE_COUNT)
+            }),
         create_full_archive_queue(),
         create_plain_store("paused-query", 1, 4)
             .add_request("gateway", create_commit(1, &[], &[0]))
@@ -53,6 +58,10 @@ fn create_limited_replies(name: &str) -> Scenario {
         .add_request("gateway", create_commit(2, &[], &[0]))
         .limit_starts("renew_reply_limit", 1)
         .limit_timeouts(1)
+        .add_node_invariant("an interval has one large reply", |node| {
+            node.get_role::<Participant>()
+                .is_none_or(|shard| shard.reply_bytes < 2 * LARGE_VALUE_BYTES)
+        })
 }
 
 fn create_heavy_transaction(request_id: u64) -> commit::Request {

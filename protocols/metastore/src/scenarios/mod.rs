@@ -3,9 +3,12 @@
 mod assignments;
 mod congestion;
 mod fleet;
+mod generations;
 mod hot_keys;
+mod large_commits;
 mod lease_model;
 mod leases;
+mod outages;
 mod queries;
 mod races;
 mod script_model;
@@ -30,8 +33,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
         list_plain_scenarios(),
         assignments::list_scenarios(),
         congestion::list_scenarios(),
+        generations::list_scenarios(),
         hot_keys::list_scenarios(),
+        large_commits::list_scenarios(),
         leases::list_scenarios(),
+        outages::list_scenarios(),
         queries::list_scenarios(),
         races::list_scenarios(),
         scripts::list_scenarios(),

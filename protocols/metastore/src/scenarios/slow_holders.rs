@@ -35,6 +35,15 @@ pub fn list_scenarios() -> Vec<Scenario> {
         .limit_starts("rotate_lease", 1)
         .add_request("gateway", put)
         .limit_timeouts_in("submit_transfer", 1)
+        .expect_node("the token is read from the lease", |node| {
+            node.get_role::<Storage>().is_some_and(|storage| {
+                storage
+                    .holder
+                    .grants
+                    .values()
+                    .any(|grant| grant.position == 0)
+            })
+        })
         .add_pair_invariant(
             "a held token is the stored one",
             list_tokens,

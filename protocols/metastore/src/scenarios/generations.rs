@@ -1,0 +1,65 @@
+//! Assignments and releases keep their order while the sequencer does not answer.
+
+use super::INTACT;
+use super::outages::create_nodes;
+use crate::{
+    Shard, Storage, assign_leases, get_assignment_generation, nodes, release_assigned_leases,
+};
+use pavane::checker::prelude::*;
+
+/// As the first request, it gets the generation 1.
+const RELEASE: release_assigned_leases::Request =
+    release_assigned_leases::Request { generation: None };
+
+pub fn list_scenarios() -> Vec<Scenario> {
+    let late_assignment = Client::new()
+        .send("gateway", RELEASE)
+        .send_after::<release_assigned_leases::Request, _>("gateway", |response| {
+            response.map(|_| create_assignment(Some(1)))
+        });
+    vec![
+        create_holder("release-without-sequencer")
+            .add_client(late_assignment)
+            .limit_timeouts_in("raise_at_sequencer", 1)
+            .limit_starts("rotate_lease", 1)
+            .allow_restarts("storage", 1, INTACT)
+            .allow_restarts("shard", 1, INTACT)
+            .add_node_invariant("a released lease is not acquired", |node| {
+                node.get_role::<Storage>()
+                    .is_none_or(|storage| storage.request_count == 0)
+            })
+            .expect_node("a shard stores the release", |node| {
+                node.get_role::<Shard>()
+                    .is_some_and(|shard| shard.generations.release > 0)
+            }),
+        create_holder("assignment-without-sequencer")
+            .add_setup(Setup::request("gateway", RELEASE))
+            .add_request("gateway", create_assignment(None))
+            .limit_timeouts_in("raise_at_sequencer", 2)
+            .allow_restarts("storage", 1, INTACT)
+            .add_node_invariant("the assignment follows the release", |node| {
+                node.get_role::<Storage>()
+                    .is_none_or(|storage| storage.policies.is_empty() || storage.generation > 1)
+            }),
+        create_holder("generation-without-groups")
+            .add_request("gateway", get_assignment_generation::Request {})
+            .limit_timeouts(2)
+            .expect_response(
+                "the shards alone give a generation",
+                |_: &get_assignment_generation::Request, generation| *generation > 1,
+            ),
+    ]
+}
+
+fn create_holder(name: &str) -> Scenario {
+    create_nodes(name, 1).add_nodes(nodes::storage(), 1)
+}
+
+fn create_assignment(generation: Option<u64>) -> assign_leases::Request {
+    assign_leases::Request {
+        names: vec!["disk".into()],
+        ttl_ms: 1000,
+        handoff_interval_ms: None,
+        generation,
+    }
+}

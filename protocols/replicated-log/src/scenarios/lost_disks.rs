@@ -99,7 +99,6 @@ fn create_partial_acceptance(bounds: Bounds) -> Scenario {
         .limit_starts("recover", 1)
         .limit_starts("catch_up", 0)
         .limit_starts("rejoin", 0)
-        .allow_losses(0)
         .set_engine(Engine::Decoupled)
         .add_global_invariant(
             "an acceptance covers only its own replica",

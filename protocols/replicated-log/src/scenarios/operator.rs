@@ -23,7 +23,6 @@ pub fn create_lossy_scenario(name: &str, size: usize) -> Scenario {
         .limit_starts("recover", 1)
         .limit_starts("catch_up", 0)
         .limit_starts("rejoin", 0)
-        .allow_losses(0)
         .set_engine(Engine::Decoupled)
 }
 

@@ -1,8 +1,8 @@
 //! Which claims open a session, and what the roles keep across it.
 
-use super::driver::{append, commit_transaction};
+use super::driver::{self, append, commit_transaction, verify_history};
 use super::{create_cluster, has_mismatch};
-use crate::{Sequencer, Source, Subscriber};
+use crate::{HistoryStatus, Sequencer, Source, Subscriber};
 use pavane::Recovery;
 use pavane::checker::prelude::*;
 
@@ -68,11 +68,59 @@ fn create_clock_step() -> Scenario {
         })
 }
 
+/// The client then verifies its watermark.
+fn require_intact_history(scenario: Scenario) -> Scenario {
+    scenario
+        .add_request("client", verify_history::Request {})
+        .add_node_invariant("the watermark is intact", |node| {
+            let verification = node
+                .get_role::<driver::Client>()
+                .and_then(|client| client.verification);
+            verification.is_none_or(|(status, _)| status == HistoryStatus::Intact)
+        })
+}
+
+/// The emptied sequencer starts after `accept-loss`.
+fn create_accepted_start() -> Scenario {
+    create_one_entry("start-after-acceptance")
+        .allow_restarts("sequencer", 1, &[Disk::Empty])
+        .map_recoveries("sequencer", |restart_count, recovery| {
+            let time_ms = restart_count.into();
+            vec![Recovery {
+                accepts_loss: restart_count > 0,
+                operator_time_ms: time_ms,
+                restore_time_ms: time_ms,
+                ..recovery
+            }]
+        })
+        .add_node_invariant(
+            "the log is trimmed to its end",
+            test_serving_sequencer(|sequencer| {
+                !sequencer.accepts_loss || sequencer.get_snapshot().first_position == 2
+            }),
+        )
+        .add_node_invariant("the number of the session rises", |node| {
+            !has_accepted_loss(node)
+                || node
+                    .get_role::<Source>()
+                    .is_some_and(|source| source.session.number == 2)
+        })
+        .expect_node("the writer records the acceptance", has_accepted_loss)
+}
+
 pub fn list_scenarios() -> Vec<Scenario> {
     const KEEPS_TRANSACTION: &str = "the log continues after the transaction";
 
     vec![
         create_clock_step(),
+        create_accepted_start(),
+        require_intact_history(create_one_entry("watermark-of-earlier-epoch"))
+            .add_setup(Setup::request("client", verify_history::Request {}))
+            .allow_restarts("sequencer", 2, &[Disk::Intact]),
+        require_intact_history(create_one_entry("new-client-after-loss"))
+            .allow_restarts("writer", 1, &[Disk::Empty])
+            .allow_restarts("sequencer", 1, &[Disk::Intact])
+            .limit_starts("accept_loss", 1),
         // The second restart can precede the write of the first one's grant.
         create_one_entry("unstored-grant")
             .allow_restarts("writer", 2, &[Disk::Intact])

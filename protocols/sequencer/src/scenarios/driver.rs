@@ -1,7 +1,8 @@
 //! The smallest users of the sequencer: logs that only count their entries, and their clients.
 
 use crate::{
-    HistoryResponse, HistoryStatus, Progress, SessionId, Snapshot, Source, Transaction, Verdict,
+    DirectVote, HistoryResponse, HistoryStatus, Progress, SessionId, Snapshot, Source, Transaction,
+    TransactionId, Verdict,
 };
 use pavane::prelude::*;
 
@@ -15,6 +16,8 @@ choreography! {
         durable count: Cell<u64>,
         /// The position of the last transaction, or 0.
         durable transaction_position: Cell<u64>,
+        /// The base cut of the last `request_abort`.
+        aborted_cut: Option<u64>,
     }
 
     role Client[] {
@@ -104,6 +107,33 @@ choreography! {
         client.{ assert!(matches!(verdicts[..], [Verdict::Committed { .. }])); }
     }
 
+    on request request_abort(base_cut: u64) at writer: Writer {
+        writer.{ self.source.request_abort(base_cut); self.aborted_cut = Some(base_cut); }
+    }
+
+    /// The only log votes for three transactions. Number 0 needs a second vote, and number 1 is aborted at once.
+    on request cast_votes() at client: Client {
+        client.{ (0..3).for_each(|number| self.subscriber.expect_verdict(create_id(number))); }
+        let writer: Writer = client.(context.get_single_member::<Writer>());
+        client.(()) -> writer._: ();
+        writer.{
+            for (number, source_count) in (0..).zip([2, 1, 1]) {
+                let id = create_id(number);
+                self.source.queue_vote(DirectVote { id, subscriber: client, base_cut: 0, source_count, byte_count: 1 });
+            }
+            self.source.cancel_vote(create_id(1));
+        }
+    }
+
+    /// `expected` says for each transaction of `cast_votes` whether it has committed, if it has a verdict.
+    on request verify_verdicts(expected: Vec<Option<bool>>) at client: Client {
+        client.{
+            let verdicts = self.subscriber.verdicts.values();
+            let results = verdicts.map(|slot| slot.map(|(verdict, _)| matches!(verdict, Verdict::Committed { .. })));
+            assert_eq!(Vec::from_iter(results), expected);
+        }
+    }
+
     /// Appends one entry to any log, and returns its position.
     on request append() -> u64 at client: Client {
         let writer: Writer = client.(context.choose_member(&context.list_members::<Writer>()));
@@ -126,6 +156,13 @@ choreography! {
             Some(position) => { return client.(position); }
             None => { refuse client.(Refusal::new(RefusalKind::Unknown, "the cut was missed")); }
         }
+    }
+}
+
+fn create_id(number: u64) -> TransactionId {
+    TransactionId {
+        number,
+        ..TransactionId::default()
     }
 }
 

@@ -5,6 +5,7 @@ mod claims;
 mod driver;
 mod positions;
 mod status;
+mod votes;
 
 pub use driver::{describe_system, nodes};
 
@@ -22,6 +23,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend(claims::list_scenarios());
     scenarios.extend(positions::list_scenarios());
     scenarios.extend(status::list_scenarios());
+    scenarios.extend(votes::list_scenarios());
     scenarios.extend(list_witness_scenarios());
     scenarios.push(create_accepted_source_loss());
     scenarios
@@ -180,7 +182,6 @@ fn create_accepted_source_loss() -> Scenario {
         .add_setup(Setup::request("client", append::Request {}))
         .add_setup(Setup::request("client", verify_history::Request {}))
         .add_request("client", verify_history::Request {})
-        .allow_losses(0)
         .allow_restarts("writer", 1, &[Disk::Empty])
         .allow_restarts("sequencer", 1, &[Disk::Intact])
         .limit_starts("accept_loss", 1)

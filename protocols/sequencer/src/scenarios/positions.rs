@@ -45,6 +45,17 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     lagging_sources.is_empty()
                 })
             })
+            .add_node_invariant("an entry after the last run has no position", |node| {
+                node.get_role::<Subscriber>().is_none_or(|subscriber| {
+                    let sources = subscriber.runs.select_members(|source, _| {
+                        let index = subscriber.get_covered_count(source, SessionId::default());
+                        subscriber
+                            .find_position(source, SessionId::default(), index)
+                            .is_some()
+                    });
+                    sources.is_empty()
+                })
+            })
             .expect_node("a subscriber receives the second cut", |node| {
                 node.get_role::<Subscriber>()
                     .is_some_and(|subscriber| subscriber.cut_number == 2)

@@ -34,6 +34,9 @@ struct SessionRecord {
     first_count: u64,
     /// The cut of the source's last slice at that time.
     first_cut: u64,
+    /// The highest term of the source's reports. See [`Terms`](crate::Terms).
+    #[pavane(added)]
+    source_term: u64,
 }
 
 /// Which side lacks a part of the history that the other has seen.
@@ -59,7 +62,18 @@ impl Sequencer {
             self.start_time_ms = recovery.start_time_ms;
             self.accepts_loss = recovery.accepts_loss;
         }
+        self.store_term(context);
         context.set_problem(self.get_health(context).into_problem());
+    }
+
+    /// Until the histories are compared, `term` remains that of the disks.
+    fn store_term(&mut self, context: &Context) {
+        if let Some(term) = context.get_term()
+            && self.is_serving()
+            && !self.trusts_disks.0
+        {
+            self.term.set(term);
+        }
     }
 
     /// Whether no source has a cut that the ledger lacks.
@@ -99,6 +113,9 @@ impl Sequencer {
     /// Adds `report` to the next cut, unless its session of `source` has ended.
     pub fn handle_report(&mut self, source: Member, report: &Report) {
         if self.is_current(source, report.session) {
+            if report.term > self.get_record(source).source_term {
+                self.sessions.records.get_or_default(source).source_term = report.term;
+            }
             if report.abort_floor > self.batch.get_abort_floor(&self.ledger, source) {
                 self.refuse_votes(source, report.abort_floor);
             }
@@ -185,6 +202,7 @@ impl Sequencer {
             let next_version = self.sessions.version_floor + 1;
             let offset = next_version.saturating_sub(self.ledger.end.position);
             self.sessions.version_offset = offset.max(self.sessions.version_offset);
+            self.store_term(context);
         }
         context.set_problem(self.get_health(context).into_problem());
     }
@@ -227,6 +245,7 @@ impl Sequencer {
             previous_id: claim.last_session.id,
             first_count: self.batch.get_count(&self.ledger, source),
             first_cut: self.get_last_cut(source),
+            source_term: claim.terms.source,
         }
     }
 
@@ -248,9 +267,11 @@ impl Sequencer {
                 && claim.cut <= record.first_cut);
         Comparison {
             is_source_behind: claim.progress.count < count
+                || claim.terms.source < record.source_term
                 || !self.can_continue_slices(source, claim)
                 || (!is_related && last_session.number <= record.session.number),
             is_sequencer_behind: claim.cut > self.get_last_cut(source)
+                || claim.terms.sequencer > *self.term
                 || (!is_related && last_session.number >= record.session.number),
         }
     }

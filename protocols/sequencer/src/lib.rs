@@ -33,7 +33,7 @@ pub use epochs::{Epochs, HistoryResponse, HistoryStatus};
 pub use health::Health;
 pub use ledger::{Cut, Ledger};
 pub use scenarios::{describe_system, list_scenarios, nodes};
-pub use session::{Claim, Grant, Session, SessionId, TransactionIds};
+pub use session::{Claim, Grant, Session, SessionId, Terms, TransactionIds};
 pub use source::AppliedState;
 pub use subscriber::RecentRuns;
 pub use types::*;
@@ -62,6 +62,8 @@ choreography! {
         durable ledger: Logged<Ledger>,
         /// The latest session of each source.
         durable sessions: Cell<Sessions>,
+        /// The term of the last leader that has served. See [`Terms`].
+        durable term: Cell<u64>,
         /// The position from which every source can serve the log, according to their reports.
         durable log_start: Cell<u64>,
         /// The earlier epochs, which clients ask about.
@@ -112,6 +114,8 @@ choreography! {
         durable session: Cell<Session>,
         /// Whether the sequencer has recovered since it granted `session`.
         durable has_session_ended: Cell<bool>,
+        /// The latest leaders of `session`, as far as this source knows them.
+        durable terms: Cell<Terms>,
         /// [`Recovery::id`].
         recovery_id: RecoveryId,
         /// The transactions that were undecided at the recovery, until a session is open.
@@ -210,8 +214,9 @@ choreography! {
         subscribers.{ self.handle_notice(&notice, context); }
 
         let sources: [Source] = sequencer.(cut.slices.list_members());
-        sequencer.(|source| (self.recovery_id, cut.slices[source].clone())) -> sources.update: (RecoveryId, Slice);
-        sources.{ self.handle_slice(update.0, update.1, context); }
+        sequencer.(|source| (self.recovery_id, *self.term, cut.slices[source].clone()))
+            -> sources.update: (RecoveryId, u64, Slice);
+        sources.{ self.handle_slice(update.0, update.1, update.2, context); }
     }
 
     /// Recovers from lost reports and slices, while the source expects a slice.
@@ -222,11 +227,11 @@ choreography! {
 
         // A second name for the source, so that no frame waits for an answer that may not come.
         let receiver: Source = sequencer.(source);
-        sequencer.(self.ledger.list_slices(source, request.1).map(|slices| (self.recovery_id, slices)))?
-            -> receiver.update: (RecoveryId, Vec<Slice>);
+        sequencer.(self.ledger.list_slices(source, request.1).map(|slices| (self.recovery_id, *self.term, slices)))?
+            -> receiver.update: (RecoveryId, u64, Vec<Slice>);
         receiver.{
-            for slice in update.1 {
-                self.handle_slice(update.0, slice, context);
+            for slice in update.2 {
+                self.handle_slice(update.0, update.1, slice, context);
             }
         }
     }

@@ -40,6 +40,17 @@ pub struct Session {
     pub(crate) version_floor: u64,
 }
 
+/// The terms of the latest leaders in a session, or 0 for a role without a replicated log.
+///
+/// An old disk can hold an uncommitted change that a later leader has replaced, so counts alone do not show
+/// its age. Each leader stores its term before it sends anything, and the other side keeps the highest one.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct Terms {
+    pub(crate) source: u64,
+    pub(crate) sequencer: u64,
+}
+
 /// A sorted list of ids. A shard can have hundreds of thousands, which the sequencer searches in one step.
 #[pavane::data]
 #[derive(Default)]
@@ -56,6 +67,7 @@ impl TransactionIds {
 pub struct Claim {
     pub(crate) recovery_id: RecoveryId,
     pub(crate) last_session: Session,
+    pub(crate) terms: Terms,
     pub(crate) progress: Progress,
     /// The cut of its last slice.
     pub(crate) cut: u64,
@@ -142,8 +154,19 @@ impl Source {
         if !self.trusts_disks.0 {
             self.recovery_id = context.get_recovery().id;
         }
+        if !self.is_recovering() {
+            self.store_terms(self.terms.sequencer, context);
+        }
         self.is_claim_due = !self.has_session();
         context.set_problem(self.get_health().into_problem());
+    }
+
+    fn store_terms(&mut self, sequencer: u64, context: &Context) {
+        let source = context.get_term().unwrap_or(0);
+        let terms = Terms { source, sequencer };
+        if !self.trusts_disks.0 && terms != *self.terms {
+            self.terms.set(terms);
+        }
     }
 
     fn is_recovering(&self) -> bool {
@@ -175,6 +198,7 @@ impl Source {
         Claim {
             recovery_id: self.recovery_id,
             last_session: *self.session,
+            terms: *self.terms,
             progress: self.progress,
             cut: self.get_received_cut(),
             covered_count: self.get_covered_count(),
@@ -197,6 +221,7 @@ impl Source {
         if let Ok(Grant { session, slices }) = result {
             self.session.set(session);
             self.has_session_ended.set(false);
+            self.store_terms(0, context);
             self.recovered_transactions = TransactionIds::default();
             context.notify(SERVING);
             self.is_claim_due = false;
@@ -204,7 +229,7 @@ impl Source {
             self.is_report_due |=
                 self.get_uncovered_progress().is_some() || self.requested_floor > 0;
             for slice in slices {
-                self.handle_slice(session.sequencer_recovery, slice, context);
+                self.handle_slice(session.sequencer_recovery, 0, slice, context);
             }
         }
         context.set_problem(self.get_health().into_problem());

@@ -189,6 +189,7 @@ impl Source {
         self.is_report_due = false;
         Report {
             session: self.get_session_id(),
+            term: self.terms.source,
             progress: self.progress,
             applied_cut: self.applied.cut,
             abort_floor: self.requested_floor,
@@ -202,6 +203,7 @@ impl Source {
     pub(crate) fn handle_slice(
         &mut self,
         sequencer_recovery: RecoveryId,
+        sequencer_term: u64,
         slice: Slice,
         context: &mut Context,
     ) {
@@ -210,6 +212,9 @@ impl Source {
         {
             if self.inbox.is_empty() {
                 self.inbox_timer.set(self.inbox_timeout, context);
+            }
+            if sequencer_term > self.terms.sequencer {
+                self.terms.sequencer = sequencer_term;
             }
             if let Some(decision) = slice.decisions.last() {
                 self.transaction_position = decision.position;

@@ -19,6 +19,8 @@ pub struct Progress {
 pub struct Report {
     /// The session of the source.
     pub session: SessionId,
+    /// The term of the source's leader. See [`Terms`](crate::Terms).
+    pub term: u64,
     /// The entries that the next cut must cover.
     pub progress: Progress,
     /// The sequencer may forget the source's slices up to this cut.

@@ -47,7 +47,7 @@ impl Context<'_> {
     }
 
     /// Returns the term in which a replicated role runs, or `None` in a role on the node's own disk.
-    /// It is for tests of the runtime: a check without the log has no terms.
+    /// A check without the log has no terms, so only a scenario with the log explores its use.
     #[doc(hidden)]
     pub fn get_term(&self) -> Option<u64> {
         let group_index = self.services.member.get_group_index();

@@ -14,6 +14,6 @@ A `Timer` that the latest steps have set is not overdue. Sending keepalives in t
 **What remains.** The checker has no clock, so it cannot tell whether a periodic procedure sets a `Timer` before that expires. Treating such a timer as never due would make every
 election that follows heartbeats a false deadlock. docs/assumptions.md lists this.
 
-**Tests.** `parity/renewed_waits.rs`.
+**Tests.** `parity/renewed_waits.rs`, where `a_timer_that_a_periodic_procedure_sets_never_expires` is expected to fail.
 
 **Cost.** A `Timer` that is shorter than the `sleep` of the loop that sets it now counts as never expiring, as a timeout already did.

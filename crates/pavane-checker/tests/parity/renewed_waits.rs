@@ -11,7 +11,7 @@ const DELAY: Duration = Duration::from_millis(20);
 choreography! {
     protocol Polling;
 
-    role Front { expired_key: Option<u8>, timers: Timers<u8> }
+    role Front { expired_key: Option<u8>, timers: Timers<u8>, is_renewing: bool }
     role Back { is_ready: bool }
 
     node front { Front }
@@ -58,6 +58,15 @@ choreography! {
             front.{ self.timers.set(renewed_key, 100 * DELAY, context); }
             sleep front.(DELAY);
         }
+    }
+
+    on request await_renewed_timer() at front: Front {
+        front.{ self.is_renewing = true; }
+        wait front.(self.expired_key.is_some());
+    }
+
+    on timer renew_timer at front: Front every (DELAY) when (self.is_renewing) {
+        front.{ self.timers.set(0, 100 * DELAY, context); }
     }
 
     on timer expire(key: u8) at front: Front from self.timers {
@@ -114,4 +123,15 @@ fn only_the_timer_that_a_loop_sets_never_expires() {
     for scenario in list_scenarios(1) {
         assert_passes(describe_system(), scenario);
     }
+}
+
+/// An open bug: only the durations show that the timer never expires.
+#[test]
+#[should_panic(expected = "polling: passed")]
+fn a_timer_that_a_periodic_procedure_sets_never_expires() {
+    assert_fails(
+        describe_system(),
+        create_scenario("front", await_renewed_timer::Request {}),
+        ViolationKind::Deadlock,
+    );
 }

@@ -72,7 +72,7 @@ What the survivors showed:
 
 No survivor revealed a bug in a protocol.
 
-## Unexplained survivors
+## Unexplained survivors of 0.4.0
 
 | Crate | File | Functions |
 |---|---|---|
@@ -130,3 +130,119 @@ No survivor revealed a bug in a protocol.
 | `shard-store` | `partition.rs` | `get_tag` |
 | `shard-store` | `record.rs` | `write_long_integer`, `convert_legacy_payload`, `read_change` |
 | `shard-store` | `retries.rs` | `migrate_outcomes` |
+
+## The survivors of the store's four crates
+
+The ids of those survivors were not kept, so the selection is every sampled mutant of the functions above that still exists, and all of `locks.rs` and `slices.rs`.
+docs/mutants.md has the counts. No new random sample was taken, so they say nothing about the other mutants.
+
+No scenario of `two-phase-commit` had two keys on one shard, or measured a step. `scenarios/lock_table.rs` and `scenarios/slices.rs` drive one shard's own code
+without a coordinator, against a model of who may wait. Of 207 viable mutants of locks and slices, the earlier scenarios caught 89 within one second each,
+and the 14 new ones, which take 3.5 s together, catch 71 more. Four mutants that had been explained as changing "only who waits" were caught, among them one that lets
+a younger transaction wait for an older one. Those explanations are gone. No survivor revealed a bug in a protocol.
+
+`pavane mutants` runs no tests. For this table its instrumented sources were built as test executables, and each test ran with each mutant that it reaches.
+Four of these mutants ended the test by a signal, under limits of time and memory, instead of failing an assertion.
+
+| Crate | Test | Functions whose mutants it catches, and no scenario was seen to |
+|---|---|---|
+| `lease` | `a_confirmation_for_a_released_lease_confirms_no_renewal_of_the_next` | `handle_confirmation`, `select_coordinators` |
+| `lease` | `a_handoff_makes_four_quick_attempts_and_then_backs_off` | `get_transfer_timeout` |
+| `lease` | `a_shard_whose_history_is_not_compared_confirms_no_token` | `renew_leases` |
+| `lease` | `an_acquisition_leaves_a_dead_gateway` | `submit_transfer` |
+| `lease` | `holders_keep_and_hand_off_their_leases_while_any_minority_of_gateways_is_dead` | `begin_attempt`, `begin_cycle` |
+| `lease` | `holders_keep_their_leases_when_their_gateway_fails` | `schedule_cycle` |
+| `lease` | `leases_that_expire_in_a_partition_are_reacquired_within_their_time_to_live` | `get_delay_ms`, `schedule_cycle` |
+| `lease` | `the_renewals_of_one_message_are_confirmed_in_several_steps` | `renew_leases` |
+| `lease` | `the_renewals_that_one_shard_misses_are_repeated_at_another_gateway` | `handle_confirmation` |
+| `lease` | `transfers_outlast_their_outcomes` | `get_transfer_timeout` |
+| `two-phase-commit` | `a_burst_of_large_puts_waits_at_the_gateways_and_is_not_shed` | `drop_oldest` |
+| `two-phase-commit` | `a_commit_on_one_shard_waits_for_a_reservation` | `find_blocker`, `is_released` |
+| `two-phase-commit` | `a_conflict_is_final_for_every_order_of_the_writes` | `check_attempt` |
+| `two-phase-commit` | `a_full_disk_shortens_the_log_and_its_published_start` | `take_slices` |
+| `two-phase-commit` | `a_hot_key_recovers_from_the_restart_of_each_shard_and_the_sequencer` | `commit_on_shard`, `run_bounded_step` |
+| `two-phase-commit` | `a_large_slice_is_applied_in_bounded_steps_across_a_restart` | `apply_deferred_decisions`, `apply_slices`, `restore_parts`, `take_slices` |
+| `two-phase-commit` | `a_lease_expires_after_crashes_during_fenced_writes` | `abort_parts_below_floor`, `restore_parts` |
+| `two-phase-commit` | `a_new_leader_serves_the_keys_without_unordered_writes` | `restore_parts` |
+| `two-phase-commit` | `a_read_skips_every_element_before_the_first_invisible_one` | `push` |
+| `two-phase-commit` | `a_removed_claim_leaves_the_filter` | `remove_claim` |
+| `two-phase-commit` | `a_retry_finds_its_position_among_conflicts_and_expiries` | `take_slices` |
+| `two-phase-commit` | `a_transaction_commits_once_soon_after_a_failover_of_the_sequencer` | `find_request_holder` |
+| `two-phase-commit` | `a_turn_takes_few_commits_with_many_keys` | `compute_weight` |
+| `two-phase-commit` | `clients_that_time_out_in_every_round_all_commit` | `find_blocker` |
+| `two-phase-commit` | `history_with_restarts_losses_and_delays_is_linearizable` | `abort_parts_below_floor` |
+| `two-phase-commit` | `large_values_end_pages_early_and_bound_reads` | `convert_log` |
+| `two-phase-commit` | `leases_that_are_dealt_to_other_nodes_directly_after_their_release_are_acquired_at_once` | `drop_oldest`, `push` |
+| `two-phase-commit` | `leases_that_expire_in_a_partition_are_reacquired_within_their_time_to_live` | `apply_local_commit` |
+| `two-phase-commit` | `overlapping_fenced_writes_starve_neither_a_handoff_nor_an_expiry` | `abort_part`, `commit_across_shards` |
+| `two-phase-commit` | `requests_succeed_while_the_rounds_of_one_group_exceed_the_first_timeout` | `count_busy_attempt`, `get_reply_timeout`, `is_retry` |
+| `two-phase-commit` | `the_attempts_at_a_silent_shard_end` | `commit_on_shard` |
+| `two-phase-commit` | `the_byte_limit_drops_the_oldest_entries_and_leaves_newer_ones_their_time` | `drop_oldest`, `push` |
+| `two-phase-commit` | `the_commits_before_the_start_of_the_archive_are_retained_as_long_as_its_first` | `age_archive`, `take_slices` |
+| `two-phase-commit` | `the_gauge_of_the_first_position_includes_the_log_on_disk` | `convert_log`, `load_entries`, `open_archive`, `request_entries`, `request_log`, `restore_state`, `take_slices` |
+| `two-phase-commit` | `the_undecided_parts_of_version_0_1_0_move_into_the_store` | `migrate_parts` |
+| `two-phase-commit` | `wide_transactions_make_fewer_attempts_but_at_least_one` | `scale_busy_limit` |
+| `two-phase-commit` | `without_the_sequencer_commits_are_unknown_and_settled_keys_are_readable` | `commit_on_shard` |
+| `two-phase-commit` | `writers_of_one_key_delay_neither_each_other_nor_puts` | `iter_blocking_holders` |
+| `metastore` | `a_page_of_the_log_has_one_entry_if_two_exceed_it` | `split_query` |
+| `metastore` | `a_policy_that_returns_before_its_acknowledgement_is_kept` | `receive_policy` |
+| `metastore` | `a_read_returns_exactly_its_limit_of_bytes` | `plan_extension` |
+| `metastore` | `concurrent_long_scans_are_spread_over_time_and_delay_no_short_one` | `query_snapshot`, `start_query` |
+| `metastore` | `gateways_that_are_all_cut_off_refuse_after_the_time_for_elections` | `admit_commit`, `has_requests`, `verify_shards` |
+| `metastore` | `large_values_end_pages_early_and_bound_reads` | `read_answer` |
+| `metastore` | `only_a_complete_nonempty_tag_counts` | `find_tag` |
+| `metastore` | `sequential_keys_spread_evenly` | `compute_shard_index` |
+| `metastore` | `shards_send_little_more_than_the_response` | `count_fitting_elements`, `new` |
+| `metastore` | `the_shard_of_the_least_key_records_a_commit_without_writes` | `find_home` |
+| `metastore` | `writers_of_one_key_delay_neither_each_other_nor_puts` | `take_prepared_commits` |
+| `shard-store` | `a_batched_put_logs_little_beyond_its_value` | `push_back`, `rehash_elements` |
+| `shard-store` | `a_client_that_version_0_2_0_evicted_stays_refused` | `apply_eviction`, `may_contain` |
+| `shard-store` | `a_content_hash_keeps_its_stored_value_and_ignores_overwritten_writes` | `hash_writes`, `shorten_hash` |
+| `shard-store` | `a_floor_of_version_0_2_0_covers_the_lower_ids_that_its_client_can_have_used` | `apply_chunk`, `migrate_outcomes` |
+| `shard-store` | `a_full_cache_drops_only_its_oldest_spans` | `cache_span`, `iter_spans`, `observe_state` |
+| `shard-store` | `a_full_disk_shortens_the_log_and_its_published_start` | `advance_time`, `merge_histories`, `set_entry` |
+| `shard-store` | `a_legacy_payload_becomes_the_same_fragment` | `convert_legacy_payload`, `write_long_integer` |
+| `shard-store` | `a_moved_entry_does_not_take_the_bucket_of_a_key_with_the_same_tag` | `free_slot` |
+| `shard-store` | `a_new_leader_continues_the_open_span` | `add_entries`, `new`, `observe_state` |
+| `shard-store` | `a_page_of_the_log_has_the_entries_of_slices_that_were_not_yet_applied` | `merge_histories`, `open_payload` |
+| `shard-store` | `a_pass_under_load_writes_little_of_the_history` | `drop_prefix` |
+| `shard-store` | `a_rebuild_keeps_the_index_of_an_empty_queue_of_outcomes` | `write_elements` |
+| `shard-store` | `a_restarted_shard_starts_the_timers_of_its_leases_in_bounded_steps` | `free_slot`, `visit_entries` |
+| `shard-store` | `a_retry_finds_its_position_among_conflicts_and_expiries` | `pop_free_index` |
+| `shard-store` | `a_shard_without_commits_releases_its_entries` | `update_archive` |
+| `shard-store` | `a_span_ends_at_its_size` | `take_changes` |
+| `shard-store` | `arbitrary_compressed_changes_never_panic` | `convert_text` |
+| `shard-store` | `changes_and_chunks_of_version_0_1_0_rebuild_the_store` | `apply_record`, `drop_prefix`, `migrate_outcomes`, `open_payload`, `read_change`, `remove`, `seek`, `set_entry` |
+| `shard-store` | `clients_beyond_the_exact_limit_stay_refused_in_any_order_of_insertion` | `has_hash`, `insert_hash`, `insert_with_limit`, `may_contain` |
+| `shard-store` | `hashes_are_equal_exactly_for_equal_meanings` | `hash_writes`, `shorten_hash` |
+| `shard-store` | `integers_around_each_power_of_two_survive_their_encoding` | `write_long_integer` |
+| `shard-store` | `leases_that_expire_in_a_partition_are_reacquired_within_their_time_to_live` | `seek` |
+| `shard-store` | `payloads_share_segments_that_trimming_frees` | `drop_prefix`, `open_payload` |
+| `shard-store` | `removals_free_their_blocks` | `remove` |
+| `shard-store` | `replay_of_a_cycle_of_passes_rebuilds_the_store` | `begin_rebuild` |
+| `shard-store` | `requests_in_any_order_are_recorded_or_expired_but_never_new` | `raise_floor` |
+| `shard-store` | `retries_repeat_their_outcome_after_every_node_restarts` | `apply_record`, `convert_text` |
+| `shard-store` | `short_lived_clients_keep_a_bounded_number_of_records_and_never_apply_twice` | `apply_chunk`, `has_hash`, `may_contain`, `push_back`, `rehash_elements` |
+| `shard-store` | `spans_and_their_entries_expire_although_some_commit_always_lacks_a_position` | `advance_time`, `observe_state` |
+| `shard-store` | `the_archive_begins_after_a_span_that_lacks_its_commits` | `add_runs` |
+| `shard-store` | `the_first_handle_under_the_hash_zero_is_no_empty_bucket` | `get_tag` |
+| `shard-store` | `the_gauge_of_the_first_position_includes_the_log_on_disk` | `add_changes`, `add_runs`, `cache_span`, `encode_runs`, `get_next_index`, `observe_state`, `update_archive`, `visit_commits` |
+
+These remain unexplained:
+
+| Crate | Function | Change |
+|---|---|---|
+| `lease` | `renew_last_leases` | Only the first step of a large renewal is bounded |
+| `lease` | `restart_timers` | It also starts while the shard does not serve |
+| `two-phase-commit` | `Participant` | `archive` is volatile. The tests could not run with this kind of mutant |
+| `two-phase-commit` | `open_archive`, `update_archive`, `convert_log` | The archive is always on; its start is reported later; an unloaded span gives an empty page |
+| `two-phase-commit` | `commit_on_shard` | A retry does not get its position from the shard |
+| `two-phase-commit` | `find_blocker` | A repeated key is searched again |
+| `two-phase-commit` | `set_age` (2) | A waiter's age is taken at each wait |
+| `two-phase-commit` | `abort_parts_below_floor` | A higher floor restarts the pass |
+| `two-phase-commit` | `count_busy_attempt` | Every tally counts as `Prepared` |
+| `metastore` | `query_snapshot`, `can_answer`, `read_answer`, `plan_extension` | The number, rate and size of a query's further passes |
+| `metastore` | `merge_keys` | The second test of a response's size is skipped |
+| `metastore` | `describe_schema` | The schema of a log page omits its entries |
+| `shard-store` | `get_due_phase` | A pass writes the entries of another phase |
+| `shard-store` | `push_back`, `rehash_elements` | Outcomes are rehashed never, or in other steps |

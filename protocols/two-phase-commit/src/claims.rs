@@ -79,3 +79,21 @@ impl BorshDeserialize for Claims {
         Ok(claims)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removed_claim_leaves_the_filter() {
+        let claim = (
+            (7, crate::locks::Mode::Write),
+            Mark::default(),
+            TransactionId::default(),
+        );
+        let mut claims = Claims::default();
+        claims.insert_claim(claim);
+        claims.remove_claim(claim);
+        assert_eq!(claims.counts, [0; BUCKET_COUNT]);
+    }
+}

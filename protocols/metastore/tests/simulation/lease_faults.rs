@@ -1,8 +1,9 @@
 //! Leases beside a stale token, a dead gateway or one broken link.
 
-use crate::cluster::{Cluster, GATEWAYS};
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use metastore::{
-    LeaseResponse, acquire_lease, assign_leases, get_holder_statistics, get_lease, renew_lease,
+    LeaseResponse, acquire_lease, assign_leases, get_holder_statistics, get_lease,
+    release_assigned_leases, renew_lease,
 };
 use std::time::Duration;
 
@@ -20,15 +21,7 @@ fn assign_names(cluster: &mut Cluster) {
     cluster.call(&request).unwrap();
 }
 
-#[track_caller]
-fn assert_all_held(cluster: &mut Cluster) {
-    let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
-    assert_eq!((statistics.held_count, statistics.loss_count), (30, 0));
-}
-
-#[test]
-fn the_renewals_of_another_token_postpone_no_expiry() {
-    let mut cluster = Cluster::start(0, &[]);
+fn acquire_token(cluster: &mut Cluster) -> u64 {
     let request = acquire_lease::Request {
         client_id: "holder".into(),
         request_id: 1,
@@ -39,6 +32,19 @@ fn the_renewals_of_another_token_postpone_no_expiry() {
     let Ok(LeaseResponse::Granted { token }) = cluster.call(&request) else {
         panic!("the free lease is not granted");
     };
+    token
+}
+
+#[track_caller]
+fn assert_all_held(cluster: &mut Cluster) {
+    let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+    assert_eq!((statistics.held_count, statistics.loss_count), (30, 0));
+}
+
+#[test]
+fn the_renewals_of_another_token_postpone_no_expiry() {
+    let mut cluster = Cluster::start(0, &[]);
+    let token = acquire_token(&mut cluster);
     for _ in 0..5 {
         cluster.run_for(TTL / 4);
         let renewal = renew_lease::Request {
@@ -59,9 +65,17 @@ fn the_renewals_of_another_token_postpone_no_expiry() {
 fn an_acquisition_leaves_a_dead_gateway() {
     for gateway in GATEWAYS {
         let mut cluster = Cluster::start(0, &[]);
+        // The storage nodes then have a preferred gateway, and no renewal that would notice its failure.
+        assign_names(&mut cluster);
+        cluster.run_for(TTL);
+        cluster
+            .call(&release_assigned_leases::Request { generation: None })
+            .unwrap();
+        cluster.run_for(TTL);
         cluster.isolated_nodes = vec![gateway];
         assign_names(&mut cluster);
-        cluster.run_for(TTL * 6);
+        // The first success reorders the gateways, so another acquisition can try the dead one twice.
+        cluster.run_for(TTL * 8);
         assert_all_held(&mut cluster);
     }
 }
@@ -78,4 +92,18 @@ fn the_renewals_that_one_shard_misses_are_repeated_at_another_gateway() {
     }
     cluster.run_for(TTL);
     assert_all_held(&mut cluster);
+}
+
+#[test]
+fn a_shard_whose_history_is_not_compared_confirms_no_token() {
+    let mut cluster = Cluster::start(0, &[]);
+    let token = acquire_token(&mut cluster);
+    cluster.run_for(TTL / 4);
+    cluster.kill_node(SEQUENCER);
+    (0..SHARD_COUNT).for_each(|shard| cluster.restart_node(shard));
+    let response = cluster.call(&renew_lease::Request {
+        name: "disk".into(),
+        token,
+    });
+    assert!(response.is_err(), "{response:?}");
 }

@@ -6,7 +6,8 @@
 
 **Cause.** `NodeReport::has_process` took any listener on this host for a paused node.
 
-**Fix.** A node has no process if it starts from this directory and nothing locks its files. A change of `tls` uses the same check.
+**Fix.** A node has no process if it starts from this directory and nothing locks its files. The first version missed a program that answers, and a port that is taken at
+the first start; a model that wrote none of it found both. A change of `tls` uses the same check.
 Another directory on the same host cannot see that lock, and still refuses.
 
 **Tests.** `address_changes_while_another_program_has_the_port` in `stale_manifests.rs` failed before.

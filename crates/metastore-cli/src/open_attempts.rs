@@ -1,6 +1,7 @@
 //! Keeps the attempts of one call from competing for a slow link.
 //!
-//! clients/python/metastore_client.py repeats the rule and its constants.
+//! clients/python/metastore_client.py repeats the rule and its constants. Its sockets have a timeout, so
+//! it allows a long transfer no longer stall.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,9 +24,11 @@ pub fn get_transfer(client: &ClientCell) -> Option<Transfer> {
     client.get()?.as_ref().ok()?.get_transfer()
 }
 
-/// Whether `transfer` is large, and continues.
+/// Whether `transfer` is large, and continues. TCP's recovery from a loss can take seconds, and a hedge would
+/// starve it, so a transfer may also stall for half of the time that its repetition would take.
 pub fn is_progressing(transfer: &Transfer) -> bool {
-    transfer.byte_count >= MIN_TRANSFER_BYTES && transfer.progress_time.elapsed() < TRANSFER_TIMEOUT
+    let timeout = TRANSFER_TIMEOUT + (transfer.progress_time - transfer.start_time) / 2;
+    transfer.byte_count >= MIN_TRANSFER_BYTES && transfer.progress_time.elapsed() < timeout
 }
 
 struct Attempt {
@@ -97,5 +100,23 @@ impl OpenAttempts {
         });
         self.attempts.len() - stalled_count < 2
             && self.attempts.len() + self.slow_count < gateway_count.min(MAX_SLOW_COUNT + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn a_long_transfer_may_stall_for_longer_than_a_short_one() {
+        let progress_time = Instant::now() - 2 * TRANSFER_TIMEOUT;
+        let [short, long] = [1, 120].map(|seconds| Transfer {
+            start_time: progress_time - Duration::from_secs(seconds),
+            progress_time,
+            byte_count: MIN_TRANSFER_BYTES,
+        });
+        assert!(!is_progressing(&short) && is_progressing(&long));
     }
 }

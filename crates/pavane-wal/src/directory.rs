@@ -104,6 +104,17 @@ impl Directory {
         verify_segments().is_some()
     }
 
+    /// Returns the end offset of the log at `path`, unless it is missing or corrupt. It takes no lock, and
+    /// changes no file.
+    pub fn find_end_offset(path: &Path) -> Option<u64> {
+        let (handle, path) = (File::open(path).ok()?, path.to_owned());
+        let directory = Arc::new(LockedDirectory { path, handle });
+        let manifest = Manifest::load(&directory).ok()??;
+        Recovery::open(directory, manifest, Options::default())
+            .and_then(Recovery::read_end_offset)
+            .ok()
+    }
+
     /// Moves the log's files to a new subdirectory `corrupt-N` and returns its path. The next
     /// recovery finds an empty log, so call this only if peers hold the data.
     ///

@@ -273,6 +273,11 @@ impl Recovery {
         }
     }
 
+    pub(crate) fn read_end_offset(mut self) -> Result<u64> {
+        while self.load_batch()? {}
+        Ok(self.index.end_offset)
+    }
+
     /// Verifies the records that were not read, drops a torn tail and opens the log for appending.
     pub fn finish(mut self) -> Result<Writer> {
         while self.load_batch()? {}

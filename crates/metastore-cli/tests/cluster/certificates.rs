@@ -102,3 +102,21 @@ fn new_host_is_refused_between_the_addition_of_an_authority_and_the_renewal() {
     machines.run_pavane(OPERATOR, "certificates renew");
     expect_success(machines.run_init(&topology));
 }
+
+#[test]
+fn machine_that_has_learned_of_a_host_starts_before_the_renewal() {
+    let machines = Machines::start("tls = true\n");
+    expect_success(
+        machines.run_init(&("tls = true\n".to_owned() + &format_topology(&[1, 2, 3, 4]))),
+    );
+    machines.run_pavane("m1", "certificates add-authority");
+    machines.run_pavane("m1", "down");
+    copy_path(
+        &machines.get_path("operator/cluster.json"),
+        &machines.get_path("m1/cluster.json"),
+    );
+    let read_certificate = || fs::read(machines.get_path("m1/tls/node.pem")).unwrap();
+    let expected = read_certificate();
+    machines.run_pavane("m1", "up --machine m1");
+    assert_eq!(read_certificate(), expected);
+}

@@ -183,3 +183,20 @@ fn backup_fails_without_the_disk_of_a_moved_replica() {
     let arguments = format!("backup {}", machines.get_path("backup-m4").display());
     machines.expect_refusal("m4", &arguments, "`shard-1-0` is missing");
 }
+
+#[test]
+fn backup_fails_on_an_outdated_directory_unless_its_loss_is_accepted() {
+    let machines = Machines::start("");
+    let [path, copy] = ["m1/nodes/shard-0-0", "copy"].map(|path| machines.get_path(path));
+    machines.run_on_each(&NAMES, "down");
+    copy_path(&path, &copy);
+    machines.start_machines(&NAMES);
+    machines.commit_keys(10);
+    machines.run_on_each(&NAMES, "down");
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(copy, path).unwrap();
+    let arguments = format!("backup {}", machines.get_path("outdated").display());
+    machines.expect_refusal("m1", &arguments, "`shard-0-0` is missing");
+    machines.run_pavane("m1", "accept-loss");
+    machines.run_on_each(&NAMES, "backup BACKUP");
+}

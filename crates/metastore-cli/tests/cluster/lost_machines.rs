@@ -182,6 +182,15 @@ fn old_hosts_form_no_second_cluster_after_a_move_of_all_data() {
 
 #[test]
 fn group_on_old_disks_overwrites_no_newer_replica() {
+    recover_from_newer_replica(&NAMES[..2]);
+}
+
+#[test]
+fn acceptance_on_every_machine_keeps_the_commits_of_a_newer_replica() {
+    recover_from_newer_replica(&NAMES);
+}
+
+fn recover_from_newer_replica(accepting_names: &[&str]) {
     let machines = Machines::start("");
     let format_path = |index: usize| format!("{}/nodes/shard-0-{index}", NAMES[index]);
     // Without its progress record, a node cannot detect the copy, as after a rollback of its file system.
@@ -237,7 +246,7 @@ fn group_on_old_disks_overwrites_no_newer_replica() {
         wait_for_problem(name, "its stored data is lost");
     }
     machines.stop_machines(&NAMES);
-    for name in &NAMES[..2] {
+    for name in accepting_names {
         machines.run_pavane(name, "accept-loss");
     }
     machines.start_machines(&NAMES);

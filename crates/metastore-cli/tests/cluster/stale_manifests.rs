@@ -108,12 +108,25 @@ fn tls_and_addresses_cannot_change_while_the_nodes_are_paused() {
 #[test]
 fn address_changes_while_another_program_has_the_port() {
     let groups = GROUPS.replace("replicas = 5", "replicas = 1");
-    let cluster = Cluster::start_topology(format!("group = [{groups}]").parse().unwrap());
-    let gateway = cluster.list_gateways().remove(0);
+    let cluster =
+        Cluster::start_topology(format!("tls = true\ngroup = [{groups}]").parse().unwrap());
+    let addresses = cluster.list_nodes("http_address", |_| true);
     cluster.run_pavane(&["down"]);
-    let listener = TcpListener::bind(gateway).unwrap();
-    std::thread::spawn(move || listener.incoming().for_each(drop));
-    let topology = format!("machine = [{{ name = 'a', host = '127.0.0.2' }}]\ngroup = [{groups}]");
+    // A node whose first start has failed has no directory.
+    fs::remove_dir_all(cluster.get_directory().join("nodes/gateway-0")).unwrap();
+    for (address, banner) in addresses.iter().zip(["", "SSH-2.0-Server\r\n", ""]) {
+        let listener = TcpListener::bind(address).unwrap();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                _ = (
+                    stream.read(&mut [0; 4096]),
+                    stream.write_all(banner.as_bytes()),
+                );
+            }
+        });
+    }
+    let topology =
+        format!("tls = true\nmachine = [{{ name = 'a', host = '127.0.0.2' }}]\ngroup = [{groups}]");
     expect_success(run_init(&cluster, &topology));
     cluster.run_pavane(&["up"]);
 }

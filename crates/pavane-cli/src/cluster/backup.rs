@@ -114,18 +114,27 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
 }
 
 /// Fails if `backup` has a complete log of no replica of a group that has stored data here.
-fn verify_stored_data(cluster: &Cluster, backup: &ClusterDirectory) -> Result<()> {
+fn verify_stored_data(
+    cluster: &Cluster,
+    backup: &ClusterDirectory,
+    running: &[RunningNode],
+) -> Result<()> {
     let has_log = |(node, marker): &(&NodeEntry, StorageMarker)| {
         let may_be_empty =
             cluster.manifest.get_settings(&node.kind).allow_lost_disk && !marker.has_voted;
-        pavane_wal::Directory::has_all_segments(&backup.get_node_directory(&node.name))
-            && (may_be_empty || !backup.has_lost_log(&node.name, marker))
+        let path = backup.get_node_directory(&node.name);
+        let is_outdated = || {
+            running.iter().all(|(other, _)| other.name != node.name)
+                && cluster.directory.has_outdated_log(node, marker, &path)
+        };
+        pavane_wal::Directory::has_all_segments(&path)
+            && (may_be_empty || !backup.has_lost_log(&node.name, marker) && !is_outdated())
     };
     for replicas in list_stored_groups(cluster)? {
         let name = &replicas[0].0.name;
         ensure!(
             replicas.iter().any(has_log),
-            "the stored data of node `{name}` is missing from {}",
+            "the stored data of node `{name}` is missing from {}, or outdated",
             cluster.directory.get_node_directory(name).display()
         );
     }
@@ -210,7 +219,7 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
             .try_for_each(DirectoryCopy::verify_unchanged)
     })?;
     let pause_duration = pause_start.elapsed();
-    verify_stored_data(cluster, &backup)?;
+    verify_stored_data(cluster, &backup, &running)?;
 
     let mut checksums = Checksums::new();
     for (name, copy) in &copies {

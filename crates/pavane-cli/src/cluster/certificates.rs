@@ -185,7 +185,11 @@ pub fn cover_new_hosts(previous: &Cluster, manifest: &Manifest, build: &Build) -
     }
     let (mut certificates, hosts) = (Certificates::load(&directory)?, manifest.list_hosts());
     let keeps_issuer = certificates.is_issued_by_authority_key();
-    let is_extended = certificates.cover_hosts(&hosts).map_err(Error::msg)?;
+    let previous_hosts = previous.manifest.list_hosts();
+    // The machine of a known host has its certificate from the directory that added it.
+    let has_new_host = hosts.iter().any(|host| !previous_hosts.contains(host));
+    let is_extended =
+        (keeps_issuer || has_new_host) && certificates.cover_hosts(&hosts).map_err(Error::msg)?;
     ensure!(
         keeps_issuer || !is_extended,
         "a new host needs a new tls/node.pem, which the added authority would issue; give the clients tls/ca.pem, \

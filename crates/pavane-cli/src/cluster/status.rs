@@ -160,13 +160,13 @@ impl NodeReport {
     /// unlocked directory, shows that it has none.
     pub fn has_process(&self, node: &NodeEntry) -> bool {
         let may_listen = !self.is_absent && node.address != node.get_host();
-        let is_unlocked = || {
-            let result = File::open(&self.data_directory).and_then(|file| is_locked(&file));
-            matches!(result, Ok(false))
+        let is_unlocked = || match File::open(&self.data_directory) {
+            Ok(file) => matches!(is_locked(&file), Ok(false)),
+            // Only a start in this directory creates the log file.
+            Err(error) => error.kind() == ErrorKind::NotFound && self.log_path.exists(),
         };
-        self.is_active()
-            || self.state == NodeState::Paused
-            || may_listen && node.is_local() && !(self.is_startable && is_unlocked())
+        (self.is_active() || self.state == NodeState::Paused || may_listen && node.is_local())
+            && !(self.is_startable && is_unlocked())
     }
 
     /// A node whose roles report no voting status counts while it answers.

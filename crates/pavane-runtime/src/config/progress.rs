@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::file_id::read_file_id;
 use super::markers::{create_marker_directory, load_marker, save_marker};
-use super::{ClusterDirectory, ClusterId, ConfigError, NodeEntry};
+use super::{ClusterDirectory, ClusterId, ConfigError, NodeEntry, StorageMarker};
 use crate::placement::PlacementRecord;
 
 /// Version 1 had the same fields, and [file ids](read_file_id) without inode generations.
@@ -375,10 +375,32 @@ impl Progress {
 impl ClusterDirectory {
     /// Returns whether `node` has synced a log here, which may be missing, and has not left it behind since.
     pub fn has_recorded_log(&self, node: &NodeEntry, cluster_id: ClusterId) -> bool {
-        let min_generation = node.min_data_generation.max(node.data_move_generation);
         Progress::load(self, node, cluster_id).is_ok_and(|progress| {
-            (progress.record.iter()).any(|(_, record)| record.generation >= min_generation)
+            (progress.record.iter()).any(|(_, record)| record.generation >= node.generation)
         })
+    }
+
+    /// Returns whether the record of the stopped `node` shows that `log_path`, a copy of its directory, lacks
+    /// something that it has synced.
+    pub fn has_outdated_log(
+        &self,
+        node: &NodeEntry,
+        marker: &StorageMarker,
+        log_path: &Path,
+    ) -> bool {
+        let restore = self.load_restore_marker(&node.name).ok().flatten();
+        let Ok(progress) = Progress::load(self, node, marker.cluster_id) else {
+            return false;
+        };
+        let is_behind = |record: &ProgressRecord| {
+            !record.lineage_ids.contains(&progress.lineage.id)
+                || pavane_wal::Directory::find_end_offset(log_path)
+                    .is_some_and(|offset| offset < record.end_offset)
+        };
+        !progress.lacks_lineage()
+            && restore.is_none_or(|restore| restore.time_ms <= marker.restore_time_ms)
+            && (progress.record.iter())
+                .any(|(_, record)| record.generation == node.generation && is_behind(record))
     }
 }
 
@@ -392,6 +414,23 @@ impl Drop for Progress {
 mod tests {
     use super::*;
     use crate::config::Topology;
+
+    #[test]
+    fn record_that_a_move_of_release_0_4_0_has_left_behind_expects_no_log() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary.path());
+        let topology = Topology::parse("[[group]]\nkind = 'a'", "a.toml".as_ref());
+        let manifest = directory.apply_topology(&topology.unwrap()).unwrap();
+        let mut node = manifest.nodes[0].clone();
+        let mut progress = Progress::load(&directory, &node, manifest.cluster_id).unwrap();
+        progress
+            .begin_recording(100, RestoreTimes::default())
+            .unwrap();
+        assert!(directory.has_recorded_log(&node, manifest.cluster_id));
+        // That release records no `min_data_generation`.
+        node.generation += 1;
+        assert!(!directory.has_recorded_log(&node, manifest.cluster_id));
+    }
 
     #[test]
     fn later_record_of_release_0_4_0_outranks_a_renamed_one() {

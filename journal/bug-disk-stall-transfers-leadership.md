@@ -9,6 +9,6 @@ its median stayed high for five probes, while that of the followers had never ri
 
 **Fix.** A leader discards its samples of syncs and round trips when no majority answers a probe. More probes before a transfer would only need a longer stall.
 
-**Test.** `stall_that_blocks_the_followers_causes_no_transfer`.
+**Test.** `stall_that_blocks_the_followers_causes_no_transfer`, and the scenario `unanswered-probe-2` with its mutation.
 
 **Cost.** A slow leader that also misses a probe needs four new samples.

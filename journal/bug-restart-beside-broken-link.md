@@ -23,6 +23,7 @@ a leader. A voting candidate always defers, since its own election reaches the s
 - The replica of rank 0 refused every other candidate, even if it could not reach all replicas itself. It now only states its preference, and the same limit applies.
 
 **Tests.** `tests/simulation/broken_link.rs` of the log has one for each of the three, which failed before, and `end_of_a_long_partition_begins_no_epoch`.
-The scenarios `deferred-recovery-3` and `pull-from-candidate-2` have the mutations `endless-deferral` and `no-pull-without-a-leader`.
+The scenarios `deferred-recovery-3` and `pull-from-candidate-2` have the mutations `endless-deferral` and `no-pull-without-a-leader`,
+and `deferral-to-rank-zero-2` has `endless-deferral-to-rank-zero`.
 
 **Cost.** Such a restart takes 3 to 6 s, and begins an epoch. A replica whose log ends in an earlier term pulls nothing without a leader.

@@ -18,6 +18,9 @@ The replacing entry has a later term than every old disk with the replaced one a
 
 **Sibling.** A rolled-back sequencer with an uncommitted cut passed in the same way. It has the same fix.
 
+**What remains.** If all disks return to such a state, only a client can notice, and its watermark has no term. One that names exactly the replaced cut counts as intact.
+`client_detects_a_rollback_of_all_disks_to_a_replaced_cut` is expected to fail. A term in the watermark would change its public format, and was not tried.
+
 **Tests.** `protocols/metastore/tests/forked_rollbacks.rs` runs both on the replicated log; two of its tests failed before the fix. No scenario covers it: those of
 sessions run without the log, and so without terms.
 

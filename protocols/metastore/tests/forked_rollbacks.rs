@@ -1,8 +1,9 @@
 //! A group returns to disks with an uncommitted entry, which a later leader had replaced by one of equal size.
 
-use metastore::{Write, commit, describe_system, nodes};
+use metastore::{Write, commit, describe_system, nodes, verify_history};
 use pavane_core::Membership;
 use pavane_simulation::{Records, Simulation};
+use sequencer::HistoryStatus;
 use std::{ops::Range, time::Duration};
 
 const SHARD: Range<usize> = 0..3;
@@ -178,5 +179,27 @@ fn current_disks_serve_after_a_failover() {
             assert_eq!(cluster.roll_back_group(0..0, &[]), "");
             cluster.commit_put(request_id);
         }
+    }
+}
+
+/// A watermark has no term, so it does not tell the replaced cut from its replacement.
+#[test]
+#[should_panic(expected = "the lost commit is intact")]
+fn client_detects_a_rollback_of_all_disks_to_a_replaced_cut() {
+    for tick_count in 0..8 {
+        let mut cluster = Cluster::start();
+        let disks = cluster.replace_entry(SEQUENCER, tick_count);
+        let watermarks = Vec::from_iter(cluster.simulation.watermarks.values().copied());
+        cluster.roll_back_group(0..GATEWAY, &disks);
+        let token =
+            (cluster.simulation).send_request(GATEWAY, &verify_history::Request { watermarks });
+        cluster.run_ticks(1000);
+        let response = cluster
+            .simulation
+            .take_response::<verify_history::Request>(token);
+        assert!(
+            response.unwrap().unwrap().status != HistoryStatus::Intact,
+            "the lost commit is intact"
+        );
     }
 }

@@ -28,18 +28,23 @@ pub fn create_snapshot(cluster: &Cluster, replicas: &[String]) {
     cluster.apply_action("resume", replicas);
 }
 
+fn return_to_snapshot(cluster: &Cluster, name: &str) {
+    let directory = cluster.get_directory();
+    let path = directory.join("nodes").join(name);
+    fs::remove_dir_all(&path).unwrap();
+    copy_directory(&directory.join("snapshot").join(name), &path);
+    for file_name in ["start", "lineage.json"] {
+        _ = fs::remove_file(path.join(file_name));
+    }
+}
+
 /// Returns every replica to the copy in `snapshot/`, without the files by which a node recognizes a copy.
 pub fn roll_back_replicas(cluster: &Cluster, replicas: &[String]) {
     let directory = cluster.get_directory();
     cluster.apply_action("kill", replicas);
     fs::remove_dir_all(directory.join("markers")).unwrap();
     for name in replicas {
-        let path = directory.join("nodes").join(name);
-        fs::remove_dir_all(&path).unwrap();
-        copy_directory(&directory.join("snapshot").join(name), &path);
-        for file_name in ["start", "lineage.json"] {
-            _ = fs::remove_file(path.join(file_name));
-        }
+        return_to_snapshot(cluster, name);
     }
     cluster.run_pavane(&["up"]);
 }
@@ -176,4 +181,34 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
     // Neither covers a later rollback.
     roll_back_replicas(&cluster, &replicas);
     assert_loss(send_request(&clients[1], 1).await);
+}
+
+/// The long `inbox_timeout` stands for a crash before the shard has stored its slice.
+#[tokio::test]
+#[should_panic(expected = "the position of an acknowledged commit is assigned again")]
+async fn sequencer_that_has_lost_an_acknowledged_cut_does_not_serve() {
+    let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 3 }, { kind = 'gateway' }]\n\
+                    parameters = { inbox_timeout = '1h' }";
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let replicas = cluster.list_nodes("name", |node| node["kind"] == "sequencer");
+    create_snapshot(
+        &cluster,
+        &cluster.list_nodes("name", |node| node["group"].is_string()),
+    );
+    commit_write(&cluster.create_client(), "key", Vec::new())
+        .await
+        .unwrap();
+    cluster.apply_action("kill", &cluster.list_nodes("name", |_| true));
+    for name in &replicas {
+        let path = cluster.get_directory().join("markers").join(name);
+        fs::remove_dir_all(path.with_extension("progress")).unwrap();
+        return_to_snapshot(&cluster, name);
+    }
+    let output = cluster.create_pavane_command(&["up"]).output().unwrap();
+    // A panic would keep its directory.
+    drop(cluster);
+    assert!(
+        !output.status.success(),
+        "the position of an acknowledged commit is assigned again"
+    );
 }

@@ -122,3 +122,19 @@ fn accepted_snapshots_drop_a_replaced_entry() {
     wait_for_service(&mut cluster);
     assert_value(&mut cluster, 0, "acknowledged");
 }
+
+/// No replica has announced the later writes yet, so only the newer log proves their commits.
+#[test]
+fn newer_backup_on_a_minority_is_refused_instead_of_shortened() {
+    let (mut cluster, leader, _) = start_group(3, 0, &[]);
+    write_value(&mut cluster, 0, "older");
+    let mut backup = copy_all_disks(&cluster);
+    (0..2).for_each(|_| write_value(&mut cluster, 0, "newer"));
+    backup[leader] = cluster.machines[leader].copy_disk();
+    let restore = create_restore(&cluster);
+    restart_all_replicas(&mut cluster, &backup, restore);
+    let expected = cluster.get_replica(leader).get_last();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_replica(leader).get_last(), expected);
+    assert_eq!(cluster.find_leader(), None);
+}

@@ -34,4 +34,4 @@ Three tests of `large_commits` in the store's simulation failed before the fix, 
 `unbounded-large-commits`, `unbounded-reservations` and `large-commit-never-ends`.
 
 A shard takes about 6 MiB of large commits in the time of one commit, and one gateway its share of that, or four commits. A reservation takes one more round for each such shard.
-Until the probes find a stopped shard, the large transactions that wait for it can delay the large commits of their other shards.
+Until the probes find a stopped shard, the large transactions that wait for it [can delay](bug-stopped-shard-blocks-large-puts.md) the large transactions of their other shards.

@@ -122,9 +122,11 @@ impl Grantor {
                 (self.participant.get_newest(key)).is_some_and(|(_, version)| version == *token);
             let required_count = self.participant.get_required_count_of(key);
             renewal.required_count = renewal.required_count.max(required_count);
-            if is_current {
+            // Until a handoff has a position, only the previous token is known.
+            if is_current || required_count > self.participant.source.get_covered_count() {
                 self.restart_timer(key.clone(), context);
-            } else {
+            }
+            if !is_current {
                 renewal.stale_leases.push((key.clone(), *token));
                 renewal.stale_required_count = renewal.stale_required_count.max(required_count);
             }

@@ -88,7 +88,6 @@ choreography! {
     procedure find_last_generation(known_bound: Option<u64>) -> Option<u64> at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
-            // This also covers a release that was stored and never sent, which a new process would apply.
             let stored: Option<Generations> = call read_generations(failures.is_retry()) at coordinator;
             if let Some(last) = coordinator.(stored.map(|stored| stored.last).or(known_bound)) {
                 return coordinator.(Some(last));

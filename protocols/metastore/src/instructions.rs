@@ -1,5 +1,6 @@
 //! How a gateway orders its instructions to the storage nodes, and delivers them.
 
+use crate::generations::Generations;
 use crate::responses::refuse_as_unavailable;
 use crate::storage_node::{Instruction, StorageReply, Survey};
 use crate::{HolderStatistics, generations};
@@ -17,7 +18,7 @@ choreography! {
     procedure change_assignment(instruction: Instruction, max_generation: Option<u64>)
         -> Result<(HolderStatistics, u64), Refusal> at gateway: Gateway
     {
-        let survey: Survey = call instruct_storage(instruction.create_survey().address_all(context), 0) at gateway;
+        let mut survey: Survey = call instruct_storage(instruction.create_survey().address_all(context), 0) at gateway;
         let stored: Option<u64> =
             call generations::find_last_generation(survey.has_stored_generations.then_some(survey.generation)) at gateway;
         if gateway.(stored.is_none()) { return gateway.(Err(refuse_as_unavailable())); }
@@ -25,9 +26,19 @@ choreography! {
         let last: u64 = gateway.(survey.generation.max(stored.unwrap_or(0)));
         let generation: u64 = gateway.(if has_effect { max_generation.unwrap_or(u64::MAX).min(last + 1) } else { last });
         let kind: RefusalKind = gateway.(if has_effect { RefusalKind::Unknown } else { RefusalKind::Unavailable });
-        let is_stored: bool = call generations::store_generations(instruction.create_generations(generation)) at gateway;
-        if gateway.(!is_stored) {
-            return gateway.(Err(Refusal::new(kind, "neither the sequencer nor every shard answered; repeat the request")));
+        let is_stored: bool = call generations::store_generations(Generations { last: generation, release: 0 }) at gateway;
+        if gateway.(!is_stored) { return gateway.(Err(refuse_as_unavailable())); }
+        if gateway.(instruction == Instruction::Release) {
+            // A new process applies a release that only some groups have stored, so every later request must exceed it.
+            let informed: Survey = call instruct_storage(Instruction::Report.split_shares(&survey, context), generation) at gateway;
+            gateway.{ survey = informed; }
+            if gateway.(survey.count_missing_nodes(context) == 0) {
+                let is_recorded: bool =
+                    call generations::store_generations(Generations { last: generation, release: generation }) at gateway;
+                if gateway.(!is_recorded) {
+                    return gateway.(Err(Refusal::new(kind, "neither the sequencer nor every shard answered; repeat the request")));
+                }
+            }
         }
         let result: Survey = call instruct_storage(instruction.split_shares(&survey, context), generation) at gateway;
         return gateway.(result.require_all(kind, context).map(|complete| (complete.statistics, generation)));

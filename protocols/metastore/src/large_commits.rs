@@ -1,8 +1,9 @@
 //! Makes large commits wait at their gateway, because a shard drops the messages beyond its `backlog_bytes`.
 //!
-//! Each gateway has an even share of `large_commit_bytes` at each shard. A commit holds its bytes from its first
-//! attempt to its outcome, so its retries count too, and no timeout runs while it waits. A part that is large
-//! even for that share also needs a [reservation](crate::reservations).
+//! A gateway runs up to `large_commit_bytes` at each shard. A commit holds its bytes from its first attempt to its
+//! outcome, so its retries count too, and no timeout runs while it waits. A part beyond the gateway's even share
+//! also needs a [reservation](crate::reservations). Transactions are counted separately, because they hold their
+//! bytes while they wait for another shard.
 
 use crate::backlog::count_request_bytes;
 use crate::reservations;
@@ -13,12 +14,14 @@ use pavane::prelude::*;
 use sequencer::Sequencer;
 use std::collections::BTreeMap;
 
-/// The default of `large_commit_bytes`. The shares, the reservations and the batches together fit `backlog_bytes`.
+/// The default of `large_commit_bytes`. The shares and reservations of both kinds of commit add up to `backlog_bytes`.
 pub(crate) const LARGE_COMMIT_BYTES: usize = 6 << 20;
 /// The keys and values of a commit on one shard are a *large part* from this size on.
 pub(crate) const MIN_LARGE_BYTES: usize = 8 << 10;
-/// A part counts as at most this fraction of its gateway's share. A larger one needs a reservation.
-const PART_DIVISOR: usize = 4;
+/// The shares of all gateways are this fraction of `large_commit_bytes`.
+const SHARE_DIVISOR: usize = 3;
+/// Beyond the share, a part counts as at least this size, which bounds the queue of reservations.
+pub(crate) const MIN_RESERVED_BYTES: usize = 32 << 10;
 /// A commit waits for at most this multiple of `reply_timeout`, as long as the attempts on a silent shard take.
 const WAIT_FACTOR: u32 = 7;
 
@@ -43,6 +46,8 @@ struct LargeCommit {
     byte_count: usize,
     /// The shard index and the size of each large part, by index.
     parts: Vec<(usize, usize)>,
+    /// The same for the reservations that it needs, once it is dequeued.
+    reserved_parts: Vec<(usize, usize)>,
     /// The indices of the shards that it has asked for reservations.
     asked_indices: Vec<usize>,
 }
@@ -73,7 +78,7 @@ choreography! {
             loop {
                 wait gateway.(self.large_commits.is_dequeued(ticket));
                 // All gateways reserve in the order of the shards, so their waits form no cycle.
-                if let Some(part) = gateway.(self.begin_reservation(ticket, reserved_count, context)) {
+                if let Some(part) = gateway.(self.begin_reservation(ticket, reserved_count)) {
                     let is_reserved: bool = call reservations::reserve_bytes(part.0, ticket, part.1) at gateway;
                     gateway.{
                         if is_reserved {
@@ -90,12 +95,39 @@ choreography! {
         return gateway.(Err(self.refuse_large_commit(ticket, context)));
     }
 
+    /// Until the probes find a stopped shard, its transactions hold the shares at their other shards.
+    on timer advance_probe at gateway: Gateway every (self.coordinator.subscriber.probe_interval)
+        when (!self.large_commits.by_ticket.is_empty() && self.coordinator.subscriber.probe_timer.is_set())
+    {
+        gateway.{ self.coordinator.subscriber.probe_timer.set(Duration::ZERO, context); }
+    }
+
     on condition dequeue_commits at gateway: Gateway when (self.is_dequeue_due()) {
         gateway.{ self.dequeue_commits(context); }
     }
 }
 
+/// The large parts of one kind of commit at one shard.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    part_count: usize,
+    byte_count: usize,
+    /// With at least [`MIN_RESERVED_BYTES`] for each part.
+    padded_byte_count: usize,
+}
+
 impl LargeCommit {
+    /// Adds its parts to the `loads` of its kind, which are by shard index, and returns those.
+    fn add_loads<'a>(&self, loads: &'a mut [Vec<Load>; 2]) -> &'a [Load] {
+        let loads = &mut loads[usize::from(self.shard_indices.len() > 1)];
+        for &(index, byte_count) in &self.parts {
+            loads[index].part_count += 1;
+            loads[index].byte_count += byte_count;
+            loads[index].padded_byte_count += byte_count.max(MIN_RESERVED_BYTES);
+        }
+        loads
+    }
+
     /// Removes its reservations, and returns them as elements of [`LargeCommits::ended_reservations`].
     fn take_reservations(&mut self, ticket: u64) -> impl Iterator<Item = (usize, u64)> {
         self.asked_indices
@@ -134,12 +166,17 @@ impl LargeCommits {
             shard_indices: shard_indices.to_vec(),
             byte_count: count_request_bytes(commit),
             parts: Vec::from_iter(parts),
+            reserved_parts: Vec::new(),
             asked_indices: Vec::new(),
         };
         self.ticket_count += 1;
         self.has_changed = true;
         self.by_ticket.insert(self.ticket_count, large_commit);
         Some(self.ticket_count)
+    }
+
+    pub(crate) fn is_transaction(&self, ticket: u64) -> bool {
+        self.by_ticket[&ticket].shard_indices.len() > 1
     }
 
     fn is_dequeued(&self, ticket: u64) -> Condition {
@@ -173,10 +210,6 @@ impl LargeCommits {
 }
 
 impl Gateway {
-    fn compute_max_part_bytes(&self, context: &Context) -> usize {
-        (self.large_commit_bytes / context.count_members::<Self>() / PART_DIVISOR).max(1)
-    }
-
     /// Whether the sequencer or a shard of `commit` is stalled.
     fn is_stalled(&self, commit: &LargeCommit, context: &Context) -> bool {
         let stalled = &self.coordinator.subscriber.contact.stalled_members;
@@ -192,22 +225,18 @@ impl Gateway {
                 || commits.stalled_members != self.coordinator.subscriber.contact.stalled_members)
     }
 
-    /// Dequeues the commits that fit the shares together with all earlier ones.
+    /// Dequeues the commits that fit `large_commit_bytes` together with all earlier ones.
     fn dequeue_commits(&mut self, context: &mut Context) {
-        let max_part_bytes = self.compute_max_part_bytes(context);
+        let share = self.large_commit_bytes / SHARE_DIVISOR / context.count_members::<Self>();
         let mut commits = std::mem::take(&mut self.large_commits.by_ticket);
-        let mut loads = vec![0; context.count_members::<Shard>()];
-        for commit in commits
-            .values()
-            .filter(|commit| commit.phase >= Phase::Reserving)
-        {
-            // A transaction sends nothing while one of its shards is stalled.
-            if commit.shard_indices.len() == 1
-                || !self.has_stalled_shard(&commit.shard_indices, context)
-            {
-                for &(index, byte_count) in &commit.parts {
-                    loads[index] += byte_count.min(max_part_bytes);
-                }
+        let mut loads = [(); 2].map(|()| vec![Load::default(); context.count_members::<Shard>()]);
+        // A transaction sends nothing while one of its shards is stalled.
+        let is_suspended = |commit: &LargeCommit, context: &Context| {
+            commit.shard_indices.len() > 1 && self.has_stalled_shard(&commit.shard_indices, context)
+        };
+        for commit in commits.values() {
+            if commit.phase >= Phase::Reserving && !is_suspended(commit, context) {
+                commit.add_loads(&mut loads);
             }
         }
         for (ticket, commit) in commits
@@ -216,21 +245,24 @@ impl Gateway {
         {
             // A stalled group may be only slow, so it gets the commits that have the time for all attempts.
             let is_blocked = match std::mem::replace(&mut commit.phase, Phase::Queued) {
-                Phase::New => {
-                    commit.shard_indices.len() > 1
-                        && self.has_stalled_shard(&commit.shard_indices, context)
-                }
+                Phase::New => is_suspended(commit, context),
                 _ => self.is_stalled(commit, context),
             };
             if is_blocked {
                 continue;
             }
-            for &(index, byte_count) in &commit.parts {
-                loads[index] += byte_count.min(max_part_bytes);
-            }
-            if (commit.parts.iter())
-                .all(|&(index, _)| loads[index] <= max_part_bytes * PART_DIVISOR)
-            {
+            let loads = commit.add_loads(&mut loads);
+            let excess_parts = commit
+                .parts
+                .iter()
+                .filter(|part| loads[part.0].byte_count > share);
+            if excess_parts.clone().all(|&(index, _)| {
+                loads[index].part_count == 1
+                    || loads[index].padded_byte_count <= self.large_commit_bytes
+            }) {
+                commit.reserved_parts = Vec::from_iter(
+                    excess_parts.map(|part| (part.0, part.1.max(MIN_RESERVED_BYTES))),
+                );
                 commit.phase = Phase::Reserving;
                 context.notify(DEQUEUED.with(ticket));
             }
@@ -242,15 +274,9 @@ impl Gateway {
     }
 
     /// Returns the next part that needs a reservation after `reserved_count` others. Without one, the commit runs.
-    fn begin_reservation(
-        &mut self,
-        ticket: u64,
-        reserved_count: usize,
-        context: &Context,
-    ) -> Option<(usize, usize)> {
-        let max_part_bytes = self.compute_max_part_bytes(context);
+    fn begin_reservation(&mut self, ticket: u64, reserved_count: usize) -> Option<(usize, usize)> {
         let commit = self.large_commits.by_ticket.get_mut(&ticket)?;
-        let part = (commit.parts.iter().filter(|part| part.1 > max_part_bytes)).nth(reserved_count);
+        let part = commit.reserved_parts.get(reserved_count);
         match part {
             None => commit.phase = Phase::Running,
             Some(&(index, _)) if commit.asked_indices.len() == reserved_count => {

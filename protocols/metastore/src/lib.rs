@@ -46,7 +46,7 @@ use log_page::LogMerge;
 use pavane::prelude::*;
 use query::{Answer, Answers, Extension, Query, ShardQuery, clamp_length};
 use query_pacer::{Cost, QueryPacer, Ticket};
-use reservations::ReservationId;
+use reservations::{Reservation, ReservationId};
 use responses::{convert_lease_outcome, convert_renewal, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
@@ -75,8 +75,8 @@ choreography! {
         include grantor: lease::Grantor,
         /// Those of the assignments and releases for which the sequencer did not answer.
         durable generations: Cell<Generations>,
-        /// The id and the size of each reservation, in the order of their arrival.
-        reservations: Vec<(ReservationId, usize)>,
+        /// The reservations, in the order of their arrival.
+        reservations: Vec<Reservation>,
         /// One timer for each of them.
         reservation_timers: Timers<ReservationId>,
         /// The size of the reservations that it grants at once.
@@ -126,7 +126,7 @@ choreography! {
         parameter instance_limit: usize = 3 << 16,
         /// The same for scans and for log reads, whose responses can be large.
         parameter page_limit: usize = 1024,
-        /// The size of the large commits that all gateways together run at one shard.
+        /// The size of the large commits that it runs at one shard.
         parameter large_commit_bytes: usize = LARGE_COMMIT_BYTES,
         /// The items of a scan's first pass. A scan that finds more waits for a second one.
         parameter first_pass_length: usize = 256,

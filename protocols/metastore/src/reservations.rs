@@ -11,6 +11,16 @@ const EXPIRY_FACTOR: u32 = 3;
 /// The boot nonce of a gateway, and its ticket.
 pub type ReservationId = (u64, u64);
 
+/// The part of one commit on one shard.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Reservation {
+    id: ReservationId,
+    byte_count: usize,
+    /// Whether the commit has further shards, for which it may wait.
+    is_transaction: bool,
+}
+
 choreography! {
     protocol Reserving;
     use role crate::Gateway;
@@ -20,10 +30,11 @@ choreography! {
     /// index in the queue.
     procedure reserve_bytes(shard_index: usize, ticket: u64, byte_count: usize) -> bool at gateway: Gateway {
         let shard: Shard = gateway.(context.get_member_at::<Shard>(shard_index));
-        gateway.((create_id(ticket, context), byte_count)) -> shard.request: (ReservationId, usize);
+        let is_transaction: bool = gateway.(self.large_commits.is_transaction(ticket));
+        gateway.(Reservation { id: create_id(ticket, context), byte_count, is_transaction }) -> shard.request: Reservation;
         shard.{ self.queue_reservation(request, context); }
-        wait shard.(self.is_reserved(request.0)) timeout (self.grantor.participant.wait_timeout) else {}
-        shard.(self.is_reserved(request.0)) -> gateway.is_reserved: bool
+        wait shard.(self.is_reserved(request)) timeout (self.grantor.participant.wait_timeout) else {}
+        shard.(self.is_reserved(request)) -> gateway.is_reserved: bool
             timeout (self.coordinator.reply_timeout * 2) else { return gateway.(false); }
         return gateway.(is_reserved);
     }
@@ -47,28 +58,31 @@ fn create_id(ticket: u64, context: &Context) -> ReservationId {
 }
 
 impl Shard {
-    fn queue_reservation(&mut self, reservation: (ReservationId, usize), context: &Context) {
+    fn queue_reservation(&mut self, reservation: Reservation, context: &Context) {
         if !self.reservations.contains(&reservation) {
             self.reservations.push(reservation);
         }
         let lifetime = self.grantor.participant.wait_timeout * EXPIRY_FACTOR;
         self.reservation_timers
-            .set(reservation.0, lifetime, context);
+            .set(reservation.id, lifetime, context);
     }
 
-    /// Whether `id` is the first reservation, or fits `large_commit_bytes` with those before it.
-    pub(crate) fn is_reserved(&self, id: ReservationId) -> bool {
+    /// Whether `request` is the first reservation of its kind, or fits `large_commit_bytes` with those before it.
+    fn is_reserved(&self, request: Reservation) -> bool {
         let mut total_bytes = 0;
-        let mut granted =
-            (self.reservations.iter().enumerate()).take_while(|(index, reservation)| {
-                total_bytes += reservation.1;
-                *index == 0 || total_bytes <= self.large_commit_bytes
-            });
-        granted.any(|(_, reservation)| reservation.0 == id)
+        let queue = self
+            .reservations
+            .iter()
+            .filter(|other| other.is_transaction == request.is_transaction);
+        let mut granted = queue.enumerate().take_while(|(index, reservation)| {
+            total_bytes += reservation.byte_count;
+            *index == 0 || total_bytes <= self.large_commit_bytes
+        });
+        granted.any(|(_, reservation)| *reservation == request)
     }
 
     fn remove_reservation(&mut self, id: ReservationId) {
-        self.reservations.retain(|reservation| reservation.0 != id);
+        self.reservations.retain(|reservation| reservation.id != id);
         self.reservation_timers.cancel(&id);
     }
 }

@@ -124,18 +124,6 @@ impl Instruction {
         (context.list_members::<Storage>()).map_members(|_| self.clone())
     }
 
-    /// Returns what must be stored before this instruction is sent with `generation`.
-    pub(crate) fn create_generations(&self, generation: u64) -> Generations {
-        Generations {
-            last: generation,
-            release: if *self == Self::Release {
-                generation
-            } else {
-                0
-            },
-        }
-    }
-
     /// Returns the instruction whose answers [`Self::split_shares`] needs.
     pub(crate) fn create_survey(&self) -> Self {
         match self {
@@ -193,10 +181,14 @@ impl Survey {
         }
     }
 
+    pub(crate) fn count_missing_nodes(&self, context: &Context) -> usize {
+        context.count_members::<Storage>() - self.key_hashes.len()
+    }
+
     /// Returns a refusal of this `kind` unless every storage node has answered.
     pub(crate) fn require_all(self, kind: RefusalKind, context: &Context) -> Result<Self, Refusal> {
         let node_count = context.count_members::<Storage>();
-        let missing_count = node_count - self.key_hashes.len();
+        let missing_count = self.count_missing_nodes(context);
         if missing_count == 0 {
             return Ok(self);
         }
@@ -383,14 +375,16 @@ impl Storage {
         }
     }
 
-    /// Returns the other storage node that the lease in `items` names. A free lease is acquired again soon.
+    /// Returns the other storage node that the lease in `items` names. A lease that is free, or
+    /// was not read, is acquired again soon.
     pub(crate) fn find_other_holder(
         &mut self,
         key: &Key,
         items: MemberMap<Item>,
         context: &Context,
     ) -> Option<Member> {
-        let Some(value) = &items[items.list_members().get_single()?].value else {
+        let gateway = items.list_members().get_single();
+        let Some(value) = gateway.and_then(|gateway| items[gateway].value.as_ref()) else {
             self.rotations.insert(key.clone(), true);
             return None;
         };

@@ -85,7 +85,7 @@ impl Participant {
 
     /// Whether a further part may be prepared.
     pub(crate) fn has_capacity(&self) -> bool {
-        self.locks.get_weight() < self.prepared_weight_limit.max(1)
+        self.locks.get_weight() < self.prepared_weight_limit.max(1) && self.can_append()
     }
 
     pub(crate) fn join_capacity_queue(&mut self) -> u64 {

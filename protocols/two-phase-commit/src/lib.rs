@@ -40,7 +40,7 @@ pub use shard_store::{
 };
 pub use slices::Passes;
 pub use transaction::Plan;
-pub use uncovered::Deletions;
+pub use uncovered::{Deletions, Sizes};
 pub use undo::UndoQueue;
 
 use capacity::count_waiting_bytes;
@@ -111,6 +111,8 @@ choreography! {
         undo_queue: UndoQueue,
         /// The versions of the log's last entries, which may have no position yet.
         uncovered_versions: VecDeque<u64>,
+        /// The size of each of those entries, and their sum.
+        uncovered_sizes: Sizes,
         /// The keys that those entries delete.
         uncovered_deletions: Deletions,
         /// The bytes of large replies in the current `REPLY_INTERVAL`.
@@ -129,6 +131,8 @@ choreography! {
         /// While the undecided parts have this weight, a further one waits. A part weighs 1, and 1 more
         /// for each condition, each write and each KiB.
         parameter prepared_weight_limit: usize = 1 << 18,
+        /// While the entries without a position have this size, a further commit waits.
+        parameter unordered_bytes_limit: u64 = 128 << 20,
         /// The weight of the parts after which a step that ends or restores them is continued in another.
         /// It also limits the heavy attempts in one turn of the event loop.
         parameter step_weight_limit: usize = 1 << 13,

@@ -4,7 +4,7 @@ use crate::locks::compute_weight;
 use crate::transaction::{Tally, Vote};
 use crate::{
     Action, Attempt, Blocker, Commit, Header, Outcome, Part, Participant, Receipt, Reply,
-    UndoQueue, Waiter,
+    UndoQueue, Waiter, Write,
 };
 use pavane::prelude::*;
 use sequencer::{Decision, Progress, Transaction, TransactionId};
@@ -42,7 +42,8 @@ pub(crate) enum Obstacle {
     /// It has this answer instead.
     Answered(Receipt),
     Blocked(Blocker),
-    /// It must be prepared, and the undecided parts have reached `prepared_weight_limit`.
+    /// It must be prepared, and the undecided parts have reached `prepared_weight_limit`; or the entries
+    /// without a position have reached `unordered_bytes_limit`.
     Full,
 }
 
@@ -120,7 +121,9 @@ impl Participant {
             return Some(Obstacle::Blocked(blocker));
         }
         let is_full = !self.has_capacity()
-            && (attempt.get_part().is_some() || self.locks.has_concurrent_writer(&attempt.commit));
+            && (attempt.get_part().is_some()
+                || !self.can_append()
+                || self.locks.has_concurrent_writer(&attempt.commit));
         is_full.then_some(Obstacle::Full)
     }
 
@@ -252,6 +255,8 @@ impl Participant {
         self.source.set_progress(counters.progress);
 
         self.uncovered_versions.push_back(version);
+        self.uncovered_sizes
+            .add_entry(commit.writes.iter().map(Write::count_bytes));
         for write in commit.writes.iter().filter(|write| write.value.is_none()) {
             self.uncovered_deletions
                 .add_key(&write.key, index + 1, self.source.applied.count);

@@ -114,6 +114,7 @@ impl Participant {
         }
         self.locks.notify_awaited_keys(context);
         self.drop_covered_entries();
+        self.notify_capacity(context);
         // The `first_position` of a slice precedes its own decisions, so none that is deferred is trimmed.
         self.update_archive(context);
         if self.source.applied.first_position > first_position {

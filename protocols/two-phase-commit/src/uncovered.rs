@@ -8,6 +8,10 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A slice drops at most so many deletions, and each new one drops two more.
 const MAX_DROPPED_COUNT: usize = 1 << 13;
 
+/// About the memory of an entry, and of each write, beyond keys and values.
+const ENTRY_BYTES: usize = 64;
+const WRITE_BYTES: usize = 8;
+
 /// The deletions of the log's last entries. An absent key has no version that would identify its entry.
 #[pavane::data]
 #[derive(Default)]
@@ -37,7 +41,37 @@ impl Deletions {
     }
 }
 
+/// The memory of the log's last entries.
+#[pavane::data]
+#[derive(Default)]
+pub struct Sizes {
+    byte_counts: VecDeque<u32>,
+    total_bytes: u64,
+}
+
+impl Sizes {
+    /// Adds an entry whose writes have `byte_counts`.
+    pub(crate) fn add_entry(&mut self, byte_counts: impl Iterator<Item = usize>) {
+        let byte_count = ENTRY_BYTES + byte_counts.map(|count| count + WRITE_BYTES).sum::<usize>();
+        self.byte_counts.push_back(byte_count as u32);
+        self.total_bytes += byte_count as u64;
+    }
+
+    fn drop_entries(&mut self, entry_count: usize) {
+        self.total_bytes -= self
+            .byte_counts
+            .drain(..entry_count)
+            .map(u64::from)
+            .sum::<u64>();
+    }
+}
+
 impl Participant {
+    /// Whether a further commit may be appended. Only a slice lets the shard trim its entries.
+    pub(crate) fn can_append(&self) -> bool {
+        self.uncovered_sizes.total_bytes < self.unordered_bytes_limit.max(1)
+    }
+
     /// Returns the number of entries that need positions before `entry` may be revealed, or 0.
     /// Otherwise a later read at a cut could return an older version.
     pub(crate) fn get_required_count(&self, entry: Entry) -> u64 {
@@ -59,6 +93,7 @@ impl Participant {
         let uncovered_count = (self.counters.progress.count - applied_count) as usize;
         let covered_count = (self.uncovered_versions.len()).saturating_sub(uncovered_count);
         self.uncovered_versions.drain(..covered_count);
+        self.uncovered_sizes.drop_entries(covered_count);
         self.uncovered_deletions
             .drop_covered(applied_count, MAX_DROPPED_COUNT);
     }
@@ -73,6 +108,9 @@ impl Participant {
             }
             *budget -= 1;
             self.uncovered_versions.push_back(version);
+            let entries = Vec::from_iter(entries);
+            self.uncovered_sizes
+                .add_entry(entries.iter().map(|entry| entry.count_bytes()));
             for entry in entries {
                 *budget = budget.saturating_sub(1);
                 if entry.get_version().is_none() {

@@ -41,6 +41,18 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 node.get_role::<Storage>()
                     .is_none_or(|storage| storage.policies.is_empty() || storage.generation > 1)
             }),
+        create_holder("assignment-after-failed-release")
+            .add_client(
+                Client::new()
+                    .send("gateway", RELEASE)
+                    .send("gateway", create_assignment(None)),
+            )
+            .limit_timeouts(2)
+            .add_node_invariant("the earlier release removes no policy", |node| {
+                node.get_role::<Storage>().is_none_or(|storage| {
+                    !storage.has_stored_generations || !storage.policies.is_empty()
+                })
+            }),
         create_holder("generation-without-groups")
             .add_request("gateway", get_assignment_generation::Request {})
             .limit_timeouts(2)

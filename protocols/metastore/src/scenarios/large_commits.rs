@@ -2,7 +2,7 @@
 
 use super::outages::{add_waiting, create_nodes};
 use super::{INTACT, create_commit, create_plain_store};
-use crate::large_commits::MIN_LARGE_BYTES;
+use crate::large_commits::MIN_RESERVED_BYTES;
 use crate::{Gateway, Shard, commit};
 use pavane::checker::prelude::*;
 use two_phase_commit::Participant;
@@ -11,7 +11,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let puts = (1..=4).map(|request_id| create_large_commit(request_id, &[0]));
     let queued = add_waiting(create_nodes("queued-puts", 1), puts)
         .limit_starts("create_cut", UNLIMITED)
-        .set_parameter("large_commit_bytes", 4 * MIN_LARGE_BYTES as u64)
+        .set_parameter("Gateway.large_commit_bytes", 4 * MIN_RESERVED_BYTES as u64)
         .add_request("gateway", create_large_commit(5, &[0]));
     let reserved = create_reserving_store("reserved-transactions")
         .add_request("gateway", create_large_commit(2, &[1, 0]));
@@ -30,9 +30,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
             create_nodes("reservation-without-sequencer", 1),
             [create_large_commit(1, &[0])],
         )
-        .set_parameter("large_commit_bytes", 1)
+        .set_parameter("Gateway.large_commit_bytes", 2 * MIN_RESERVED_BYTES as u64)
+        .set_parameter("Shard.large_commit_bytes", 1)
         .add_request("gateway", create_large_commit(2, &[0]))
         .limit_starts("probe", 2)
+        .limit_starts("advance_probe", 1)
         .limit_timeouts_in("probe_sequencer", 2)
         .limit_timeouts_in("reserve_bytes", 1)
         .limit_timeouts_in("await_bytes", 1)
@@ -46,11 +48,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
     ]
 }
 
-/// Each write has `MIN_LARGE_BYTES`, with its key.
+/// Each write has `MIN_RESERVED_BYTES`, with its key.
 fn create_large_commit(request_id: u64, shard_indices: &[usize]) -> commit::Request {
     let mut request = create_commit(request_id, &[], shard_indices);
     for write in &mut request.writes {
-        write.value = Some(vec![b'v'; MIN_LARGE_BYTES - write.key.len()].into());
+        write.value = Some(vec![b'v'; MIN_RESERVED_BYTES - write.key.len()].into());
     }
     request
 }
@@ -59,7 +61,8 @@ fn create_large_commit(request_id: u64, shard_indices: &[usize]) -> commit::Requ
 /// because the main search gives all nodes the same boot nonce.
 fn create_reserving_store(name: &str) -> Scenario {
     create_plain_store(name, 1, 1)
-        .set_parameter("large_commit_bytes", 1)
+        .set_parameter("Gateway.large_commit_bytes", 2 * MIN_RESERVED_BYTES as u64)
+        .set_parameter("Shard.large_commit_bytes", 1)
         .add_request("gateway", create_large_commit(1, &[0, 1]))
 }
 

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     Gateway, Key, LeaseResponse, Storage, acquire_lease, assign_leases, commit, get_lease,
-    get_lease_key, nodes, read, release_lease, renew_lease,
+    get_lease_key, hand_off_lease, nodes, read, release_lease, renew_lease,
 };
 use lease::Grantor;
 use pavane::checker::prelude::*;
@@ -24,7 +24,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         list_commit_scenarios(),
         list_lease_scenarios(),
     ];
-    groups.into_iter().flatten().collect()
+    // They are small, but each of their mutations takes a build.
+    let scenarios = groups.into_iter().flatten();
+    Vec::from_iter(scenarios.map(|scenario| scenario.set_suite(Suite::Nightly)))
 }
 
 /// The clients have no model, since the requests of the setup may stay unanswered.
@@ -208,7 +210,7 @@ fn list_renewal_scenarios() -> Vec<Scenario> {
         .set_parameter("timeout_limit", 2)
         .add_request("gateway", create_acquisition(1))
         .add_request("gateway", create_renewal())
-        .limit_timeouts_in("renew", 3);
+        .limit_timeouts_in("renew", 4);
     vec![
         create_nodes("renewal-without-slice", 1)
             .add_client(holder)
@@ -268,18 +270,33 @@ fn list_renewal_scenarios() -> Vec<Scenario> {
 }
 
 fn list_commit_scenarios() -> Vec<Scenario> {
+    let create_fenced_write = |request_id, shard_indices| {
+        let mut commit = create_commit(request_id, &[0], shard_indices);
+        commit.writes[0].key = format_name(1);
+        commit
+    };
     vec![
         // The put waits for the transaction, and reserves the key of the last commit's condition.
         add_waiting(
             create_nodes("commit-behind-reservation", 1),
-            [create_commit(1, &[0], &[1]), create_commit(2, &[], &[0])],
+            [create_fenced_write(1, &[0, 1]), create_commit(2, &[], &[0])],
         )
-        .add_request("gateway", create_commit(3, &[0], &[0]))
+        .add_request("gateway", create_fenced_write(3, &[0]))
         .expect_node("both commits wait", |node| {
-            // Each of their three conditions and writes counts 64 bytes more than it has.
+            // The condition and the two writes each count 64 bytes more than they have.
             node.get_role::<Participant>()
                 .is_some_and(|shard| shard.waiting_bytes > 3 * 64)
         }),
+        create_plain_store("full-of-unordered-entries", 1, 1)
+            .set_parameter("unordered_bytes_limit", 1)
+            .add_request("gateway", create_commit(1, &[], &[0]))
+            .add_request("gateway", create_commit(2, &[], &[0]))
+            .limit_starts("expire_inbox", 1)
+            .add_node_invariant("one entry at most has no position", |node| {
+                node.get_role::<Participant>().is_none_or(|shard| {
+                    shard.counters.progress.count <= shard.source.applied.count + 1
+                })
+            }),
         create_nodes("retry-of-expired-transaction", 1)
             .set_parameter("busy_limit", 2)
             .add_request("gateway", create_commit(1, &[], &[0, 1]))
@@ -371,6 +388,27 @@ fn list_lease_scenarios() -> Vec<Scenario> {
                 node.get_role::<Storage>()
                     .is_some_and(|storage| storage.holder.counters.loss_count == 2)
             }),
+        add_waiting(
+            create_nodes("renewal-during-handoff", 1).add_setup(Setup::exclude("restart_timers")),
+            [create_acquisition(1)],
+        )
+        .add_setup(Setup::request(
+            "gateway",
+            hand_off_lease::Request {
+                client_id: "holder".into(),
+                request_id: 2,
+                name: format_name(1),
+                token: FIRST_TOKEN,
+                holder: "successor".into(),
+                ttl_ms: 1000,
+            },
+        ))
+        .limit_starts("restart_timers", 0)
+        .add_request("gateway", create_renewal())
+        .expect_node("the previous token starts the timer", |node| {
+            node.get_role::<Grantor>()
+                .is_some_and(|grantor| grantor.expiry_timers.count_keys() > 0)
+        }),
         create_holder("slow-acquisition", 1)
             .set_parameter("coordinator_limit", 1)
             .limit_starts("rotate_lease", 1)

@@ -76,3 +76,53 @@ fn large_transactions_for_a_stopped_shard_end_in_time_and_block_no_other_shard()
     }
     assert!(cluster.now < deadline, "{:?}", cluster.now);
 }
+
+/// With 64 shards, the probes are 4 s apart.
+#[test]
+fn large_transactions_for_a_stopped_shard_delay_no_put_and_hasten_the_probes() {
+    let mut cluster = Cluster::start_with_shards(0, &[], 64);
+    let keys = [0, 1, 2].map(|index| {
+        let mut keys = (0..).map(|number| format!("key{number}"));
+        keys.find(|key| metastore::compute_shard_index(key.as_bytes(), 64) == index)
+            .unwrap()
+    });
+    let value = "x".repeat(1_000_000);
+    let create_commit = |request_id, indices: [usize; 2]| {
+        create_put(
+            request_id,
+            &indices.map(|index| (keys[index].as_str(), value.as_str())),
+        )
+    };
+    cluster.isolated_nodes = vec![1];
+    for request_id in 0..20 {
+        cluster.run_tick();
+        cluster.send_request(&create_commit(request_id, [0, 1]));
+    }
+    for (request_id, indices, max_duration) in [(20, [0, 0], SECOND / 10), (21, [0, 2], 4 * SECOND)]
+    {
+        let start_time = cluster.now;
+        cluster.call(&create_commit(request_id, indices)).unwrap();
+        let duration = cluster.now - start_time;
+        assert!(duration < max_duration, "{indices:?} took {duration:?}");
+    }
+}
+
+#[test]
+fn one_of_many_gateways_gets_the_capacity_of_a_slow_shard() {
+    let mut cluster = Cluster::start_with_gateways(0, &[], 10);
+    cluster.machines[1].sync_latency = SECOND / 10;
+    let (keys, value) = (
+        [0, 1].map(|index| find_key("key", index)),
+        "x".repeat(150_000),
+    );
+    let tokens = Vec::from_iter((0..180).map(|request_id| {
+        cluster.run_for(SECOND / 60);
+        let commit = create_put(request_id, &[(&keys[0], &value), (&keys[1], &value)]);
+        Simulation::send_request(&mut cluster, GATEWAYS[0], &commit)
+    }));
+    cluster.run_for(SECOND);
+    let results = tokens
+        .iter()
+        .filter_map(|token| cluster.responses.get(token));
+    assert_eq!(results.flatten().count(), 180);
+}

@@ -128,3 +128,49 @@ fn the_renewals_of_storage_nodes_are_confirmed_by_shards_that_lack_the_cuts() {
     let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
     assert!(statistics.renewal_count >= 5, "{statistics:?}");
 }
+
+#[test]
+fn a_lease_outlasts_an_outage_that_interrupts_its_handoff() {
+    let mut cluster = Cluster::start(0, &[]);
+    let assignment = assign_leases::Request {
+        names: Vec::from_iter((0..30).map(|index| format!("lease{index}").into())),
+        ttl_ms: 4000,
+        handoff_interval_ms: Some(2000),
+        generation: None,
+    };
+    cluster.call(&assignment).unwrap();
+    for (isolated_nodes, seconds) in [(vec![], 1), (vec![SEQUENCER], 12), (vec![], 6)] {
+        cluster.isolated_nodes = isolated_nodes;
+        cluster.run_for(Duration::from_secs(seconds));
+    }
+    let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+    assert_eq!(
+        (statistics.acquisition_count, statistics.loss_count),
+        (30, 0)
+    );
+}
+
+#[test]
+fn a_shard_holds_a_bounded_number_of_bytes_without_positions() {
+    let mut cluster = Cluster::start(0, &[("timeout_limit", 1)]);
+    // The later restart is then a failover.
+    cluster.machines[0].recovery.id = RecoveryId::hash_parts(&0);
+    cluster.restart_node(0);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.isolated_nodes = vec![SEQUENCER];
+    let value = "x".repeat(1_000_000);
+    let create_commit = |request_id| {
+        let key = find_key(&format!("key{request_id}/"), 0);
+        create_put(request_id, &[(key.as_str(), value.as_str()); 4])
+    };
+    for request_id in 0..40 {
+        cluster.call(&create_commit(request_id)).unwrap_err();
+        if request_id == 20 {
+            cluster.restart_node(0);
+        }
+    }
+    assert_eq!(cluster.get_node(0).list_gauges()["keys"], 34);
+    cluster.isolated_nodes.clear();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.call(&create_commit(40)).unwrap();
+}

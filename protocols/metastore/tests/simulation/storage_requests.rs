@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT, STORAGE_NODES};
 use metastore::{
-    assign_leases, get_assignment_generation, get_holder_statistics, get_lease,
+    acquire_lease, assign_leases, get_assignment_generation, get_holder_statistics, get_lease,
     release_assigned_leases,
 };
 use pavane::{Call, RefusalKind};
@@ -140,4 +140,55 @@ fn a_lease_whose_grant_arrives_after_its_missing_policy_is_released_at_once() {
     cluster.run_for(SECOND / 2);
     let count_keys = |index| cluster.get_node(index).list_gauges()["keys"];
     assert_eq!((0..SHARD_COUNT).map(count_keys).sum::<u64>(), 0);
+}
+
+#[test]
+fn a_failed_release_cancels_no_later_assignment() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.call(&create_assignment("first", None)).unwrap();
+    cluster.run_for(SECOND);
+    cluster.isolated_nodes = vec![0, SEQUENCER];
+    (cluster.call(&release_assigned_leases::Request { generation: None })).unwrap_err();
+
+    // The gateway reads the shard that has missed the release, and the second node reads another.
+    cluster.isolated_nodes = Vec::from_iter(1..SHARD_COUNT);
+    let mut assignment = create_assignment("first", None);
+    assignment.names.push("second".into());
+    cluster.call(&assignment).unwrap();
+    cluster.isolated_nodes = vec![0];
+    cluster.run_for(SECOND / 10);
+    cluster.isolated_nodes.clear();
+    cluster.run_for(5 * SECOND);
+    assert!(is_held(&mut cluster, "second"));
+}
+
+#[test]
+fn an_acquisition_is_repeated_soon_if_the_read_after_its_conflict_is_lost() {
+    let mut cluster = Cluster::start(0, &[]);
+    let acquisition = acquire_lease::Request {
+        client_id: "client".into(),
+        request_id: 1,
+        name: "lease".into(),
+        holder: "holder".into(),
+        ttl_ms: 1000,
+    };
+    cluster.call(&acquisition).unwrap();
+    let assignment = assign_leases::Request {
+        ttl_ms: 600_000,
+        ..create_assignment("lease", None)
+    };
+    cluster.call(&assignment).unwrap();
+    // The node receives the generations and the conflict.
+    let mut answer_count = 0;
+    while answer_count < 2 {
+        cluster.run_tick();
+        let answers = cluster.take_messages(|_, receiver| receiver == STORAGE_NODES[0]);
+        answer_count += answers.len();
+        cluster.deliver_messages(answers);
+    }
+    cluster.isolated_nodes = vec![STORAGE_NODES[0]];
+    cluster.run_for(SECOND);
+    cluster.isolated_nodes.clear();
+    cluster.run_for(3 * SECOND);
+    assert!(is_held(&mut cluster, "lease"));
 }

@@ -10,6 +10,6 @@
 the first start; a model that wrote none of it found both. A change of `tls` uses the same check.
 Another directory on the same host cannot see that lock, and still refuses.
 
-**Tests.** `address_changes_while_another_program_has_the_port` in `stale_manifests.rs` failed before.
+**Tests.** `address_changes_while_another_program_has_the_port` and `port_changes_if_another_program_has_it_at_the_first_start` in `stale_manifests.rs` failed before.
 
 **Cost.** None.

@@ -265,3 +265,23 @@ fn moves_that_a_restore_has_discarded_are_not_repeated() {
     machines.run_pavane(OPERATOR, "status --wait");
     machines.verify_keys();
 }
+
+#[test]
+fn port_changes_if_another_program_has_it_at_the_first_start() {
+    let cluster = Cluster::create_empty();
+    let listener = TcpListener::bind("127.0.0.2:0").unwrap();
+    let groups = GROUPS.replace("replicas = 5", "replicas = 1");
+    let format_topology = |port: u16| {
+        format!(
+            "machine = [{{ name = 'a', host = '127.0.0.2', first_port = {port} }}]\ngroup = [{groups}]"
+        )
+    };
+    expect_success(run_init(
+        &cluster,
+        &format_topology(listener.local_addr().unwrap().port()),
+    ));
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    let output = cluster.create_pavane_command(&["up"]).output().unwrap();
+    crate::processes::assert_failure(output, "the port is in use");
+    expect_success(run_init(&cluster, &format_topology(2000)));
+}

@@ -74,6 +74,9 @@ pub struct NodeReport {
     /// Whether it does not answer, has no recorded process, and would start from this directory.
     #[serde(skip)]
     is_startable: bool,
+    /// Whether the first start in this directory has failed, and no group is known to have served.
+    #[serde(skip)]
+    is_unstarted: bool,
 }
 
 impl NodeReport {
@@ -104,6 +107,7 @@ impl NodeReport {
             has_tls_error: false,
             is_absent: false,
             is_startable: false,
+            is_unstarted: false,
         }
     }
 
@@ -159,7 +163,7 @@ impl NodeReport {
     /// Whether `node` has a process, which may be paused. On this host, only a closed or missing port, or its
     /// unlocked directory, shows that it has none.
     pub fn has_process(&self, node: &NodeEntry) -> bool {
-        let may_listen = !self.is_absent && node.address != node.get_host();
+        let may_listen = !self.is_absent && !self.is_unstarted && node.address != node.get_host();
         let is_unlocked = || match File::open(&self.data_directory) {
             Ok(file) => matches!(is_locked(&file), Ok(false)),
             // Only a start in this directory creates the log file.
@@ -259,6 +263,9 @@ impl<'a> StatusClient<'a> {
 
     pub fn query_nodes(&self, nodes: &[&NodeEntry]) -> Result<Vec<NodeReport>> {
         let mut pending = Vec::new();
+        let is_unstarted = self.cluster.manifest.bootstrapped_groups.is_empty()
+            && std::fs::read_dir(self.cluster.get_pid_directory())
+                .is_ok_and(|mut entries| entries.next().is_none());
         for node in nodes {
             let lookup = self.cluster.look_up_process(node)?;
             let (state, pid) = match &lookup {
@@ -276,7 +283,8 @@ impl<'a> StatusClient<'a> {
                 self.runtime
                     .spawn(async move { query_status(&config, &address).await })
             });
-            let report = NodeReport::new(self.cluster, node, state, pid);
+            let mut report = NodeReport::new(self.cluster, node, state, pid);
+            report.is_unstarted = is_unstarted;
             pending.push((report, query, is_startable));
         }
         let mut reports = Vec::new();

@@ -246,3 +246,19 @@ These remain unexplained:
 | `metastore` | `describe_schema` | The schema of a log page omits its entries |
 | `shard-store` | `get_due_phase` | A pass writes the entries of another phase |
 | `shard-store` | `push_back`, `rehash_elements` | Outcomes are rehashed never, or in other steps |
+
+## The survivors of the log and the sequencer
+
+The machine had a load average above 100, so the limit of 2 s cut off 34 of the log's 75 scenarios. Of 12 survivors that ran again without it, 6 were caught. Its figure is therefore too low.
+One mutant of the sequencer that had been labelled harmless is now caught.
+
+| Crate | Unexplained | Why no scenario catches them |
+|---|---|---|
+| `replicated-log` | `supply_entries` (3), `apply_entry_bytes` (3), `schedule_full_batch`, `DiskReport::join` | The role of its scenarios reads no old entries, and has few |
+| `replicated-log` | `pull_chunk`, `add_chunk`, `end_pull`, `has_current_entry`, `observe_term` | The search is incomplete |
+| `replicated-log` | `report_status` (2), `handle_divergence`, `begin_grace_period`, `may_lead_soon` | No view shows a status or a deadline |
+| `replicated-log` | `allows_recovery` | A simulation test catches it |
+| `replicated-log` | `add_status`, `update_backoff`, `can_serve_pull`, `store_chunks`, `pull_from_candidate`, `observe_leader`, `grant_pre_vote`, `contradicts`, `contradicts_append`, `compare_append`, `replaces_absent_entry`, `discard_log` (2), `create_disk_report`, `can_recover`, `inspect_restore` | Not established |
+| `sequencer` | `cover_answer` (3), `begin_recovery`, `set_lost` | No view shows a watermark, a status or an interruption |
+| `sequencer` | `open_session` (2); `list_slices` (2) | The search is incomplete; the bound needs 16,384 slices |
+| `sequencer` | `compare_claim`, `find_session`, `watch_sequencer`, `restore_transactions` | Not established |

@@ -138,6 +138,22 @@ pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_recorded_recovery(),
         create_dropped_terms(),
+        // The source can lack the entries between its last one and a buffered append.
+        create_scenario(
+            "gap-before-backlog",
+            3,
+            Bounds {
+                writes: 3,
+                heartbeats: 1,
+                catch_ups: 1,
+                ..NONE
+            },
+        )
+        .set_parameter("catch_up_buffer_bytes", 1 << 20)
+        .add_node_invariant(
+            "each entry is stored at its own index",
+            test_replica(|replica| *replica.log_end == replica.get_last()),
+        ),
         create_scenario(
             "pull-retry",
             2,

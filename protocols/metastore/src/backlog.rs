@@ -26,7 +26,7 @@ const BYTE_LIMIT: usize = 256 << 20;
 /// The part of it that only the requests which need no sequencer may take.
 const RESERVED_BYTES: usize = 2 << 20;
 /// The part that `assign_leases` may take.
-const MAX_ASSIGNMENT_BYTES: usize = BYTE_LIMIT / 4;
+pub(crate) const MAX_ASSIGNMENT_BYTES: usize = BYTE_LIMIT / 4;
 /// The bytes of reads and lease requests count this many times, which gives a shard a quarter of the free ones.
 const READ_BYTE_FACTOR: usize = 32;
 /// A request that avoids one of the full shards is admitted while this fraction of the capacity is free. The
@@ -407,7 +407,7 @@ impl Gateway {
     /// Counts an `assign_leases` of `byte_count` bytes in `assignment_bytes`, or refuses it.
     pub(crate) fn admit_assignment(&mut self, byte_count: usize) -> Result<(), Refusal> {
         verify_free_bytes(byte_count, self.count_free_bytes())?;
-        if self.assignment_bytes + byte_count > MAX_ASSIGNMENT_BYTES {
+        if self.assignment_bytes + byte_count > self.max_assignment_bytes {
             let message = format!(
                 "assignments of {} bytes wait for the storage nodes",
                 self.assignment_bytes

@@ -126,6 +126,8 @@ choreography! {
         parameter instance_limit: usize = 3 << 16,
         /// The same for scans and for log reads, whose responses can be large.
         parameter page_limit: usize = 1024,
+        /// The limit of `assignment_bytes`.
+        parameter max_assignment_bytes: usize = backlog::MAX_ASSIGNMENT_BYTES,
         /// The size of the large commits that it runs at one shard.
         parameter large_commit_bytes: usize = LARGE_COMMIT_BYTES,
         /// The items of a scan's first pass. A scan that finds more waits for a second one.

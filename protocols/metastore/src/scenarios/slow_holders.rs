@@ -1,11 +1,13 @@
 //! Storage nodes whose transfers overlap with other work, or outlast their timeouts.
 
 use super::{add_plain_nodes, create_commit, create_scenario};
-use crate::{Key, Shard, Storage, assign_leases, get_lease_key, nodes};
+use crate::{Gateway, Key, Shard, Storage, assign_leases, get_lease_key, nodes};
 use pavane::checker::prelude::*;
 
 /// Two leases on one shard.
 const NAMES: [&str; 2] = ["{disk}0", "{disk}1"];
+/// What one of them adds to `assignment_bytes`.
+const NAME_BYTES: usize = NAMES[0].len() + 4;
 const RESPONSIBILITY: &str = "some node is responsible for the lease";
 
 pub fn list_scenarios() -> Vec<Scenario> {
@@ -52,6 +54,18 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     .all(|(left, right)| left.is_none() || right.is_none() || left == right)
             },
         ),
+        create_holders(
+            "refused-assignment",
+            1,
+            create_assignment(&NAMES[..1], None),
+        )
+        .set_parameter("max_assignment_bytes", NAME_BYTES)
+        .add_request("gateway", create_assignment(&NAMES[..1], None))
+        .add_request("gateway", create_assignment(&NAMES[1..], None))
+        .add_node_invariant("one assignment runs at a time", |node| {
+            node.get_role::<Gateway>()
+                .is_none_or(|gateway| gateway.assignment_bytes <= NAME_BYTES)
+        }),
         create_handoff("unconfirmed-policy").limit_timeouts_in("pass_policy", 3),
         create_handoff("assignment-during-handoff")
             .add_request("gateway", create_assignment(&NAMES[..1], Some(1000)))

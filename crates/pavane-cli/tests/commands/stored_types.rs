@@ -134,7 +134,7 @@ fn replicas_read_the_entries_of_other_builds_and_suspend_an_instance_together() 
     .unwrap();
     fs::write(
         project.directory.join("topologies/local.toml"),
-        "[parameters]\ndrop_unknown_fields = true\n[[group]]\nkind = 'shard'\nreplicas = 3\n",
+        "[[group]]\nkind = 'shard'\nreplicas = 3\n",
     )
     .unwrap();
     let run_cluster =
@@ -168,17 +168,27 @@ fn replicas_read_the_entries_of_other_builds_and_suspend_an_instance_together() 
         assert_eq!(list_pairs(), Value::from_iter(expected));
     }
 
-    // An old leader would discard an added field.
+    // An old leader would refuse an added field, or discard it.
     let added_field = "durable last_id: Cell<u64>, durable pairs";
-    project.replace_text("src/lib.rs", "durable pairs", added_field);
-    let output = project.run_pavane(
-        "cluster init --topology topologies/local.toml --data-dir data",
-        2,
-    );
-    assert_contains(
-        &output.stderr,
-        "cannot read the new type of `Shard.last_id`",
-    );
+    let assert_field_refused = || {
+        project.replace_text("src/lib.rs", "durable pairs", added_field);
+        let output = project.run_pavane(
+            "cluster init --topology topologies/local.toml --data-dir data",
+            2,
+        );
+        assert_contains(
+            &output.stderr,
+            "cannot read the new type of `Shard.last_id`",
+        );
+    };
+    assert_field_refused();
+    run_cluster("down");
+    project.replace_text("src/lib.rs", added_field, "durable pairs");
+    let parameters = "[parameters]\ndrop_unknown_fields = true\n[[group]]";
+    project.replace_text("topologies/local.toml", "[[group]]", parameters);
+    project.run_pavane(UP, 0);
+    assert_field_refused();
+    project.replace_text("topologies/local.toml", parameters, "[[group]]");
 
     run_cluster("down");
     project.replace_text(

@@ -40,6 +40,7 @@ functions of other crates were known to be missed. The search now covers them:
 | `==`, `Drop` and other calls without a name | As the methods of other crates' traits, for each type of a variable, a signature or a used field, at any depth | Mapping each operator to its method: `contains` and `sort` call them too |
 | `let commit = a.(CODE);` after a wait | Like a statement that reads a variable. It had none, and was not hashed | |
 | The blocks of two names, exchanged. A third model showed a stored transfer that lost money | In their order. Their hashes were added | |
+| An `impl` in place of a derive, the cast of a field, and a trait that another module imports. A fourth model showed each | Each type has a hash of which derivable methods it defines. A cast or an import counts for the whole search | |
 
 **What no check decides.** Whether two builds give a value the same meaning is the equivalence of programs, so some harmless edits are refused.
 The only test that misses nothing is that of the whole executable, which is rejected above. These remain:

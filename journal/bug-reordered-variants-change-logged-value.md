@@ -9,7 +9,7 @@
 **Fix.** A role refuses to start if it has replayed unverified changes with reordered fields or variants. A graceful stop of the previous build avoids that, and
 `#[compatible_edit]` declares that the order is irrelevant. Converting the value back to test its checksum was rejected: the encoding of a set needs the former `Ord`.
 
-**Siblings.** The fingerprint of a stored frame has that order already. [A table's checkpoint](bug-key-order-edit-loses-rows.md) starts again with new types.
+**Siblings.** A second model showed the same for a widened integer and `wrapping_add`, which is now refused too. A `migrate_from` declares the new meaning itself. The fingerprint of a stored frame has that order already. [A table's checkpoint](bug-key-order-edit-loses-rows.md) starts again with new types.
 
 **Tests.** `crates/pavane/tests/language/logged_orders.rs`. An earlier form of its first test failed before the fix.
 

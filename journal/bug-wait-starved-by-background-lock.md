@@ -8,9 +8,9 @@
 
 **Fix.** If a step has run since, the `bool` conditions are also evaluated before the frames after a `yield`, and before and between triggers. The oldest wait goes first.
 
-**Siblings.** The guard of a trigger could starve behind an earlier trigger, a wait or a `yield`. One round in about 32 now begins its triggers at a pseudorandom
+**Siblings.** A second model showed that a `Signal` still starved, so notified frames run at those points too. The guard of a trigger could starve behind an earlier trigger, a wait or a `yield`. One round in about 32 now begins its triggers at a pseudorandom
 index, directly after the timeouts, and postpones those frames. Varying every round was rejected, since protocols batch their work by the usual order.
 
-**Tests.** The three in `crates/pavane/tests/language/fairness.rs`, which failed before the fix.
+**Tests.** `crates/pavane/tests/language/fairness.rs`, whose first three failed before the fix.
 
-**Cost.** A busy round evaluates each `bool` condition several times. A `Signal` is not affected.
+**Cost.** A busy round evaluates each `bool` condition several times.

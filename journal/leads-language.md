@@ -21,3 +21,8 @@ Each was suspected by reading, by a model that wrote none of the code.
 | A deposed leader runs steps on old state | It cannot know of its successor without a majority round, and each output waits for one. Only a failed `assert` is visible, and that loses no data. |
 | Only the structure of a stored type counts | Two meanings of one structure have the same bytes. |
 | Some edits of [code that reads stored values](bug-function-outside-block.md) are not noticed | See there. |
+| A volatile frame can stop anywhere, names overtake each other, and a responder outside its role can be refused | Each ends at worst as `Unknown`, which is no wrong answer. |
+| A paused sender or the collector can wait for a dead node | It [costs time and memory](bug-quorum-loop.md), and loses nothing. |
+| `abandon` and `discard` leave a procedure undone | Only the operator selects them, for a step that [panics at each attempt](suspended-instances.md). |
+| The deduplication table never drops a row | Dropping one [could lose a message](durable-flow-control.md). |
+| An edit in the deployment that leaves 0.1.0 or 0.2.0 can pass | It is [refused](bug-legacy-field-types.md) unless no source is newer than the old build, or the crate declares it. The data has no other evidence. |

@@ -137,7 +137,7 @@ fn add_cast_references(owner: &str, references: &mut References) {
     if references.contains(&(Prefix::Nothing, "as".to_owned())) {
         let names = (references.iter().map(|(_, name)| name.as_str()))
             .chain(owner.split(|character: char| !character.is_alphanumeric()))
-            .filter(|name| name.starts_with(char::is_uppercase));
+            .filter(|name| name.starts_with(char::is_uppercase) && !name.ends_with(" as"));
         references.extend(Vec::from_iter(
             names.map(|name| (Prefix::Path, format!("{name} as"))),
         ));
@@ -277,7 +277,7 @@ impl CrateIndex {
             }) => self.add_constant(module, "", ident, ty, expr),
             Item::Macro(item) => self.add_macro(module, item),
             Item::Use(item) => {
-                self.dependencies.add_imports(module, None, &item.tree);
+                self.dependencies.add_imports(None, &item.tree);
                 self.add_imports(module, &[], &item.tree)
             }
             Item::Enum(item) => self.add_discriminants(module, item),
@@ -511,12 +511,26 @@ impl CrateIndex {
                     references.extend(own.map(|reference| (item.module, reference)));
                 }
             }
+            if references.is_empty() {
+                // The operand of a cast may be a field or a result, of any reached type.
+                let mut casts = References::from_iter(resolved.iter().map(|pair| pair.1.clone()));
+                add_cast_references("", &mut casts);
+                let casts = casts
+                    .into_iter()
+                    .filter(|reference| reference.1.ends_with(" as"));
+                let casts = casts.map(|reference| (FOREIGN_MODULE, reference));
+                references.extend(casts.filter(|pair| !resolved.contains(pair)));
+            }
             let Some((module, reference)) = references.pop() else {
                 break;
             };
             if resolved.insert((module, reference.clone())) {
                 items.extend(self.resolve_reference(module, &reference));
                 items.extend(self.list_implicit_methods(module, &reference));
+                let hash = self.hash_derivable_methods(module, &reference);
+                search.items.extend(
+                    hash.map(|hash| (format!("traits of {}", reference.1), String::new(), 0, hash)),
+                );
                 references.extend(self.types.list_inner_references(module, &reference));
             }
         }

@@ -52,8 +52,8 @@ define_settings! {
     frame_limit: usize = 1 << 20, 1 << 20;
     /// The number of buffered messages of a durable frame above which their senders pause.
     mailbox_limit: usize = DEFAULT_MAILBOX_LIMIT, DEFAULT_MAILBOX_LIMIT;
-    /// The number of buffered messages of a volatile frame at which it drops further ones.
-    volatile_mailbox_limit: usize = 1 << 14, 1 << 14;
+    /// The bytes of the buffered messages of a volatile frame at which it drops further ones.
+    volatile_mailbox_bytes: usize = 1 << 30, 1 << 30;
     /// The number of unacknowledged messages of a durable frame at which it pauses.
     unacknowledged_limit: usize = 1 << 14, 1 << 14;
     /// Whether stored fields and roles that this build lacks are discarded instead of refused.

@@ -17,7 +17,6 @@ pub(super) enum Source {
 
 /// One leaf of a `use` item.
 struct Import {
-    module: usize,
     /// The first identifier of the path.
     root: String,
     /// `None` for a glob.
@@ -105,13 +104,13 @@ impl Dependencies {
     }
 
     /// Adds the leaves of `tree`, whose path starts with `root` unless the tree is a whole `use` item.
-    pub fn add_imports(&mut self, module: usize, root: Option<&syn::Ident>, tree: &UseTree) {
+    pub fn add_imports(&mut self, root: Option<&syn::Ident>, tree: &UseTree) {
         let (root, name) = match tree {
             UseTree::Path(path) => {
-                return self.add_imports(module, root.or(Some(&path.ident)), &path.tree);
+                return self.add_imports(root.or(Some(&path.ident)), &path.tree);
             }
             UseTree::Group(group) => {
-                return (group.items.iter()).for_each(|tree| self.add_imports(module, root, tree));
+                return (group.items.iter()).for_each(|tree| self.add_imports(root, tree));
             }
             UseTree::Name(leaf) => (root, Some(&leaf.ident)),
             UseTree::Rename(leaf) => (root.or(Some(&leaf.ident)), Some(&leaf.rename)),
@@ -120,7 +119,6 @@ impl Dependencies {
         // `self` imports a module whose name the leaf lacks.
         let name = name.filter(|&name| name != "self").map(ToString::to_string);
         self.imports.extend(root.map(|root| Import {
-            module,
             root: root.to_string(),
             name,
         }));
@@ -133,19 +131,14 @@ impl Dependencies {
     ) -> impl Iterator<Item = &'a (String, Source)> {
         self.sources.iter().filter(move |(name, source)| {
             let imports = Vec::from_iter(self.imports.iter().filter(|import| import.root == *name));
-            references
-                .iter()
-                .any(|(module, (prefix, ident))| match prefix {
-                    Prefix::PathStart => ident == name,
-                    Prefix::Nothing | Prefix::Path => (imports.iter())
-                        .any(|import| import.name.as_ref().is_none_or(|name| name == ident)),
-                    // The import may be a trait. Only the sources show which methods that has.
-                    Prefix::Receiver => {
-                        matches!(source, Source::Path(_))
-                            && imports.iter().any(|import| import.module == *module)
-                    }
-                    Prefix::Field => false,
-                })
+            references.iter().any(|(_, (prefix, ident))| match prefix {
+                Prefix::PathStart => ident == name,
+                Prefix::Nothing | Prefix::Path => (imports.iter())
+                    .any(|import| import.name.as_ref().is_none_or(|name| name == ident)),
+                // The import may be a trait. Only the sources show which methods that has.
+                Prefix::Receiver => matches!(source, Source::Path(_)) && !imports.is_empty(),
+                Prefix::Field => false,
+            })
         })
     }
 }

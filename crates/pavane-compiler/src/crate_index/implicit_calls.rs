@@ -23,6 +23,15 @@ const EXEMPT_TRAITS: [&str; 9] = [
     "Serialize",
 ];
 
+const DERIVABLE_METHODS: [&str; 6] = [
+    "::clone",
+    "::cmp",
+    "::default",
+    "::eq",
+    "::hash",
+    "::partial_cmp",
+];
+
 /// A type, or a field of a role.
 struct Container {
     module: usize,
@@ -191,6 +200,33 @@ impl Types {
 }
 
 impl CrateIndex {
+    /// If `reference` is a type, hashes which of its derivable methods are written by hand. A derived one has
+    /// no definition with which another build could compare its own.
+    pub(super) fn hash_derivable_methods(
+        &self,
+        module: usize,
+        reference: &Reference,
+    ) -> Option<u64> {
+        self.types
+            .list_containers(module, reference)
+            .first()
+            .filter(|_| reference.0 != Prefix::Field)?;
+        let names = self
+            .list_implicit_methods(module, reference)
+            .into_iter()
+            .map(|method| &method.name);
+        let names = names.filter(|name| {
+            DERIVABLE_METHODS
+                .iter()
+                .any(|suffix| name.ends_with(suffix))
+        });
+        Some(
+            names
+                .map(|name| xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
+                .fold(0, u64::wrapping_add),
+        )
+    }
+
     /// Lists the methods that another crate can call for a value of the type `reference`.
     pub(super) fn list_implicit_methods(
         &self,

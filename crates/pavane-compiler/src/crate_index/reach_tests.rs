@@ -83,6 +83,33 @@ fn a_cast_reaches_the_discriminants_of_an_enum() {
 }
 
 #[test]
+fn a_cast_field_a_replaced_derive_and_an_inherited_import_are_noticed() {
+    for (source, code) in [
+        (
+            "enum Vote { Yes = VALUE } choreography! { role A { vote: Cell<Vote> } }",
+            "*self.vote as u8",
+        ),
+        (
+            "struct Rank1; struct Rank2; impl Ord for RankVALUE { fn cmp() {} }",
+            "Rank2",
+        ),
+        ("mod imports; use imports::*;", "code.is_yes()"),
+    ] {
+        let files = [
+            ("app/Cargo.toml", "[dependencies]\ncodes.path = '../codes'"),
+            ("app/src/lib.rs", source),
+            ("app/src/imports.rs", "pub use codes::Code;"),
+            ("codes/Cargo.toml", ""),
+            (
+                "codes/src/lib.rs",
+                "impl Code for u8 { fn is_yes(self) { VALUE } }",
+            ),
+        ];
+        assert!(is_edit_noticed(code, &files), "{code}");
+    }
+}
+
+#[test]
 fn references_reach_into_path_dependencies() {
     let codes = "pub const COMMIT: u8 = base::FIRST; pub struct Decision(u8);
         impl Decision { pub const YES: u8 = VALUE; pub fn is_commit(&self) -> bool { self.0 == VALUE } }

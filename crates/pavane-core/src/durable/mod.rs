@@ -147,7 +147,7 @@ pub trait Durable: Value {
     }
 
     /// If the user's code has applied unverified changes to types whose fields or variants were
-    /// reordered, returns a hash of their new order.
+    /// reordered, or whose integers were widened, returns a hash of those changes.
     #[doc(hidden)]
     fn get_replay_reordering(&self) -> Option<u32> {
         None

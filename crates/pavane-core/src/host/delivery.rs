@@ -14,7 +14,7 @@ pub enum Rejection {
     #[error("this node does not lead its group")]
     NotLeader,
     /// The message would start an instance, and the role is past `backlog_bytes` or `frame_limit`. Or the
-    /// mailbox of its frame is at `volatile_mailbox_limit`.
+    /// mailbox of its frame is at `volatile_mailbox_bytes`.
     #[error("the role is overloaded")]
     Overloaded,
     /// The node has another version of the procedure.
@@ -62,7 +62,9 @@ impl Host {
 
     fn is_mailbox_full(&self, slot: usize) -> bool {
         let entry = &self.entries.slots[slot];
-        !entry.id.is_durable() && entry.list_mailbox().len() >= self.settings.volatile_mailbox_limit
+        let sizes = (entry.list_mailbox().iter())
+            .map(|message| size_of::<Message>() + message.payload.len());
+        !entry.id.is_durable() && sizes.sum::<usize>() >= self.settings.volatile_mailbox_bytes
     }
 
     /// Returns whether delivering `message` now would run a step. Its point is valid for `part`.

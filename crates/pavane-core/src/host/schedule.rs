@@ -146,10 +146,12 @@ impl Host {
         has_room
     }
 
-    /// Evaluates the `bool` conditions if a step may have made one true, before another makes it false again.
+    /// Evaluates the conditions that a step may have made true, before another makes them false again.
     fn poll_after_steps(&mut self, surroundings: &mut Surroundings) {
         if self.services.waiters.is_poll_due && !self.services.waiters.polled.is_empty() {
             self.poll_conditions(surroundings);
+        } else {
+            self.run_woken_frames(surroundings);
         }
     }
 

@@ -89,7 +89,8 @@ impl Conversion {
         (self.roots.get(type_index)).is_none_or(|&root| matches!(self.steps[root], Step::Copy(_)))
     }
 
-    /// Hashes the new order of the fields and variants whose order has changed, if there are any.
+    /// Hashes the new order of the fields and variants whose order has changed, and the widths of widened
+    /// integers, if there are any.
     pub(crate) fn hash_reordering(&self) -> Option<u32> {
         let mut orders = Vec::new();
         for step in &self.steps {
@@ -105,6 +106,11 @@ impl Conversion {
                         BTreeSet::from_iter(variants.iter().map(|variant| (variant.1, variant.0)));
                     Vec::from_iter(tags.into_iter().map(|(_, stored_tag)| stored_tag.into()))
                 }
+                &Step::WidenInteger {
+                    old_bytes,
+                    new_bytes,
+                    ..
+                } => vec![new_bytes, old_bytes],
                 _ => continue,
             };
             orders.extend((!order.is_sorted()).then_some(order));

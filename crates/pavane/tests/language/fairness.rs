@@ -3,6 +3,8 @@
 use crate::case::*;
 use crate::cluster::Cluster;
 
+const UNLOCKED: Signal = Signal::new("unlocked");
+
 choreography! {
     protocol Locks;
     role Store { is_locked: bool, has_trigger: bool, needs_write: bool, write_count: u32 }
@@ -38,8 +40,10 @@ choreography! {
     on condition lock at a: Store when (self.has_trigger) {
         a.{ self.is_locked = true; }
         sleep a.(DELAY);
-        a.{ self.is_locked = false; }
+        a.{ self.is_locked = false; context.notify(UNLOCKED); }
     }
+
+    on request wait_for_signal() at a: Store { wait a.(UNLOCKED.until(!self.is_locked)); }
 
     on request write(uses_guard: bool) at a: Store {
         if a.(uses_guard) { a.{ self.needs_write = true; } return; }
@@ -78,4 +82,14 @@ fn a_procedure_that_restarts_at_once_starves_no_wait_or_guard() {
 #[test]
 fn the_oldest_wait_is_evaluated_first() {
     assert_eq!(count_writes(lock_after_wait::Request {}, 2), [1, 1]);
+}
+
+#[test]
+fn a_procedure_that_restarts_at_once_starves_no_wait_for_a_signal() {
+    let mut cluster = Cluster::start(describe_system(), nodes::store(), 1);
+    cluster.send_request(0, enable_trigger::Request {});
+    cluster.send_request(0, wait_for_signal::Request {});
+    assert_eq!(cluster.responses.len(), 1);
+    cluster.run_for(DELAY * 3);
+    assert_eq!(cluster.responses.len(), 2);
 }

@@ -61,7 +61,7 @@ define_build!(extended {
     Backup
 });
 define_build!(reordered { Backup, Repair });
-define_build!(declared { Backup, Repair } #[compatible_edit("order in Queue.jobs", from = 0, to = 0x7abc0328)]);
+define_build!(declared { Backup, Repair } #[compatible_edit("types of Queue.jobs", from = 0, to = 0x7abc0328)]);
 
 fn take_job(is_stopped_gracefully: bool) -> Vec<Log> {
     let mut cluster = Cluster::start(original::describe_system(), original::nodes::queue(), 1);
@@ -78,7 +78,7 @@ fn take_job(is_stopped_gracefully: bool) -> Vec<Log> {
 #[test]
 fn changes_are_replayed_with_reordered_variants_only_after_a_declaration() {
     let error = reordered::count_repairs(take_job(false)).expect_err("the build must refuse");
-    let attribute = r#"("order in Queue.jobs", from = 0x00000000, to = 0x7abc0328)"#;
+    let attribute = r#"("types of Queue.jobs", from = 0x00000000, to = 0x7abc0328)"#;
     assert!(error.to_string().contains(attribute), "{error}");
     assert_eq!(declared::count_repairs(take_job(false)).unwrap(), 500);
 }
@@ -88,4 +88,30 @@ fn a_graceful_stop_or_an_added_variant_needs_no_declaration() {
     assert_eq!(reordered::count_repairs(take_job(true)).unwrap(), 499);
     assert_eq!(extended::count_repairs(take_job(false)).unwrap(), 499);
     assert_eq!(original::count_repairs(take_job(false)).unwrap(), 499);
+}
+
+macro_rules! define_width {
+    ($name:ident, $integer:ty) => {
+        mod $name {
+            pavane::choreography! {
+                protocol Scheduling;
+                role Queue { durable jobs: pavane::Logged<super::Jobs<$integer>> }
+                node queue { Queue }
+
+                on request fill() at a: Queue { a.{ self.jobs.apply_change(Some(vec![(1, 1); 1_000])); } }
+            }
+        }
+    };
+}
+
+define_width!(narrow, u16);
+define_width!(wide, u32);
+
+#[test]
+fn changes_are_not_replayed_with_a_widened_integer() {
+    let mut cluster = Cluster::start(narrow::describe_system(), narrow::nodes::queue(), 1);
+    (0..2).for_each(|_| cluster.send_request(0, narrow::fill::Request {}));
+    let result = Cluster::recover(wide::describe_system(), wide::nodes::queue(), cluster.logs);
+    let error = result.err().expect("the build must refuse").to_string();
+    assert!(error.contains("types of Queue.jobs"), "{error}");
 }

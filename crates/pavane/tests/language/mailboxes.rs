@@ -1,7 +1,8 @@
-//! A volatile frame buffers a bounded number of messages.
+//! A volatile frame buffers a bounded number of bytes.
 
 use crate::case::*;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Log};
+use pavane::__private::{Message, ParameterValue, Parameters};
 
 choreography! {
     protocol Floods;
@@ -20,21 +21,37 @@ choreography! {
     }
 }
 
-/// The default of `Node.volatile_mailbox_limit`.
-const LIMIT: u32 = 16_384;
-
-#[test]
-fn a_blocked_volatile_frame_drops_the_messages_past_its_limit() {
-    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 2);
-    cluster.send_request(0, flood::Request { count: LIMIT + 10 });
+/// Returns how many of `count` messages a blocked frame has taken after its first turn, and in the end.
+fn count_messages(count: u32, parameters: Parameters) -> (u32, u32) {
+    let mut cluster = Cluster::recover_with_parameters(
+        describe_system(),
+        nodes::peer(),
+        vec![Log::new(); 2],
+        parameters,
+    )
+    .unwrap();
+    cluster.send_request(0, flood::Request { count });
     for message in std::mem::take(&mut cluster.in_flight) {
         _ = cluster.nodes[1].handle_message(message);
     }
     cluster.advance_time(DELAY);
     let get_count = |cluster: &mut Cluster| cluster.nodes[1].get_role::<Peer>().unwrap().value;
-    // Each of these steps reads the whole mailbox.
     let first_count = get_count(&mut cluster);
     (0..1_000).for_each(|_| cluster.advance_time(Duration::ZERO));
-    assert_eq!(get_count(&mut cluster), LIMIT);
+    (first_count, get_count(&mut cluster))
+}
+
+#[test]
+fn a_blocked_volatile_frame_drops_the_messages_past_its_limit() {
+    let limit = ParameterValue::Integer(100 * size_of::<Message>() as u64);
+    let parameters = Parameters([("Node.volatile_mailbox_bytes".into(), limit)].into());
+    assert_eq!(count_messages(200, parameters).1, 100);
+}
+
+#[test]
+fn a_long_stream_arrives_whole_over_several_turns() {
+    let (first_count, count) = count_messages(17_000, Parameters::default());
+    assert_eq!(count, 17_000);
+    // Each of these steps reads the whole mailbox.
     assert!(first_count < 1_000, "one turn took {first_count} messages");
 }

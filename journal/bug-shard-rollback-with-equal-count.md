@@ -8,12 +8,13 @@ and an acknowledged position held the other commit.
 **Cause.** Within one session the sequencer compared only counts. A failover forks the history inside a session, and a recovery from old disks can commit the discarded branch.
 
 **Fix.** A restore now [drops that entry](bug-restore-repeats-fencing-token.md), so the counts differ. An undetected rollback of the file systems still commits it. Each leader
-therefore stores its term before it sends anything, reports and slices carry that term, and the receiver stores the highest. A claim with a lower term is behind.
+therefore stores its term with its first entry or cut, reports and slices carry that term, and the receiver stores the highest. A claim with a lower term is behind.
 The replacing entry has a later term than every old disk with the replaced one as its last, so the test is exact once the other side has heard of it.
 
 | Rejected | Reason |
 |---|---|
 | Also compare the bytes of the entries | Two entries often have one size |
+| Store each term at once, as in the first version | The further entries multiplied the time of the store's scenarios with an election by five |
 | Count the starts of the role | Both branches can hold the same increment |
 
 **Sibling.** A rolled-back sequencer with an uncommitted cut passed in the same way. It has the same fix.
@@ -24,5 +25,4 @@ The replacing entry has a later term than every old disk with the replaced one a
 **Tests.** `protocols/metastore/tests/forked_rollbacks.rs` runs both on the replicated log; two of its tests failed before the fix. No scenario covers it: those of
 sessions run without the log, and so without terms.
 
-**Cost.** Each failover adds one small entry to its own group and to those that hear from it. Three stored values were added, which are 0 after an upgrade. A shard that
-loses a whole term with a report is refused, even if that term had no commit.
+**Cost.** Three stored values, which are 0 after an upgrade.

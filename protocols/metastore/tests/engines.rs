@@ -26,8 +26,6 @@ fn put_races_with_a_failover() {
         .add_nodes(nodes::sequencer(), 2)
         .add_nodes(nodes::gateway(), 1)
         .set_parameter("use_pre_vote", false)
-        // As in the scenarios of the store on the log. No disk is lost.
-        .set_parameter("trusts_disks", true)
         .limit_starts("catch_up", 0)
         .limit_starts("elect", 1)
         .limit_timeouts(0)

@@ -62,18 +62,32 @@ impl Sequencer {
             self.start_time_ms = recovery.start_time_ms;
             self.accepts_loss = recovery.accepts_loss;
         }
-        self.store_term(context);
         context.set_problem(self.get_health(context).into_problem());
     }
 
     /// Until the histories are compared, `term` remains that of the disks.
-    fn store_term(&mut self, context: &Context) {
+    pub(crate) fn store_terms(&mut self, context: &Context) {
         if let Some(term) = context.get_term()
             && self.is_serving()
             && !self.trusts_disks.0
+            && term != *self.term
         {
             self.term.set(term);
         }
+        if !self.source_terms.is_empty() {
+            self.sessions.records =
+                self.sessions
+                    .records
+                    .map_values(|source, record| SessionRecord {
+                        source_term: self.get_source_term(source),
+                        ..*record
+                    });
+            self.source_terms = MemberMap::default();
+        }
+    }
+
+    fn get_source_term(&self, source: Member) -> u64 {
+        (self.source_terms.get(source).copied()).unwrap_or(self.get_record(source).source_term)
     }
 
     /// Whether no source has a cut that the ledger lacks.
@@ -113,8 +127,8 @@ impl Sequencer {
     /// Adds `report` to the next cut, unless its session of `source` has ended.
     pub fn handle_report(&mut self, source: Member, report: &Report) {
         if self.is_current(source, report.session) {
-            if report.term > self.get_record(source).source_term {
-                self.sessions.records.get_or_default(source).source_term = report.term;
+            if report.term > self.get_source_term(source) {
+                self.source_terms.insert(source, report.term);
             }
             if report.abort_floor > self.batch.get_abort_floor(&self.ledger, source) {
                 self.refuse_votes(source, report.abort_floor);
@@ -202,7 +216,7 @@ impl Sequencer {
             let next_version = self.sessions.version_floor + 1;
             let offset = next_version.saturating_sub(self.ledger.end.position);
             self.sessions.version_offset = offset.max(self.sessions.version_offset);
-            self.store_term(context);
+            self.store_terms(context);
         }
         context.set_problem(self.get_health(context).into_problem());
     }
@@ -225,6 +239,7 @@ impl Sequencer {
         self.refuse_votes(source, u64::MAX);
         let record = self.create_record(source, claim);
         self.sessions.records.insert(source, record);
+        self.source_terms.remove(source);
     }
 
     fn create_record(&self, source: Member, claim: &Claim) -> SessionRecord {
@@ -267,7 +282,7 @@ impl Sequencer {
                 && claim.cut <= record.first_cut);
         Comparison {
             is_source_behind: claim.progress.count < count
-                || claim.terms.source < record.source_term
+                || claim.terms.source < self.get_source_term(source)
                 || !self.can_continue_slices(source, claim)
                 || (!is_related && last_session.number <= record.session.number),
             is_sequencer_behind: claim.cut > self.get_last_cut(source)

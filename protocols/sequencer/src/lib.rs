@@ -62,8 +62,10 @@ choreography! {
         durable ledger: Logged<Ledger>,
         /// The latest session of each source.
         durable sessions: Cell<Sessions>,
-        /// The term of the last leader that has served. See [`Terms`].
+        /// The term of the last cut or recovery. See [`Terms`].
         durable term: Cell<u64>,
+        /// The terms of reports, which the next cut stores.
+        source_terms: MemberMap<u64>,
         /// The position from which every source can serve the log, according to their reports.
         durable log_start: Cell<u64>,
         /// The earlier epochs, which clients ask about.
@@ -116,6 +118,10 @@ choreography! {
         durable has_session_ended: Cell<bool>,
         /// The latest leaders of `session`, as far as this source knows them.
         durable terms: Cell<Terms>,
+        /// The terms that the next entry and the next taken slice store, if they are higher.
+        pending_terms: Terms,
+        /// Whether the start has set `progress`, so that any further change is a new entry.
+        has_progress: bool,
         /// [`Recovery::id`].
         recovery_id: RecoveryId,
         /// The transactions that were undecided at the recovery, until a session is open.
@@ -204,6 +210,7 @@ choreography! {
         when (self.batch.is_cut_needed()) interval (self.cut_interval)
     {
         sequencer.{ self.evict_votes(); }
+        sequencer.{ self.store_terms(context); }
         let batch: Batch = sequencer.(std::mem::take(&mut self.batch));
         let cut: Cut =
             sequencer.(batch.build_cut(&self.ledger, self.get_required_bytes(), self.sessions.version_offset));

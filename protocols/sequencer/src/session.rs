@@ -43,7 +43,7 @@ pub struct Session {
 /// The terms of the latest leaders in a session, or 0 for a role without a replicated log.
 ///
 /// An old disk can hold an uncommitted change that a later leader has replaced, so counts alone do not show
-/// its age. Each leader stores its term before it sends anything, and the other side keeps the highest one.
+/// its age. Each leader stores its term with its first entry or cut, and the other side keeps the highest one.
 #[pavane::data]
 #[derive(Copy, Default)]
 pub struct Terms {
@@ -153,20 +153,10 @@ impl Source {
     pub(crate) fn begin_recovery(&mut self, context: &mut Context) {
         if !self.trusts_disks.0 {
             self.recovery_id = context.get_recovery().id;
-        }
-        if !self.is_recovering() {
-            self.store_terms(self.terms.sequencer, context);
+            self.pending_terms.source = context.get_term().unwrap_or(0);
         }
         self.is_claim_due = !self.has_session();
         context.set_problem(self.get_health().into_problem());
-    }
-
-    fn store_terms(&mut self, sequencer: u64, context: &Context) {
-        let source = context.get_term().unwrap_or(0);
-        let terms = Terms { source, sequencer };
-        if !self.trusts_disks.0 && terms != *self.terms {
-            self.terms.set(terms);
-        }
     }
 
     fn is_recovering(&self) -> bool {
@@ -198,7 +188,10 @@ impl Source {
         Claim {
             recovery_id: self.recovery_id,
             last_session: *self.session,
-            terms: *self.terms,
+            terms: Terms {
+                sequencer: self.terms.sequencer.max(self.pending_terms.sequencer),
+                ..*self.terms
+            },
             progress: self.progress,
             cut: self.get_received_cut(),
             covered_count: self.get_covered_count(),
@@ -221,7 +214,8 @@ impl Source {
         if let Ok(Grant { session, slices }) = result {
             self.session.set(session);
             self.has_session_ended.set(false);
-            self.store_terms(0, context);
+            self.pending_terms.sequencer = 0;
+            self.terms.set(self.pending_terms);
             self.recovered_transactions = TransactionIds::default();
             context.notify(SERVING);
             self.is_claim_due = false;

@@ -37,8 +37,15 @@ impl Default for AppliedState {
 }
 
 impl Source {
-    /// Sets the length of the local log, whose entries must be durable.
+    /// Sets the length of the local log, whose entries must be durable. Call it at each start, and in the step
+    /// of each append.
     pub fn set_progress(&mut self, progress: Progress) {
+        if std::mem::replace(&mut self.has_progress, true)
+            && progress.count > self.progress.count
+            && self.pending_terms.source > self.terms.source
+        {
+            self.terms.source = self.pending_terms.source;
+        }
         self.progress = progress;
         self.is_report_due |= progress.count > self.get_covered_count();
     }
@@ -116,6 +123,9 @@ impl Source {
             self.inbox.clear();
             self.inbox_timer.cancel();
             return None;
+        }
+        if self.pending_terms.sequencer > self.terms.sequencer {
+            self.terms.sequencer = std::mem::take(&mut self.pending_terms.sequencer);
         }
         if slice.run.length > 0 {
             self.runs.push(slice.run);
@@ -213,8 +223,8 @@ impl Source {
             if self.inbox.is_empty() {
                 self.inbox_timer.set(self.inbox_timeout, context);
             }
-            if sequencer_term > self.terms.sequencer {
-                self.terms.sequencer = sequencer_term;
+            if sequencer_term > self.terms.sequencer.max(self.pending_terms.sequencer) {
+                self.pending_terms.sequencer = sequencer_term;
             }
             if let Some(decision) = slice.decisions.last() {
                 self.transaction_position = decision.position;

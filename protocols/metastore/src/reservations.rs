@@ -8,6 +8,9 @@ use pavane::prelude::*;
 /// A reservation expires after this multiple of `wait_timeout` without a request of its gateway.
 const EXPIRY_FACTOR: u32 = 3;
 
+/// For a [`ReservationId`]. Evaluating every waiting reservation in each round would take a shard's processor.
+const GRANTED: Signal = Signal::new("shard.reservation_granted");
+
 /// The boot nonce of a gateway, and its ticket.
 pub type ReservationId = (u64, u64);
 
@@ -33,7 +36,8 @@ choreography! {
         let is_transaction: bool = gateway.(self.large_commits.is_transaction(ticket));
         gateway.(Reservation { id: create_id(ticket, context), byte_count, is_transaction }) -> shard.request: Reservation;
         shard.{ self.queue_reservation(request, context); }
-        wait shard.(self.is_reserved(request)) timeout (self.grantor.participant.wait_timeout) else {}
+        wait shard.(GRANTED.with(&request.id).until(self.is_reserved(request)))
+            timeout (self.grantor.participant.wait_timeout) else {}
         shard.(self.is_reserved(request)) -> gateway.is_reserved: bool
             timeout (self.coordinator.reply_timeout * 2) else { return gateway.(false); }
         return gateway.(is_reserved);
@@ -45,11 +49,11 @@ choreography! {
         let ended: (usize, u64) = gateway.(self.large_commits.ended_reservations.pop().expect("the guard holds"));
         let shard: Shard = gateway.(context.get_member_at::<Shard>(ended.0));
         gateway.(create_id(ended.1, context)) -> shard.id: ReservationId;
-        shard.{ self.remove_reservation(id); }
+        shard.{ self.remove_reservation(id, context); }
     }
 
     on timer expire_reservation(id: ReservationId) at shard: Shard from self.reservation_timers {
-        shard.{ self.remove_reservation(id); }
+        shard.{ self.remove_reservation(id, context); }
     }
 }
 
@@ -67,22 +71,36 @@ impl Shard {
             .set(reservation.id, lifetime, context);
     }
 
-    /// Whether `request` is the first reservation of its kind, or fits `large_commit_bytes` with those before it.
-    fn is_reserved(&self, request: Reservation) -> bool {
+    /// Iterates over the first reservation of one kind, and those that fit `large_commit_bytes` with it.
+    fn iter_granted(&self, is_transaction: bool) -> impl Iterator<Item = &Reservation> {
         let mut total_bytes = 0;
-        let queue = self
-            .reservations
-            .iter()
-            .filter(|other| other.is_transaction == request.is_transaction);
-        let mut granted = queue.enumerate().take_while(|(index, reservation)| {
+        let queue =
+            (self.reservations.iter()).filter(move |other| other.is_transaction == is_transaction);
+        let granted = queue.enumerate().take_while(move |(index, reservation)| {
             total_bytes += reservation.byte_count;
             *index == 0 || total_bytes <= self.large_commit_bytes
         });
-        granted.any(|(_, reservation)| *reservation == request)
+        granted.map(|(_, reservation)| reservation)
     }
 
-    fn remove_reservation(&mut self, id: ReservationId) {
-        self.reservations.retain(|reservation| reservation.id != id);
+    fn is_reserved(&self, request: Reservation) -> bool {
+        self.iter_granted(request.is_transaction)
+            .any(|reservation| *reservation == request)
+    }
+
+    fn remove_reservation(&mut self, id: ReservationId, context: &mut Context) {
         self.reservation_timers.cancel(&id);
+        let Some(index) = self.reservations.iter().position(|other| other.id == id) else {
+            return;
+        };
+        let is_transaction = self.reservations[index].is_transaction;
+        let granted_count = self
+            .iter_granted(is_transaction)
+            .filter(|other| other.id != id)
+            .count();
+        self.reservations.retain(|reservation| reservation.id != id);
+        for reservation in self.iter_granted(is_transaction).skip(granted_count) {
+            context.notify(GRANTED.with(&reservation.id));
+        }
     }
 }

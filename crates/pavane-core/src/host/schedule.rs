@@ -231,7 +231,7 @@ impl Host {
                 }
                 for key in self.list_trigger_keys(index, 1) {
                     self.fire_trigger(surroundings, index, &key);
-                    follows_batch = true;
+                    follows_batch = rotation == 0;
                 }
             }
         }

@@ -93,3 +93,34 @@ fn a_procedure_that_restarts_at_once_starves_no_wait_for_a_signal() {
     cluster.run_for(DELAY * 3);
     assert_eq!(cluster.responses.len(), 2);
 }
+
+mod throttled {
+    use super::{Cluster, DELAY};
+
+    pavane::choreography! {
+        protocol Throttling;
+        role Store { has_token: bool, is_dirty: bool }
+        node store { Store }
+
+        on timer refill at a: Store every (DELAY) { a.{ self.has_token = true; } }
+
+        on condition flush at a: Store when (self.is_dirty && self.has_token) {
+            a.{ self.has_token = false; self.is_dirty = false; }
+        }
+
+        on request scrub() at a: Store {
+            loop { wait a.(self.has_token); a.{ self.has_token = false; } }
+        }
+
+        on request write() at a: Store { a.{ self.is_dirty = true; } }
+    }
+
+    #[test]
+    fn a_wait_starves_no_guard_that_an_earlier_trigger_enables() {
+        let mut cluster = Cluster::start(describe_system(), nodes::store(), 1);
+        cluster.send_request(0, scrub::Request {});
+        cluster.send_request(0, write::Request {});
+        cluster.run_for(DELAY * 500);
+        assert!(!cluster.nodes[0].get_role::<Store>().unwrap().is_dirty);
+    }
+}

@@ -115,3 +115,68 @@ fn changes_are_not_replayed_with_a_widened_integer() {
     let error = result.err().expect("the build must refuse").to_string();
     assert!(error.contains("types of Queue.jobs"), "{error}");
 }
+
+#[pavane::data]
+#[derive(Default)]
+pub struct Kinds<K>(Vec<K>);
+
+impl<K: pavane::Data + Default> pavane::Changeable for Kinds<K> {
+    /// The new length.
+    type Change = u32;
+
+    fn apply_change(&mut self, length: u32) {
+        self.0.resize_with(length as usize, Default::default);
+    }
+}
+
+macro_rules! define_default {
+    ($name:ident { $($variants:tt)* }) => {
+        mod $name {
+            #[pavane::data]
+            #[derive(Default)]
+            pub enum Kind { $($variants)* }
+
+            pavane::choreography! {
+                protocol Scheduling;
+                role Queue { durable kinds: pavane::Logged<super::Kinds<Kind>> }
+                node queue { Queue }
+
+                on request resize(length: u32) at a: Queue { a.{ self.kinds.apply_change(length); } }
+            }
+
+            pub fn has_only_repairs(logs: Vec<super::Log>) -> std::io::Result<bool> {
+                let mut cluster = super::Cluster::recover(describe_system(), nodes::queue(), logs)?;
+                let kinds = &cluster.nodes[0].get_role::<Queue>().unwrap().kinds;
+                Ok(kinds.0.iter().all(|kind| *kind == Kind::Repair))
+            }
+        }
+    };
+}
+
+define_default!(repairs {
+    #[default]
+    Repair,
+    Backup
+});
+define_default!(audits {
+    Repair,
+    Backup,
+    #[default]
+    Audit
+});
+
+/// An open bug. It is expected to fail: a converted value has no checksum, and no hash covers the attribute.
+#[test]
+#[should_panic(expected = "the replay has used another default")]
+fn changes_are_not_replayed_with_another_default_variant() {
+    let mut cluster = Cluster::start(repairs::describe_system(), repairs::nodes::queue(), 1);
+    for length in [10_000, 10_001] {
+        cluster.send_request(0, repairs::resize::Request { length });
+    }
+    assert!(repairs::has_only_repairs(cluster.logs.clone()).unwrap());
+    let result = audits::has_only_repairs(cluster.logs);
+    assert!(
+        result.unwrap_or(true),
+        "the replay has used another default"
+    );
+}

@@ -1,6 +1,9 @@
 //! A group returns to disks with an uncommitted entry, which a later leader had replaced by one of equal size.
 
-use metastore::{Write, commit, describe_system, nodes, verify_history};
+use metastore::{
+    LeaseResponse, Write, acquire_lease, commit, describe_system, nodes, renew_lease,
+    verify_history,
+};
 use pavane_core::Membership;
 use pavane_simulation::{Records, Simulation};
 use sequencer::HistoryStatus;
@@ -15,6 +18,8 @@ struct Cluster {
     simulation: Simulation,
     /// The node whose messages to other nodes are lost.
     muted_node: Option<usize>,
+    /// Whether the messages from the sequencer to the shard are lost once it serves.
+    drops_grants: bool,
 }
 
 impl Cluster {
@@ -30,6 +35,7 @@ impl Cluster {
         let mut cluster = Self {
             simulation,
             muted_node: None,
+            drops_grants: false,
         };
         cluster.run_ticks(2000);
         cluster
@@ -42,6 +48,10 @@ impl Cluster {
         })
     }
 
+    fn is_serving_sequencer(&mut self, index: usize) -> bool {
+        SEQUENCER.contains(&index) && self.simulation.get_node(index).get_problem().is_none()
+    }
+
     fn run_ticks(&mut self, tick_count: u32) {
         for _ in 0..tick_count {
             self.simulation.advance_clock();
@@ -52,6 +62,9 @@ impl Cluster {
                 });
                 if let Some(index) = receiver
                     && (index == sender || self.muted_node != Some(sender))
+                    && !(self.drops_grants
+                        && self.is_serving_sequencer(sender)
+                        && SHARD.contains(&index))
                     && self.simulation.machines[index].node.is_some()
                 {
                     self.simulation.machines[index].inbox.push_back(message);
@@ -202,4 +215,134 @@ fn client_detects_a_rollback_of_all_disks_to_a_replaced_cut() {
             "the lost commit is intact"
         );
     }
+}
+
+/// Accepts the loss of the sequencer's disks, after a cold start with clocks that were `clock_offset` ahead.
+/// If `has_shard_crash`, the shard restarts between its claim and its grant.
+fn assert_accepted_loss_is_served(clock_offset: Duration, has_shard_crash: bool) {
+    let mut cluster = Cluster::start();
+    (0..=GATEWAY).for_each(|index| cluster.simulation.kill_node(index));
+    let start_time = Duration::from_secs(3600) + clock_offset;
+    for index in 0..=GATEWAY {
+        let machine = &mut cluster.simulation.machines[index];
+        machine.inbox.clear();
+        machine.recovery.start_time_ms = start_time.as_millis() as u64;
+        cluster.simulation.start_node(index);
+    }
+    cluster.run_ticks(3000);
+    cluster.replace_entry(SEQUENCER, 0);
+
+    let time_ms = (Duration::from_secs(3600) + cluster.simulation.now).as_millis() as u64;
+    for machine in &mut cluster.simulation.machines {
+        let recovery = &mut machine.recovery;
+        recovery.accepts_loss = true;
+        (recovery.operator_time_ms, recovery.restore_time_ms) = (time_ms, time_ms);
+    }
+    cluster.drops_grants = true;
+    cluster.roll_back_group(SEQUENCER, &vec![Records::default(); GATEWAY]);
+    let leader = cluster.find_leader(SEQUENCER).unwrap();
+    assert!(cluster.is_serving_sequencer(leader));
+    cluster.drops_grants = false;
+    if has_shard_crash {
+        SHARD.for_each(|index| cluster.simulation.kill_node(index));
+        SHARD.for_each(|index| cluster.simulation.start_node(index));
+    }
+    cluster.run_ticks(5000);
+    let problem = cluster.simulation.get_node(GATEWAY).get_problem();
+    assert_eq!(problem, None);
+    cluster.commit_put(4);
+}
+
+#[test]
+fn accepted_loss_is_served_after_either_a_clock_error_or_a_shard_crash() {
+    assert_accepted_loss_is_served(Duration::from_secs(3600), false);
+    assert_accepted_loss_is_served(Duration::ZERO, true);
+}
+
+/// An open bug: the repeated claim has a higher term of the sequencer than the new disks have.
+#[test]
+#[should_panic(expected = "the sequencer is behind")]
+fn accepted_loss_is_served_after_a_clock_error_and_a_shard_crash() {
+    assert_accepted_loss_is_served(Duration::from_secs(3600), true);
+}
+
+const TTL: Duration = Duration::from_secs(10);
+
+impl Cluster {
+    fn call_gateway<C: pavane::Call>(&mut self, request: &C) -> C::Response {
+        let token = self.simulation.send_request(GATEWAY, request);
+        self.run_ticks(1000);
+        self.simulation.take_response::<C>(token).unwrap().unwrap()
+    }
+
+    fn acquire_lease(&mut self, holder: &str) -> LeaseResponse {
+        self.call_gateway(&acquire_lease::Request {
+            client_id: holder.into(),
+            request_id: 1,
+            name: "volume".into(),
+            holder: holder.into(),
+            ttl_ms: TTL.as_millis() as u64,
+        })
+    }
+}
+
+/// Rolls the shard back to before a failover and a renewal. If `has_expiry`, the disk of the first leader
+/// holds an uncommitted expiry of the lease.
+fn assert_renewal_outlasts_rollback(has_expiry: bool) {
+    let mut cluster = Cluster::start();
+    let LeaseResponse::Granted { token } = cluster.acquire_lease("alice") else {
+        panic!("the free lease is not granted");
+    };
+    let leader = cluster.find_leader(SHARD).unwrap();
+    while has_expiry && cluster.simulation.get_node(leader).list_gauges()["keys"] > 0 {
+        assert!(
+            cluster.simulation.now < 2 * TTL,
+            "the lease does not expire"
+        );
+        cluster.run_ticks(1);
+    }
+    for follower in SHARD.filter(|&index| index != leader) {
+        cluster.simulation.machines[follower].inbox.clear();
+    }
+    cluster.muted_node = Some(leader);
+    cluster.run_ticks(30);
+    let disks = cluster.copy_disks();
+    cluster.simulation.kill_node(leader);
+    cluster.muted_node = None;
+    cluster.run_ticks(3000);
+
+    let deadline = cluster.simulation.now + TTL;
+    let renewal = renew_lease::Request {
+        name: "volume".into(),
+        token,
+    };
+    assert_eq!(
+        cluster.call_gateway(&renewal),
+        LeaseResponse::Granted { token }
+    );
+    // A refusal of the rollback would be right too.
+    if !cluster
+        .roll_back_group(SHARD, &disks)
+        .contains("is behind the sequencer")
+    {
+        let response = cluster.acquire_lease("bob");
+        assert!(cluster.simulation.now < deadline);
+        assert_eq!(
+            response,
+            LeaseResponse::Conflict,
+            "the renewed lease has ended early"
+        );
+    }
+}
+
+#[test]
+fn renewal_outlasts_a_rollback_to_disks_without_an_expiry() {
+    assert_renewal_outlasts_rollback(false);
+}
+
+/// An open bug: a leader that only confirms renewals stores no term, so the rollback is not detected.
+#[test]
+#[should_panic(expected = "the renewed lease has ended early")]
+fn renewal_outlasts_a_rollback_to_an_uncommitted_expiry() {
+    assert_renewal_outlasts_rollback(true);
 }

@@ -190,3 +190,29 @@ fn a_registry_dependency_that_the_code_does_not_name_counts_by_its_version() {
         "the update is not noticed"
     );
 }
+
+/// `Tier::Cold` has the discriminants that it has before and after a variant is added in front of it.
+const VOLUME_SOURCE: &str =
+    "enum Tier { Hot, Cold = VALUE } struct Volume { tier: Tier, size: u64 }
+    choreography! { role A { volume: Cell<Volume> } }";
+
+#[test]
+fn only_a_cast_reaches_the_discriminants_inside_a_field() {
+    let files = [("app/Cargo.toml", ""), ("app/src/lib.rs", VOLUME_SOURCE)];
+    assert!(is_edit_noticed("self.volume.tier as u64", &files));
+    assert!(!is_edit_noticed(
+        "self.volume.size = u64::from(size)",
+        &files
+    ));
+}
+
+/// An open bug. It is expected to fail: any `as` counts as a cast of every reached enum.
+#[test]
+#[should_panic(expected = "the cast of an integer has reached `Tier`")]
+fn the_cast_of_an_integer_reaches_no_discriminant() {
+    let files = [("app/Cargo.toml", ""), ("app/src/lib.rs", VOLUME_SOURCE)];
+    assert!(
+        !is_edit_noticed("self.volume.size = size as u64", &files),
+        "the cast of an integer has reached `Tier`"
+    );
+}

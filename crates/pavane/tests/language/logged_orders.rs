@@ -180,3 +180,53 @@ fn changes_are_not_replayed_with_another_default_variant() {
         "the replay has used another default"
     );
 }
+
+macro_rules! define_widths {
+    ($name:ident, $first:ty, $second:ty $(, $($attribute:tt)*)?) => {
+        mod $name {
+            pavane::choreography! {
+                $($($attribute)*)?
+                protocol Scheduling;
+                role Queue { durable jobs: pavane::Logged<super::Jobs<($first, $second)>> }
+                node queue { Queue }
+
+                on request fill() at a: Queue { a.{ self.jobs.apply_change(Some(vec![((1, 1), 1); 1_000])); } }
+            }
+
+            /// Recovers `logs`, and returns them with two more changes.
+            pub fn append_changes(logs: Vec<super::Log>) -> std::io::Result<Vec<super::Log>> {
+                let mut cluster = super::Cluster::recover(describe_system(), nodes::queue(), logs)?;
+                (0..2).for_each(|_| cluster.send_request(0, fill::Request {}));
+                Ok(cluster.logs)
+            }
+        }
+    };
+}
+
+define_widths!(both_narrow, u16, u16);
+define_widths!(first_declared, u32, u16, #[compatible_edit("types of Queue.jobs", from = 0, to = 0x388aeeee)]);
+define_widths!(stale_attribute, u32, u32, #[compatible_edit("types of Queue.jobs", from = 0, to = 0x388aeeee)]);
+define_widths!(no_attribute, u32, u32);
+
+fn widen_first_integer() -> Vec<Log> {
+    let logs = both_narrow::append_changes(vec![Log::new()]).unwrap();
+    first_declared::append_changes(logs).unwrap()
+}
+
+#[test]
+fn a_second_widening_is_refused_without_an_attribute() {
+    let result = no_attribute::append_changes(widen_first_integer()).map(drop);
+    let error = result.expect_err("the build must refuse").to_string();
+    assert!(error.contains("types of Queue.jobs"), "{error}");
+}
+
+/// An open bug. It is expected to fail: the hash has the widths, but not which integer has them.
+#[test]
+#[should_panic(expected = "the attribute has accepted another widening")]
+fn a_second_widening_is_refused_with_the_attribute_of_the_first() {
+    let result = stale_attribute::append_changes(widen_first_integer());
+    assert!(
+        result.is_err(),
+        "the attribute has accepted another widening"
+    );
+}

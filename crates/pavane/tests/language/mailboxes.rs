@@ -55,3 +55,38 @@ fn a_long_stream_arrives_whole_over_several_turns() {
     // Each of these steps reads the whole mailbox.
     assert!(first_count < 1_000, "one turn took {first_count} messages");
 }
+
+/// Asserts that the last of 3,000 messages are handled about as fast as the first. If `is_buffered`, all
+/// arrive during the `sleep`.
+fn assert_arrival_time_is_constant(is_buffered: bool) {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 2);
+    cluster.send_request(0, flood::Request { count: 3_000 });
+    let mut durations = Vec::new();
+    for message in std::mem::take(&mut cluster.in_flight) {
+        let start_time = std::time::Instant::now();
+        cluster.nodes[1].handle_message(message).unwrap();
+        durations.push(start_time.elapsed());
+        if durations.len() == 1 && !is_buffered {
+            cluster.advance_time(DELAY);
+        }
+    }
+    // The minimum of 100 samples excludes preemptions.
+    let [first, last] =
+        [0, 2_900].map(|index| *durations[index..index + 100].iter().min().unwrap());
+    assert!(
+        last < 10 * first,
+        "the time per message has grown from {first:?} to {last:?}"
+    );
+}
+
+#[test]
+fn a_message_for_an_empty_mailbox_takes_constant_time() {
+    assert_arrival_time_is_constant(false);
+}
+
+/// An open bug. It is expected to fail: each arrival reads the whole mailbox.
+#[test]
+#[should_panic(expected = "the time per message has grown")]
+fn a_message_for_a_long_mailbox_takes_constant_time() {
+    assert_arrival_time_is_constant(true);
+}

@@ -40,4 +40,5 @@ mod scheduling;
 mod statements;
 mod stored_keys;
 mod timeouts;
+mod type_edits;
 mod versions;

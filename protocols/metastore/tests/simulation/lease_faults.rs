@@ -62,6 +62,17 @@ fn the_renewals_of_another_token_postpone_no_expiry() {
 }
 
 #[test]
+fn a_first_acquisition_leaves_a_dead_gateway() {
+    for gateway in GATEWAYS {
+        let mut cluster = Cluster::start(0, &[]);
+        cluster.isolated_nodes = vec![gateway];
+        assign_names(&mut cluster);
+        cluster.run_for(TTL * 6);
+        assert_all_held(&mut cluster);
+    }
+}
+
+#[test]
 fn an_acquisition_leaves_a_dead_gateway() {
     for gateway in GATEWAYS {
         let mut cluster = Cluster::start(0, &[]);

@@ -1,0 +1,42 @@
+//! A build with an edit of each type.
+
+use pavane::prelude::*;
+
+#[pavane::data(json)]
+#[derive(Copy, Default)]
+pub enum Verdict {
+    #[default]
+    Abort,
+    Accept,
+}
+
+#[pavane::data(json)]
+pub struct Priority(pub u8);
+
+macro_rules! reverse_order {
+    ($name:ident) => {
+        impl PartialOrd for $name {
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                other.0.partial_cmp(&self.0)
+            }
+        }
+    };
+}
+
+reverse_order!(Priority);
+
+type Slot = u16;
+
+#[derive(PartialEq, PartialOrd)]
+enum Phase {
+    Committed,
+    Prepared,
+}
+
+#[derive(PartialEq, PartialOrd)]
+struct Ballot {
+    rank: u8,
+    term: u8,
+}
+
+define_type_readers!(protocol Types;);

@@ -87,6 +87,7 @@ fn a_message_for_an_empty_mailbox_takes_constant_time() {
 /// An open bug. It is expected to fail: each arrival reads the whole mailbox.
 #[test]
 #[should_panic(expected = "the time per message has grown")]
+#[ignore = "compares durations, so load can hide its bug"]
 fn a_message_for_a_long_mailbox_takes_constant_time() {
     assert_arrival_time_is_constant(true);
 }

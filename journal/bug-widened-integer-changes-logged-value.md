@@ -6,7 +6,7 @@
 
 **Cause.** The unchanged `apply_change` replayed with the wider type. A converted value has no checksum, and `hash_reordering` covered only reorderings.
 
-**Fix.** That hash also covers widened integers, so the start is refused in the same way. The attribute that accepts one widening [also accepts a later one](bug-old-attribute-accepts-later-widening.md).
+**Fix.** That hash also covers widened integers, so the start is refused in the same way. The attribute that accepts one widening [at first also accepted a later one](bug-old-attribute-accepts-later-widening.md).
 
 **Tests.** `changes_are_not_replayed_with_a_widened_integer` in `crates/pavane/tests/language/logged_orders.rs`.
 It was written with the fix, and not run before it. With the fix reverted later, it failed: the build started.

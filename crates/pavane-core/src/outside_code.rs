@@ -47,12 +47,17 @@ impl OutsideCode {
             .collect()
     }
 
-    /// Like [`describe_edits`], for the new order with `hash` of the fields or variants in `field_name`.
+    /// Like [`describe_edits`], for a new order of the fields or variants in `field_name`.
     /// A derived `Ord` follows that order. It also covers widened integers, which wrap at other values.
-    pub(crate) fn describe_reordering(&self, field_name: &str, hash: u32) -> Option<String> {
+    pub(crate) fn describe_reordering(
+        &self,
+        field_name: &str,
+        (from, to): (u32, u32),
+    ) -> Option<String> {
         let name = format!("types of {field_name}");
-        let is_declared = self.compatible_edits.contains(&(name.as_str(), 0, hash));
-        describe_edits(&[(name.clone(), 0)].into(), &[(name, hash)].into()).filter(|_| !is_declared)
+        let is_declared = self.compatible_edits.contains(&(name.as_str(), from, to));
+        describe_edits(&[(name.clone(), from)].into(), &[(name, to)].into())
+            .filter(|_| !is_declared)
     }
 }
 

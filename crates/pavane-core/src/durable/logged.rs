@@ -60,7 +60,7 @@ pub struct Logged<T> {
     has_unverified_changes: bool,
     /// See [`Durable::get_replay_reordering`].
     #[borsh(skip)]
-    reordering_hash: Option<u32>,
+    reordering_hash: Option<(u32, u32)>,
     #[borsh(skip)]
     binding: Binding,
 }
@@ -146,7 +146,7 @@ impl<T: Changeable> Durable for Logged<T> {
                 CHANGE_TAG => {
                     self.reordering_hash = self
                         .get_replay_reordering()
-                        .or_else(|| conversion.hash_reordering());
+                        .or_else(|| conversion.get_reordering_hashes());
                     (self.value).apply_change(conversion.read_value(1, &mut changes)?);
                     (self.has_logged_changes, self.has_unverified_changes) = (true, true);
                 }
@@ -197,7 +197,7 @@ impl<T: Changeable> Durable for Logged<T> {
         Some(!self.has_unverified_changes)
     }
 
-    fn get_replay_reordering(&self) -> Option<u32> {
+    fn get_replay_reordering(&self) -> Option<(u32, u32)> {
         self.reordering_hash.filter(|_| self.has_unverified_changes)
     }
 

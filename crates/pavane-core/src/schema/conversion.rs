@@ -7,7 +7,9 @@ use super::versions::Decisions;
 use crate::codec::create_error;
 use crate::{Data, Schema, SchemaHasher, decode, encode, encode_into};
 use borsh::BorshDeserialize;
-use std::{collections::BTreeSet, io};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The source of one field of a converted record.
 #[derive(Debug)]
@@ -50,6 +52,67 @@ pub struct Conversion {
     steps: Vec<Step>,
     /// The first step for each type. It is empty if no type has changed.
     roots: Vec<usize>,
+    reordering_hashes: Option<(u32, u32)>,
+}
+
+/// Hashes the reorderings and widenings below a list of steps.
+struct ReorderingHasher<'a> {
+    steps: &'a [Step],
+    /// By step. It is `None` during the visit, which ends the recursion of a recursive type.
+    hashes: BTreeMap<usize, Option<u64>>,
+}
+
+/// The current position, the stored position and the step of a field, variant or type argument.
+type Child = (usize, usize, Option<usize>);
+
+fn list_unmoved_children(steps: &[usize]) -> Vec<Child> {
+    Vec::from_iter((steps.iter().enumerate()).map(|(index, &step)| (index, index, Some(step))))
+}
+
+impl ReorderingHasher<'_> {
+    fn hash_children(&mut self, mut children: Vec<Child>) -> Option<u64> {
+        children.sort_unstable();
+        let (mut inversions, mut hashes) = (Vec::new(), Vec::new());
+        for (index, &(position, stored_position, step)) in children.iter().enumerate() {
+            let overtaken = (children[index..].iter()).filter(|later| later.1 < stored_position);
+            inversions.extend(overtaken.map(|later| (position, later.0)));
+            let hash = step.and_then(|step| self.hash_step(step));
+            hashes.extend(hash.map(|hash| (position, hash)));
+        }
+        (inversions.len() + hashes.len() > 0).then(|| xxh3_64(&encode(&(inversions, hashes))))
+    }
+
+    fn hash_step(&mut self, index: usize) -> Option<u64> {
+        if let Some(&hash) = self.hashes.get(&index) {
+            return hash;
+        }
+        let children = match &self.steps[index] {
+            Step::Copy(_) => return None,
+            &Step::WidenInteger {
+                old_bytes,
+                new_bytes,
+                is_signed,
+            } => {
+                let widths = encode(&(old_bytes, new_bytes, is_signed));
+                return (old_bytes != new_bytes).then(|| xxh3_64(&widths));
+            }
+            Step::Repeat { steps, .. } => list_unmoved_children(steps),
+            Step::Record { steps, sources } => (sources.iter().enumerate())
+                .filter_map(|(position, source)| match *source {
+                    Source::Stored(stored) => Some((position, stored, Some(steps[stored]))),
+                    Source::Default(..) => None,
+                })
+                .collect(),
+            Step::Variants(variants) => (variants.iter())
+                .map(|&(stored_tag, tag, step)| (tag.into(), stored_tag.into(), step))
+                .collect(),
+            &Step::Migrate(step, ..) | &Step::Rename(step, _) => return self.hash_step(step),
+        };
+        self.hashes.insert(index, None);
+        let hash = self.hash_children(children);
+        self.hashes.insert(index, hash);
+        hash
+    }
 }
 
 impl Conversion {
@@ -74,9 +137,16 @@ impl Conversion {
             ));
         }
         let roots = planner.plan_children(0, root)?;
+        let mut hasher = ReorderingHasher {
+            steps: &planner.steps,
+            hashes: BTreeMap::new(),
+        };
+        let edit_hash = hasher.hash_children(list_unmoved_children(&roots));
+        let hash_type = || xxh3_64(&encode(&current.extract_type(root, false)));
         Ok(Self {
             steps: planner.steps,
             roots,
+            reordering_hashes: edit_hash.map(|hash| (hash as u32, hash_type() as u32)),
         })
     }
 
@@ -89,33 +159,11 @@ impl Conversion {
         (self.roots.get(type_index)).is_none_or(|&root| matches!(self.steps[root], Step::Copy(_)))
     }
 
-    /// Hashes the new order of the fields and variants whose order has changed, and the widths of widened
-    /// integers, if there are any.
-    pub(crate) fn hash_reordering(&self) -> Option<u32> {
-        let mut orders = Vec::new();
-        for step in &self.steps {
-            let order = match step {
-                Step::Record { sources, .. } => {
-                    Vec::from_iter(sources.iter().filter_map(|source| match source {
-                        &Source::Stored(index) => Some(index),
-                        Source::Default(..) => None,
-                    }))
-                }
-                Step::Variants(variants) => {
-                    let tags =
-                        BTreeSet::from_iter(variants.iter().map(|variant| (variant.1, variant.0)));
-                    Vec::from_iter(tags.into_iter().map(|(_, stored_tag)| stored_tag.into()))
-                }
-                &Step::WidenInteger {
-                    old_bytes,
-                    new_bytes,
-                    ..
-                } => vec![new_bytes, old_bytes],
-                _ => continue,
-            };
-            orders.extend((!order.is_sorted()).then_some(order));
-        }
-        (!orders.is_empty()).then(|| xxhash_rust::xxh3::xxh3_64(&encode(&orders)) as u32)
+    /// Returns the `from` and `to` of the `#[compatible_edit]` for reordered fields or variants and widened
+    /// integers, if there are any. `from` hashes those edits with their locations, and `to` the current type.
+    /// Nodes whose stored types differ only by other edits thus need the same attribute.
+    pub(crate) fn get_reordering_hashes(&self) -> Option<(u32, u32)> {
+        self.reordering_hashes
     }
 
     /// Returns the decisions of the steps that can run.
@@ -257,6 +305,7 @@ pub(super) fn skip_value<'a>(
     let conversion = Conversion {
         steps: planner.steps,
         roots: vec![root],
+        reordering_hashes: None,
     };
     Some(
         conversion
@@ -575,6 +624,7 @@ pub fn convert_stored<Old: Data + Schema, New: Data + Schema>(old: &Old) -> io::
     Conversion {
         steps: planner.steps,
         roots,
+        reordering_hashes: None,
     }
     .decode_value(&encode(old))
 }

@@ -61,7 +61,7 @@ define_build!(extended {
     Backup
 });
 define_build!(reordered { Backup, Repair });
-define_build!(declared { Backup, Repair } #[compatible_edit("types of Queue.jobs", from = 0, to = 0x7abc0328)]);
+define_build!(declared { Backup, Repair } #[compatible_edit("types of Queue.jobs", from = 0xafc2d20d, to = 0xb5a3f95f)]);
 
 fn take_job(is_stopped_gracefully: bool) -> Vec<Log> {
     let mut cluster = Cluster::start(original::describe_system(), original::nodes::queue(), 1);
@@ -78,9 +78,45 @@ fn take_job(is_stopped_gracefully: bool) -> Vec<Log> {
 #[test]
 fn changes_are_replayed_with_reordered_variants_only_after_a_declaration() {
     let error = reordered::count_repairs(take_job(false)).expect_err("the build must refuse");
-    let attribute = r#"("types of Queue.jobs", from = 0x00000000, to = 0x7abc0328)"#;
+    let attribute = r#"("types of Queue.jobs", from = 0xafc2d20d, to = 0xb5a3f95f)"#;
     assert!(error.to_string().contains(attribute), "{error}");
     assert_eq!(declared::count_repairs(take_job(false)).unwrap(), 500);
+}
+
+define_build!(appended {
+    Repair,
+    Backup,
+    Audit
+});
+define_build!(appended_declared { Backup, Repair, Audit } #[compatible_edit("types of Queue.jobs", from = 0xafc2d20d, to = 0x3782470b)]);
+define_build!(appended_undeclared {
+    Backup,
+    Repair,
+    Audit
+});
+
+#[test]
+fn one_attribute_serves_nodes_whose_stored_types_differ_by_an_added_variant() {
+    let mut cluster = Cluster::start(appended::describe_system(), appended::nodes::queue(), 1);
+    for is_taken in [false, true] {
+        cluster.send_request(0, appended::change::Request { is_taken });
+    }
+    for logs in [cluster.logs, take_job(false)] {
+        assert_eq!(appended::count_repairs(logs.clone()).unwrap(), 499);
+        assert!(appended_undeclared::count_repairs(logs.clone()).is_err());
+        assert_eq!(appended_declared::count_repairs(logs).unwrap(), 500);
+    }
+}
+
+#[test]
+fn a_variant_that_is_added_after_a_declared_reordering_needs_no_declaration() {
+    let (system, kind) = (declared::describe_system(), declared::nodes::queue());
+    let mut cluster = Cluster::recover(system, kind, take_job(false)).unwrap();
+    cluster.send_request(0, declared::change::Request { is_taken: true });
+    assert_eq!(
+        appended_undeclared::count_repairs(cluster.logs).unwrap(),
+        500
+    );
 }
 
 #[test]
@@ -204,9 +240,14 @@ macro_rules! define_widths {
 }
 
 define_widths!(both_narrow, u16, u16);
-define_widths!(first_declared, u32, u16, #[compatible_edit("types of Queue.jobs", from = 0, to = 0x388aeeee)]);
-define_widths!(stale_attribute, u32, u32, #[compatible_edit("types of Queue.jobs", from = 0, to = 0x388aeeee)]);
+define_widths!(first_declared, u32, u16, #[compatible_edit("types of Queue.jobs", from = 0xffa41a9c, to = 0x3923e678)]);
+define_widths!(stale_attribute, u32, u32, #[compatible_edit("types of Queue.jobs", from = 0xffa41a9c, to = 0x3923e678)]);
 define_widths!(no_attribute, u32, u32);
+define_widths!(second_declared, u32, u32, #[compatible_edit("types of Queue.jobs", from = 0xce4d9606, to = 0xbf64ef57)]);
+define_widths!(both_declared, u32, u32,
+    #[compatible_edit("types of Queue.jobs", from = 0xce4d9606, to = 0xbf64ef57)]
+    #[compatible_edit("types of Queue.jobs", from = 0x0a8728e3, to = 0xbf64ef57)]
+);
 
 fn widen_first_integer() -> Vec<Log> {
     let logs = both_narrow::append_changes(vec![Log::new()]).unwrap();
@@ -220,9 +261,16 @@ fn a_second_widening_is_refused_without_an_attribute() {
     assert!(error.contains("types of Queue.jobs"), "{error}");
 }
 
-/// An open bug. It is expected to fail: the hash has the widths, but not which integer has them.
 #[test]
-#[should_panic(expected = "the attribute has accepted another widening")]
+fn the_attribute_of_a_second_widening_does_not_accept_the_first() {
+    second_declared::append_changes(widen_first_integer()).unwrap();
+    let logs = both_narrow::append_changes(vec![Log::new()]).unwrap();
+    assert!(second_declared::append_changes(logs.clone()).is_err());
+    both_declared::append_changes(logs).unwrap();
+    both_declared::append_changes(widen_first_integer()).unwrap();
+}
+
+#[test]
 fn a_second_widening_is_refused_with_the_attribute_of_the_first() {
     let result = stale_attribute::append_changes(widen_first_integer());
     assert!(

@@ -13,13 +13,13 @@ use crate::placement::{Machines, copy_path};
 use crate::processes::{assert_failure, expect_failure, list_nodes_in_state, read_process_fields};
 use crate::support::{Cluster, call_gateway, expect_success, wait_until};
 
-fn write_value(cluster: &Cluster, value: &str) {
+pub(crate) fn write_value(cluster: &Cluster, value: &str) {
     let request =
         json!({"client_id": value, "request_id": 1, "writes": [{"key": "key", "value": value}]});
     call_gateway(&cluster.list_gateways()[0], "commit", &request);
 }
 
-fn read_value(cluster: &Cluster) -> Value {
+pub(crate) fn read_value(cluster: &Cluster) -> Value {
     let mut response = call_gateway(
         &cluster.list_gateways()[0],
         "read",
@@ -37,15 +37,20 @@ fn get_backup_path(cluster: &Cluster, name: &str) -> String {
         .to_owned()
 }
 
+/// Compiles `NAME.c` for `LD_PRELOAD`, and returns the path of the library.
+pub(crate) fn compile_library(cluster: &Cluster, name: &str) -> PathBuf {
+    let library_path = cluster.get_directory().join(format!("{name}.so"));
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", &format!("tests/cluster/{name}.c"), "-o"]);
+    expect_success(compiler.arg(&library_path).output().unwrap());
+    library_path
+}
+
 /// Starts `pavane cluster`, and returns once it has stopped before the call that matches `pattern`.
 pub(crate) fn run_until_call(cluster: &Cluster, arguments: &[&str], pattern: &str) -> Child {
-    let library_path = cluster.get_directory().join("stopping_call.so");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "tests/cluster/stopping_call.c", "-o"]);
-    expect_success(compiler.arg(&library_path).output().unwrap());
     let mut command = cluster.create_pavane_command(arguments);
     command
-        .env("LD_PRELOAD", library_path)
+        .env("LD_PRELOAD", compile_library(cluster, "stopping_call"))
         .env("STOPPING_CALL", pattern);
     let child = command
         .stdout(Stdio::piped())
@@ -300,4 +305,23 @@ fn backup_from_after_a_move_restores_on_a_machine_whose_manifest_was_stale() {
     machines.run_pavane("m3", "up --machine m3");
     machines.run_pavane("m3", "down");
     run_with_backup("restore");
+}
+
+#[test]
+fn backup_fails_without_the_directories_of_a_majority() {
+    let cluster = Cluster::start("single");
+    write_value(&cluster, "first");
+    cluster.run_pavane(&["kill", "shard-0-2"]);
+    write_value(&cluster, "second");
+    cluster.run_pavane(&["down"]);
+    let remove_directory =
+        |name| fs::remove_dir_all(cluster.get_directory().join("nodes").join(name)).unwrap();
+    remove_directory("shard-0-0");
+    cluster.run_pavane(&["backup", &get_backup_path(&cluster, "minority")]);
+    remove_directory("shard-0-1");
+    let arguments = ["backup", &get_backup_path(&cluster, "majority")];
+    expect_failure(&cluster, &arguments, "`shard-0-0`, `shard-0-1`");
+    cluster.run_pavane(&["accept-loss"]);
+    cluster.run_pavane(&["up"]);
+    cluster.run_pavane(&["backup", &get_backup_path(&cluster, "accepted")]);
 }

@@ -1,20 +1,16 @@
 //! Leases of storage-node processes, under pauses, failovers and jumps of the wall clock.
 
-use std::process::Command;
-
 use metastore::{compute_shard_index, get_lease_key};
 use serde_json::{Value, json};
 
+use crate::backups::compile_library;
 use crate::support::{
     Cluster, SHARD_COUNT, call_gateway, expect_success, list_keys_by_shard, wait_until,
 };
 
 /// Restarts every node with a wall clock that keeps jumping by two days.
 fn restart_with_shifting_clocks(cluster: &Cluster) {
-    let library_path = cluster.get_directory().join("shifting_clock.so");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "tests/cluster/shifting_clock.c", "-o"]);
-    expect_success(compiler.arg(&library_path).output().unwrap());
+    let library_path = compile_library(cluster, "shifting_clock");
     cluster.apply_action("kill", &cluster.list_nodes("name", |_| true));
     let mut command = cluster.create_pavane_command(&["up"]);
     expect_success(command.env("LD_PRELOAD", library_path).output().unwrap());

@@ -113,7 +113,8 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
     Ok(groups)
 }
 
-/// Fails if `backup` has a complete log of no replica of a group that has stored data here.
+/// Fails if `backup` lacks the complete logs of all replicas of a group that have stored data here, or of a
+/// majority of that group, which may have been the only replicas with an acknowledged commit.
 fn verify_stored_data(
     cluster: &Cluster,
     backup: &ClusterDirectory,
@@ -132,10 +133,22 @@ fn verify_stored_data(
     };
     for replicas in list_stored_groups(cluster)? {
         let name = &replicas[0].0.name;
+        let lost_names: Vec<_> = (replicas.iter().filter(|replica| !has_log(replica)))
+            .map(|(node, _)| format!("`{}`", node.name))
+            .collect();
         ensure!(
-            replicas.iter().any(has_log),
+            lost_names.len() < replicas.len(),
             "the stored data of node `{name}` is missing from {}, or outdated",
             cluster.directory.get_node_directory(name).display()
+        );
+        let group_size = (cluster.manifest.nodes.iter())
+            .filter(|node| node.is_same_group(replicas[0].0))
+            .count();
+        ensure!(
+            lost_names.len() <= group_size / 2,
+            "the stored data of nodes {} is missing or outdated. They are a majority of their group, so the backup could lack \
+             acknowledged commits; put their directories back, or run `pavane cluster accept-loss` and start the cluster",
+            lost_names.join(", ")
         );
     }
     Ok(())

@@ -82,12 +82,17 @@ pub(crate) fn recover_node(
             error => error,
         });
     };
-    // After any failure, the replay of the whole log decides.
-    if !repair.verifies_log
-        && let Ok(recovered) = replay_log(true, Some(&repair), history)
-    {
-        repair.schedule_restart()?;
-        return Ok(recovered);
+    if !repair.verifies_log {
+        match replay_log(true, Some(&repair), history) {
+            Ok(recovered) => {
+                repair.schedule_restart()?;
+                return Ok(recovered);
+            }
+            // After a failed write of a marker, `history` no longer describes the disk.
+            Err(error @ NodeError::Config(_)) => return Err(error),
+            // The replay of the whole log decides.
+            Err(_) => {}
+        }
     }
     repair.record_verification();
     let error = match replay_log(false, Some(&repair), history) {

@@ -14,6 +14,7 @@ mod disk_evidence;
 mod durability;
 #[path = "../executables/mod.rs"]
 mod executables;
+mod failed_starts;
 mod http;
 mod leadership;
 mod leases;

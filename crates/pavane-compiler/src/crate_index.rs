@@ -4,18 +4,25 @@
 //! A macro has no types, so a reference resolves by its last identifier, and may resolve to more items
 //! than rustc would select. See `journal/bug-function-outside-block.md`.
 
+mod declared_types;
 mod dependencies;
 mod implicit_calls;
+mod operands;
 #[cfg(test)]
 mod reach_tests;
+mod type_definitions;
+#[cfg(test)]
+mod type_tests;
 
 use crate::program::get_last_ident;
 use crate::project::hash_tokens;
 use crate::source_text::format_tokens;
+use declared_types::TypePath;
 use dependencies::{Dependencies, Source, hash_locked_version};
+use operands::{Operands, add_cast_references};
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -59,16 +66,24 @@ struct Search {
     items: BTreeSet<(String, String, usize, u64)>,
     /// The reached dependencies whose sources are unknown.
     packages: BTreeSet<String>,
+    /// The name and hash of each property of a reached type.
+    type_properties: BTreeSet<(String, u64)>,
+    unresolved_ranges: BTreeSet<operands::RangeUse>,
+    type_uses: type_definitions::TypeUses,
 }
 
+#[derive(Default)]
 struct Definition {
     /// The identifier, after the type or trait of an associated item.
     name: String,
     /// An index into [`CrateIndex::module_files`].
     module: usize,
-    is_associated: bool,
+    /// The part of `name` before the identifier.
+    owner: String,
     hash: u64,
     references: References,
+    source: String,
+    operands: OnceCell<Operands>,
 }
 
 /// It holds no tokens, since those are valid only during one expansion of the macro.
@@ -107,7 +122,8 @@ fn collect_references(tokens: TokenStream, references: &mut References) {
                     .filter_map(|rest| rest.split(['}', ':']).next());
                 references.extend(names.map(|name| (Prefix::Nothing, name.to_owned())));
             }
-            TokenTree::Ident(ident) => {
+            // `find_operands` adds the references of a cast.
+            TokenTree::Ident(ident) if ident != "as" => {
                 let prefix =
                     match [index.wrapping_sub(2), index.wrapping_sub(1), index + 1].map(get_mark) {
                         [':', ':', _] => Prefix::Path,
@@ -132,30 +148,19 @@ fn collect_references(tokens: TokenStream, references: &mut References) {
     }
 }
 
-/// If `references` has a cast, adds the discriminants of each enum or variant that it or `owner` names.
-fn add_cast_references(owner: &str, references: &mut References) {
-    if references.contains(&(Prefix::Nothing, "as".to_owned())) {
-        let names = (references.iter().map(|(_, name)| name.as_str()))
-            .chain(owner.split(|character: char| !character.is_alphanumeric()))
-            .filter(|name| name.starts_with(char::is_uppercase) && !name.ends_with(" as"));
-        references.extend(Vec::from_iter(
-            names.map(|name| (Prefix::Path, format!("{name} as"))),
-        ));
-    }
-}
-
 fn create_definition(module: usize, owner: &str, ident: &Ident, tokens: TokenStream) -> Definition {
     let (mut hasher, mut references) = (Xxh3::new(), References::new());
     hash_tokens(tokens.clone(), &mut hasher);
-    collect_references(tokens, &mut references);
-    add_cast_references(owner, &mut references);
+    collect_references(tokens.clone(), &mut references);
     let ident = ident.unraw().to_string();
     Definition {
         name: format!("{owner}{ident}"),
         module,
-        is_associated: !owner.is_empty(),
+        owner: owner.to_owned(),
         hash: hasher.digest(),
         references,
+        source: tokens.to_string(),
+        operands: OnceCell::new(),
     }
 }
 
@@ -391,15 +396,15 @@ impl CrateIndex {
                 .last()
                 .is_some_and(|parent| parent.to_string().starts_with(char::is_uppercase)) => {}
             UseTree::Rename(syn::UseRename { ident, rename, .. }) if rename != "_" => {
+                self.types.add_renamed_import(module, ident, rename);
                 self.add_definition(module, "", rename, quote!(#(::#prefix)* ::#ident))
             }
             UseTree::Name(syn::UseName { ident }) => {
                 let import = Definition {
                     name: format!("use {ident}"),
                     module,
-                    is_associated: false,
                     hash: xxh3_64(format_tokens(&quote!(#(#prefix)::*)).as_bytes()),
-                    references: References::new(),
+                    ..Definition::default()
                 };
                 self.imports
                     .entry(ident.unraw().to_string())
@@ -438,7 +443,7 @@ impl CrateIndex {
         let mut definitions = Vec::from_iter(self.by_ident.get(ident).into_iter().flatten());
         if *prefix != Prefix::Path {
             definitions
-                .retain(|definition| definition.is_associated == (*prefix == Prefix::Receiver));
+                .retain(|definition| definition.owner.is_empty() != (*prefix == Prefix::Receiver));
         }
         let is_local = |definition: &&Definition| definition.module == module;
         if *prefix == Prefix::Nothing && definitions.iter().any(is_local) {
@@ -455,20 +460,37 @@ impl CrateIndex {
         definitions
     }
 
+    fn list_file_modules(&self, file: &Path) -> impl Iterator<Item = usize> {
+        (0..self.module_files.len()).filter(move |&module| self.module_files[module] == file)
+    }
+
     /// Returns the name and the hash of each item that `tokens`, which are in `file`, can reach.
-    pub fn hash_reachable_items(&self, file: &Path, tokens: TokenStream) -> BTreeMap<String, u32> {
-        let mut roots = References::new();
-        collect_references(tokens, &mut roots);
-        add_cast_references("", &mut roots);
-        let modules =
-            (0..self.module_files.len()).filter(|&module| self.module_files[module] == file);
-        let roots = modules.flat_map(|module| roots.iter().map(move |root| (module, root.clone())));
-        self.hash_items(file, Vec::new(), roots.collect())
+    /// `closures` has the same code, with its variables and `self` as typed parameters.
+    pub fn hash_reachable_items(
+        &self,
+        file: &Path,
+        tokens: TokenStream,
+        closures: TokenStream,
+    ) -> BTreeMap<String, u32> {
+        let (mut references, mut roots, mut search) =
+            (References::new(), Vec::new(), Search::default());
+        collect_references(tokens, &mut references);
+        for module in self.list_file_modules(file) {
+            let operands = self.find_operands(module, "", closures.clone());
+            roots.extend(search.add_operands(module, &operands));
+            roots.extend(references.iter().map(|root| (module, root.clone())));
+        }
+        self.hash_items(file, Vec::new(), roots, search)
     }
 
     /// Like [`Self::hash_reachable_items`], from the `apply_change` of the type `ty`, or of every type if
-    /// none has that spelling.
-    pub fn hash_replay_code(&self, file: &Path, ty: &str) -> BTreeMap<String, u32> {
+    /// none has that spelling. `field_type` is the whole type of the field, which may be an alias.
+    pub fn hash_replay_code(
+        &self,
+        file: &Path,
+        ty: &str,
+        field_type: &Type,
+    ) -> BTreeMap<String, u32> {
         let methods = self.by_ident.get("apply_change").into_iter().flatten();
         let methods = methods.filter(|method| method.name.starts_with(['<', '_']));
         let get_rank = |method: &&Definition| {
@@ -482,10 +504,15 @@ impl CrateIndex {
         let methods = methods.filter(|method| Some(get_rank(method)) == best_rank);
         // The method may apply operators to the fields of `self`.
         let mut roots = References::new();
-        collect_references(ty.parse().unwrap_or_default(), &mut roots);
+        collect_references(field_type.to_token_stream(), &mut roots);
+        if !matches!(best_rank, Some((true, _))) {
+            // The method may be in a dependency.
+            roots.insert((Prefix::Receiver, "apply_change".to_owned()));
+        }
         let modules = methods.clone().map(|method| method.module);
+        let modules = modules.chain(self.list_file_modules(file));
         let roots = modules.flat_map(|module| roots.iter().map(move |root| (module, root.clone())));
-        self.hash_items(file, methods.collect(), roots.collect())
+        self.hash_items(file, methods.collect(), roots.collect(), Search::default())
     }
 
     /// Adds to `search` what `items` and `references` reach in this crate, `crate_name`, and beyond it.
@@ -496,7 +523,7 @@ impl CrateIndex {
         mut references: Vec<(usize, Reference)>,
         search: &mut Search,
     ) {
-        let resolved = search.references.entry(crate_name.to_owned()).or_default();
+        let mut resolved = search.references.remove(crate_name).unwrap_or_default();
         let previous_count = resolved.len();
         loop {
             for item in items.drain(..) {
@@ -509,10 +536,11 @@ impl CrateIndex {
                 if search.items.insert(key) {
                     let own = item.references.iter().cloned();
                     references.extend(own.map(|reference| (item.module, reference)));
+                    references.extend(search.add_operands(item.module, self.get_operands(item)));
                 }
             }
             if references.is_empty() {
-                // The operand of a cast may be a field or a result, of any reached type.
+                // An operand whose type is unknown may have any reached type.
                 let mut casts = References::from_iter(resolved.iter().map(|pair| pair.1.clone()));
                 add_cast_references("", &mut casts);
                 let casts = casts
@@ -528,16 +556,22 @@ impl CrateIndex {
                 items.extend(self.resolve_reference(module, &reference));
                 items.extend(self.list_implicit_methods(module, &reference));
                 let hash = self.hash_derivable_methods(module, &reference);
-                search.items.extend(
-                    hash.map(|hash| (format!("traits of {}", reference.1), String::new(), 0, hash)),
-                );
+                let property = hash.map(|hash| (format!("traits of {}", reference.1), hash));
+                search.type_properties.extend(property);
                 references.extend(self.types.list_inner_references(module, &reference));
             }
         }
+        let properties = (self.types.definitions).hash_properties(&resolved, &mut search.type_uses);
+        search.type_properties.extend(properties);
+        if !crate_name.is_empty() {
+            let ranges = search.unresolved_ranges.iter();
+            (search.type_properties)
+                .extend(ranges.filter_map(|each| self.hash_exported_range(each)));
+        }
+        (search.references).insert(crate_name.to_owned(), resolved.clone());
         if resolved.len() == previous_count {
             return;
         }
-        let resolved = resolved.clone();
         for (name, source) in self.dependencies.list_used_sources(&resolved) {
             match source {
                 Source::Package(package) => _ = search.packages.insert(package.clone()),
@@ -555,8 +589,8 @@ impl CrateIndex {
         file: &Path,
         items: Vec<&Definition>,
         references: Vec<(usize, Reference)>,
+        mut search: Search,
     ) -> BTreeMap<String, u32> {
-        let mut search = Search::default();
         self.collect_items("", items, references, &mut search);
         let mut hashes = BTreeMap::from_iter(search.packages.iter().filter_map(|package| {
             Some((
@@ -565,8 +599,9 @@ impl CrateIndex {
             ))
         }));
         // A name has no module or crate, so that an item can move.
-        for &(ref name, _, _, hash) in &search.items {
-            let sum: &mut u32 = hashes.entry(name.clone()).or_default();
+        let items = search.items.iter().map(|item| (item.0.clone(), item.3));
+        for (name, hash) in items.chain(search.type_properties) {
+            let sum: &mut u32 = hashes.entry(name).or_default();
             *sum = sum.rotate_left(5).wrapping_add(hash as u32);
         }
         // An `impl` that overrides a default method changes what that method covers.
@@ -604,7 +639,7 @@ mod tests {
         }
         let file = root.join("protocol/mod.rs");
         let index = CrateIndex::find_crate(&file);
-        let hashes = index.hash_reachable_items(&file, quote!(read_code(self.unused)));
+        let hashes = index.hash_reachable_items(&file, quote!(read_code(self.unused)), quote!());
         let expected = [
             "<Vote as From<u8>>::from",
             "Vote::check",
@@ -624,7 +659,7 @@ mod tests {
             let file = directory.path().canonicalize().unwrap().join("lib.rs");
             std::fs::write(&file, source).unwrap();
             let index = CrateIndex::find_crate(&file);
-            index.hash_reachable_items(&file, quote!(read()))
+            index.hash_reachable_items(&file, quote!(read()), quote!())
         };
         let modules = "mod a { fn get() { 1 } } mod b { fn get() { 2 } }";
         for (common, old, new) in [

@@ -124,6 +124,14 @@ impl Dependencies {
         }));
     }
 
+    /// Returns whether `ident` is a dependency, or is imported from one by name.
+    pub fn provides_name(&self, ident: &str) -> bool {
+        let is_dependency = |name: &str| self.sources.iter().any(|source| source.0 == name);
+        is_dependency(ident)
+            || (self.imports.iter())
+                .any(|import| import.name.as_deref() == Some(ident) && is_dependency(&import.root))
+    }
+
     /// Lists the dependencies into which one of `references`, each with its module, may resolve.
     pub fn list_used_sources<'a>(
         &'a self,

@@ -3,12 +3,14 @@
 //! Only another crate can call a method in that way, so each belongs to a trait of another crate. Code
 //! reaches them through the types that it can have values of.
 
+use super::declared_types::{DeclaredTypes, TypePath};
+use super::type_definitions::{DERIVABLE_TRAITS, TypeDefinitions};
 use super::{CrateIndex, Prefix, Reference, References, collect_references};
 use crate::program::get_last_ident;
 use proc_macro2::{Delimiter, Spacing, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use std::collections::{BTreeSet, HashMap};
-use syn::{Field, Item};
+use syn::{Field, Ident, Item};
 
 /// The traits that print or store a value. Its schema covers those that store it.
 const EXEMPT_TRAITS: [&str; 9] = [
@@ -21,15 +23,6 @@ const EXEMPT_TRAITS: [&str; 9] = [
     "Gauges",
     "Schema",
     "Serialize",
-];
-
-const DERIVABLE_METHODS: [&str; 6] = [
-    "::clone",
-    "::cmp",
-    "::default",
-    "::eq",
-    "::hash",
-    "::partial_cmp",
 ];
 
 /// A type, or a field of a role.
@@ -57,6 +50,8 @@ pub(super) struct Types {
     invocations: HashMap<String, BTreeSet<String>>,
     /// The macros whose definition has an `impl`.
     implementing_macros: BTreeSet<String>,
+    pub declarations: DeclaredTypes,
+    pub definitions: TypeDefinitions,
 }
 
 fn create_container(module: usize, types: TokenStream) -> Container {
@@ -70,7 +65,7 @@ fn list_field_types<'a>(fields: impl IntoIterator<Item = &'a Field>) -> TokenStr
     quote!(#(#types;)*)
 }
 
-fn list_idents(tokens: TokenStream) -> Vec<String> {
+pub(super) fn list_idents(tokens: TokenStream) -> Vec<String> {
     Vec::from_iter(tokens.into_iter().flat_map(|token| match token {
         TokenTree::Group(group) => list_idents(group.stream()),
         TokenTree::Ident(ident) => vec![ident.to_string()],
@@ -81,6 +76,8 @@ fn list_idents(tokens: TokenStream) -> Vec<String> {
 impl Types {
     /// Adds the types, traits and roles that `item` defines.
     pub fn add_item(&mut self, module: usize, item: &Item) {
+        self.declarations.add_item(module, item);
+        self.definitions.add_item(module, None, item);
         let (ident, types) = match item {
             Item::Struct(item) => (&item.ident, list_field_types(&item.fields)),
             Item::Union(item) => (&item.ident, list_field_types(&item.fields.named)),
@@ -98,6 +95,18 @@ impl Types {
         };
         let containers = self.by_name.entry(ident.to_string()).or_default();
         containers.push(create_container(module, types));
+    }
+
+    /// Adds `use original as name`.
+    pub fn add_renamed_import(&mut self, module: usize, original: &Ident, name: &Ident) {
+        self.definitions.add_contents(name, quote!(#original));
+        for key in [
+            format!("type {name}"),
+            format!("{name}()"),
+            name.to_string(),
+        ] {
+            self.declarations.add_declaration(module, key, None);
+        }
     }
 
     fn add_macro(&mut self, module: usize, item: &syn::ItemMacro) {
@@ -119,13 +128,16 @@ impl Types {
 
     /// Adds the fields of each `role` item among `tokens`, at any depth.
     fn add_roles(&mut self, module: usize, tokens: TokenStream) {
-        let mut follows_keyword = false;
+        let (mut follows_keyword, mut name) = (false, String::new());
         for token in tokens {
             match token {
-                TokenTree::Ident(ident) => follows_keyword |= ident == "role",
+                TokenTree::Ident(ident) => {
+                    name = ident.to_string();
+                    follows_keyword |= name == "role";
+                }
                 TokenTree::Group(group) if group.delimiter() == Delimiter::Bracket => {}
                 TokenTree::Group(group) if std::mem::take(&mut follows_keyword) => {
-                    self.add_role_fields(module, group.stream())
+                    self.add_role_fields(module, &name, group.stream())
                 }
                 TokenTree::Group(group) => self.add_roles(module, group.stream()),
                 _ => follows_keyword = false,
@@ -133,7 +145,7 @@ impl Types {
         }
     }
 
-    fn add_role_fields(&mut self, module: usize, tokens: TokenStream) {
+    fn add_role_fields(&mut self, module: usize, role_name: &str, tokens: TokenStream) {
         let tokens = Vec::from_iter(tokens);
         for (index, pair) in tokens.windows(2).enumerate() {
             let parse_type = |input: syn::parse::ParseStream| {
@@ -146,6 +158,11 @@ impl Types {
             {
                 let containers = self.role_fields.entry(name.to_string()).or_default();
                 containers.push(create_container(module, ty.to_token_stream()));
+                let key = format!("{role_name}.{name}");
+                (self.declarations).add_declaration(module, key, TypePath::from_type(module, &ty));
+                if matches!(&tokens[..index], [.., TokenTree::Ident(kind)] if kind == "durable") {
+                    self.definitions.add_durable_type(&ty);
+                }
             }
         }
     }
@@ -200,8 +217,8 @@ impl Types {
 }
 
 impl CrateIndex {
-    /// If `reference` is a type, hashes which of its derivable methods are written by hand. A derived one has
-    /// no definition with which another build could compare its own.
+    /// If `reference` is a type, hashes which of its derivable methods are written by hand or by a macro.
+    /// A derived one has no definition with which another build could compare its own.
     pub(super) fn hash_derivable_methods(
         &self,
         module: usize,
@@ -214,14 +231,19 @@ impl CrateIndex {
         let names = self
             .list_implicit_methods(module, reference)
             .into_iter()
-            .map(|method| &method.name);
+            .map(|method| method.name.as_str());
         let names = names.filter(|name| {
-            DERIVABLE_METHODS
-                .iter()
-                .any(|suffix| name.ends_with(suffix))
+            (DERIVABLE_TRAITS.iter()).any(|&(_, method)| name.rsplit("::").next() == Some(method))
         });
+        let macros = self.types.invocations.get(&reference.1).into_iter();
+        let definitions = &self.types.definitions;
         Some(
             names
+                .chain(
+                    macros
+                        .flat_map(|names| definitions.list_macro_methods(module, reference, names))
+                        .map(|name| -> &str { name }),
+                )
                 .map(|name| xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
                 .fold(0, u64::wrapping_add),
         )

@@ -13,7 +13,8 @@ fn is_edit_noticed(code: &str, files: &[(&str, &str)]) -> bool {
         }
         let file = root.join("app/src/lib.rs");
         let index = CrateIndex::find_crate(&file);
-        index.hash_reachable_items(&file, code.parse().unwrap())
+        let closure = format!("|self: A, size: u32| {{ {code} }}");
+        index.hash_reachable_items(&file, code.parse().unwrap(), closure.parse().unwrap())
     });
     (previous.iter()).any(|(name, hash)| current.get(name).is_some_and(|other| other != hash))
 }
@@ -206,9 +207,7 @@ fn only_a_cast_reaches_the_discriminants_inside_a_field() {
     ));
 }
 
-/// An open bug. It is expected to fail: any `as` counts as a cast of every reached enum.
 #[test]
-#[should_panic(expected = "the cast of an integer has reached `Tier`")]
 fn the_cast_of_an_integer_reaches_no_discriminant() {
     let files = [("app/Cargo.toml", ""), ("app/src/lib.rs", VOLUME_SOURCE)];
     assert!(

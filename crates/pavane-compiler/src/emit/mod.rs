@@ -33,6 +33,7 @@ mod type_check;
 
 pub use json::deny_unknown_fields;
 pub use schema::derive_schema;
+pub(crate) use schema::find_previous_name;
 
 use crate::ast::Choreography;
 use crate::check::Roles;

@@ -22,13 +22,13 @@ mod keyword {
     syn::custom_keyword!(to);
 }
 
-fn parse_edit(input: ParseStream) -> syn::Result<TokenStream> {
+fn parse_edit(input: ParseStream) -> syn::Result<(String, TokenStream)> {
     let name: LitStr = input.parse()?;
     let _: (Token![,], keyword::from, Token![=]) = (input.parse()?, input.parse()?, input.parse()?);
     let previous_hash: LitInt = input.parse()?;
     let _: (Token![,], keyword::to, Token![=]) = (input.parse()?, input.parse()?, input.parse()?);
     let hash: LitInt = input.parse()?;
-    Ok(code!((#name, #previous_hash, #hash)))
+    Ok((name.value(), code!((#name, #previous_hash, #hash))))
 }
 
 /// References to the constants of modules that local code names, by their paths.
@@ -107,7 +107,8 @@ fn hash_local_blocks(procedure: &Procedure) -> u32 {
 pub(super) struct OutsideCodeEmitter {
     /// The source file of the block. There is none unless rustc runs the compiler.
     file: Option<PathBuf>,
-    edits: Vec<TokenStream>,
+    /// Each with the name of the edited item.
+    edits: Vec<(String, TokenStream)>,
     /// The errors in the attributes.
     pub errors: TokenStream,
 }
@@ -141,7 +142,7 @@ impl OutsideCodeEmitter {
                 || action.kind.get_declared_variable().is_some()
                 || own_codes.iter().any(|code| !code.variables.is_empty())
             {
-                codes.extend(own_codes);
+                codes.extend(own_codes.into_iter().map(|code| (action.name, code)));
                 patterns.extend(action.kind.list_patterns());
             }
         }
@@ -151,7 +152,7 @@ impl OutsideCodeEmitter {
                 .iter()
                 .filter_map(|region| match &region.kind {
                     RegionKind::Scope { condition, .. } if !condition.variables.is_empty() => {
-                        Some(condition)
+                        Some((region.owner, condition))
                     }
                     _ => None,
                 }),
@@ -160,7 +161,8 @@ impl OutsideCodeEmitter {
         if !procedure.can_be_durable() {
             return self.emit_description(None, &constants, &[]);
         }
-        for code in codes {
+        let mut closures = TokenStream::new();
+        for (name, code) in codes {
             let (mut expression, mut found) = (code.expression.clone(), Constants::default());
             found.visit_expr_mut(&mut expression);
             constants.references.extend(
@@ -172,6 +174,12 @@ impl OutsideCodeEmitter {
             // The types of its variables decide what its operators run.
             let types = code.variables.iter().map(|&id| &procedure[id].ty);
             tokens.extend(quote!(#expression; #(#types;)*));
+            let role = &procedure[name].role;
+            let parameters = code.variables.iter().map(|&id| {
+                let (ident, ty) = (&procedure[id].ident, procedure[id].ty.iter());
+                quote!(#ident #(: #ty)*)
+            });
+            closures.extend(quote!(|self: #role, #(#parameters),*| (#expression);));
         }
         for pattern in patterns {
             constants.visit_pat_mut(&mut pattern.clone());
@@ -181,7 +189,8 @@ impl OutsideCodeEmitter {
         constants
             .references
             .retain(|path, _| index.as_ref().is_some_and(|index| index.is_constant(path)));
-        let items = self.emit_items(|index, file| index.hash_reachable_items(file, tokens));
+        let items =
+            self.emit_items(|index, file| index.hash_reachable_items(file, tokens, closures));
         // No stored frame has the fingerprint of a callee that has not started.
         let (name, hash) = (
             format!("procedure {}", procedure.header.name),
@@ -205,7 +214,7 @@ impl OutsideCodeEmitter {
             ["Cell", "Sequence", "SpillSequence", "Table"].contains(&name.as_str());
         let ty = format_tokens(&super::schema::list_arguments(&field.ty).first());
         (field.kind == FieldKind::Durable && !is_other_container).then(|| {
-            let items = self.emit_items(|index, file| index.hash_replay_code(file, &ty));
+            let items = self.emit_items(|index, file| index.hash_replay_code(file, &ty, &field.ty));
             self.emit_description(items, &Constants::default(), &[])
         })
     }
@@ -216,8 +225,15 @@ impl OutsideCodeEmitter {
     ) -> Option<TokenStream> {
         let file = self.file.as_ref()?;
         let index = CrateIndex::find_crate(file);
+        let mut hashes = hash_items(&index, file);
+        // A variant that gains `#[default]` and loses it again returns to the hash from before its edit.
+        for (name, _) in &self.edits {
+            if let Some(&hash) = hashes.get(name).filter(|_| name.starts_with("default ")) {
+                hashes.insert(format!("edited {name}"), hash);
+            }
+        }
         Some(
-            hash_items(&index, file)
+            hashes
                 .into_iter()
                 .map(|(name, hash)| code!((#name, #hash),))
                 .collect(),
@@ -236,7 +252,7 @@ impl OutsideCodeEmitter {
                 .keys()
                 .map(|path| format!("value of {path}")),
             constants.references.values(),
-            &self.edits,
+            self.edits.iter().map(|edit| &edit.1),
         );
         code! {
             ::pavane::__private::OutsideCode {

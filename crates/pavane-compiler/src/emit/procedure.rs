@@ -220,6 +220,9 @@ impl<'a> ProcedureEmitter<'a> {
     ) -> Self {
         // The schema covers the user's spelling of each type.
         let schema = emit_schema_hash(list_encoded_types(projection));
+        // It reads the types of variables as the user spelled them.
+        let outside_code =
+            outside_code.emit_for_procedure(&projection.procedure, projection.fingerprint);
         type_checks.wrap_types(projection);
         let procedure = &projection.procedure;
         let name = procedure.header.name.unraw().to_string();
@@ -240,7 +243,7 @@ impl<'a> ProcedureEmitter<'a> {
             can_hold_removed_timeout: can_hold_removed_timeout(procedure),
             protocol,
             schema,
-            outside_code: outside_code.emit_for_procedure(procedure, projection.fingerprint),
+            outside_code,
         }
     }
 

@@ -213,6 +213,12 @@ impl Options {
 
 const RENAMED_SYNTAX: &str = "renamed_from = \"NAME\"";
 
+/// Returns the `renamed_from` among the `attributes` of a variant.
+pub(crate) fn find_previous_name(attributes: &[Attribute]) -> Option<String> {
+    let options = Options::parse(attributes, &[RENAMED_SYNTAX]).ok()?;
+    Some(options.renamed_from?.value())
+}
+
 fn is_pavane_attribute(attribute: &Attribute) -> bool {
     attribute.path().is_ident("pavane")
 }

@@ -1,4 +1,4 @@
-//! Open bugs in the comparison of edited types. The `should_panic` tests state the right behaviour.
+//! An edit of a type is refused if it changes the meaning of a stored frame.
 
 use crate::cluster::{Cluster, Log};
 
@@ -6,7 +6,7 @@ macro_rules! define_type_readers {
     ($($header:tt)*) => {
         choreography! {
             $($header)*
-            role Worker { has_succeeded: bool }
+            role Worker { has_succeeded: bool, durable disks: Table<u8, StoredDisk> }
             node worker { Worker }
 
             durable on request read_default(verdict: Option<Verdict>) at a: Worker {
@@ -32,6 +32,15 @@ macro_rules! define_type_readers {
                 a.{ self.has_succeeded = Ballot { term, rank } > Ballot { term: 1, rank: 5 }; }
             }
 
+            durable on request resize_disk(size: u16) at a: Worker {
+                a.{ self.disks.insert(0, StoredDisk { medium: Medium::Tape, size: 7 }); }
+                sleep a.(Duration::from_secs(1));
+                a.{
+                    let expected = StoredDisk { medium: Medium::default(), size: size as DiskSize };
+                    self.has_succeeded = self.disks[&0] == expected;
+                }
+            }
+
             durable on request compare_priority(priority: Priority) at a: Worker {
                 sleep a.(Duration::from_secs(1));
                 a.{ self.has_succeeded = priority > Priority(5); }
@@ -49,7 +58,10 @@ macro_rules! define_type_readers {
     };
 }
 
+mod declared;
 mod edited;
+mod extended;
+mod logged_defaults;
 mod original;
 
 fn store_frame(request: impl pavane::Call) -> Vec<Log> {
@@ -58,15 +70,14 @@ fn store_frame(request: impl pavane::Call) -> Vec<Log> {
     cluster.logs
 }
 
-fn assert_meaning_is_kept(request: impl pavane::Call) {
-    // A build that refuses the frame would be right too.
-    let has_succeeded = edited::resume_frame(store_frame(request)).unwrap_or(true);
-    assert!(has_succeeded, "the stored decision has changed");
+fn assert_meaning_is_kept(item_name: &str, request: impl pavane::Call) {
+    let error = edited::resume_frame(store_frame(request)).expect_err("the build must refuse");
+    assert!(error.to_string().contains(item_name), "{error}");
 }
 
-#[test]
-fn unedited_types_keep_the_meaning_of_a_stored_frame() {
-    for logs in [
+fn store_each_frame() -> [Vec<Log>; 6] {
+    [
+        store_frame(original::resize_disk::Request { size: 7 }),
         store_frame(original::read_default::Request { verdict: None }),
         store_frame(original::cast_to_alias::Request { code: 257 }),
         store_frame(original::compare_variants::Request { is_committed: true }),
@@ -74,39 +85,68 @@ fn unedited_types_keep_the_meaning_of_a_stored_frame() {
         store_frame(original::compare_priority::Request {
             priority: original::Priority(9),
         }),
-    ] {
+    ]
+}
+
+#[test]
+fn unedited_types_keep_the_meaning_of_a_stored_frame() {
+    for logs in store_each_frame() {
         assert!(original::resume_frame(logs).unwrap());
     }
 }
 
 #[test]
-#[should_panic(expected = "the stored decision has changed")]
+fn added_variants_and_the_edits_of_stored_types_need_no_attribute() {
+    for logs in store_each_frame() {
+        assert!(extended::resume_frame(logs).unwrap());
+    }
+}
+
+#[test]
+fn the_attributes_from_the_refusals_resume_a_stored_frame() {
+    for logs in store_each_frame() {
+        declared::resume_frame(logs).expect("the attributes must accept the frame");
+    }
+}
+
+#[test]
 fn a_moved_default_attribute_keeps_the_meaning_of_a_stored_frame() {
-    assert_meaning_is_kept(original::read_default::Request { verdict: None });
+    assert_meaning_is_kept(
+        "default Verdict::Accept",
+        original::read_default::Request { verdict: None },
+    );
 }
 
 #[test]
-#[should_panic(expected = "the stored decision has changed")]
 fn a_widened_alias_keeps_the_meaning_of_a_stored_frame() {
-    assert_meaning_is_kept(original::cast_to_alias::Request { code: 257 });
+    assert_meaning_is_kept(
+        "range of Slot",
+        original::cast_to_alias::Request { code: 257 },
+    );
 }
 
 #[test]
-#[should_panic(expected = "the stored decision has changed")]
 fn a_reordering_of_variants_keeps_the_meaning_of_a_stored_frame() {
-    assert_meaning_is_kept(original::compare_variants::Request { is_committed: true });
+    assert_meaning_is_kept(
+        "order of Phase",
+        original::compare_variants::Request { is_committed: true },
+    );
 }
 
 #[test]
-#[should_panic(expected = "the stored decision has changed")]
 fn a_reordering_of_fields_keeps_the_meaning_of_a_stored_frame() {
-    assert_meaning_is_kept(original::compare_fields::Request { term: 2, rank: 0 });
+    assert_meaning_is_kept(
+        "order of Ballot",
+        original::compare_fields::Request { term: 2, rank: 0 },
+    );
 }
 
 #[test]
-#[should_panic(expected = "the stored decision has changed")]
 fn an_operator_from_a_macro_keeps_the_meaning_of_a_stored_frame() {
-    assert_meaning_is_kept(original::compare_priority::Request {
-        priority: original::Priority(9),
-    });
+    assert_meaning_is_kept(
+        "traits of Priority",
+        original::compare_priority::Request {
+            priority: original::Priority(9),
+        },
+    );
 }

@@ -13,6 +13,12 @@ pub enum Verdict {
 #[pavane::data(json)]
 pub struct Priority(pub u8);
 
+impl Default for Priority {
+    fn default() -> Self {
+        Self(5)
+    }
+}
+
 macro_rules! reverse_order {
     ($name:ident) => {
         impl PartialOrd for $name {
@@ -37,6 +43,23 @@ enum Phase {
 struct Ballot {
     rank: u8,
     term: u8,
+}
+
+#[pavane::data]
+#[derive(Default, PartialOrd)]
+pub enum Medium {
+    Flash,
+    #[default]
+    Tape,
+}
+
+type DiskSize = u32;
+
+#[pavane::data]
+#[derive(PartialOrd)]
+pub struct StoredDisk {
+    medium: Medium,
+    size: DiskSize,
 }
 
 define_type_readers!(protocol Types;);

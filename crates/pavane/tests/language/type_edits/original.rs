@@ -14,6 +14,13 @@ pub enum Verdict {
 #[derive(PartialOrd)]
 pub struct Priority(pub u8);
 
+/// The search also reaches the `Priority` of the other builds, from which this method distinguishes it.
+impl Default for Priority {
+    fn default() -> Self {
+        Self(5)
+    }
+}
+
 type Slot = u8;
 
 #[derive(PartialEq, PartialOrd)]
@@ -26,6 +33,23 @@ enum Phase {
 struct Ballot {
     term: u8,
     rank: u8,
+}
+
+#[pavane::data]
+#[derive(Default, PartialOrd)]
+pub enum Medium {
+    Flash,
+    #[default]
+    Tape,
+}
+
+type DiskSize = u32;
+
+#[pavane::data]
+#[derive(PartialOrd)]
+pub struct StoredDisk {
+    medium: Medium,
+    size: DiskSize,
 }
 
 define_type_readers!(protocol Types;);

@@ -27,7 +27,6 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_scenario("late-grant", 2)
             .limit_starts("pass_lease", 1)
             .limit_starts("expire", 1)
-            .limit_abandonments(0)
             .add_request(successor, acquisition)
             .add_node_invariant("a late grant replaces no later token", |node| {
                 find_holder(node, 2).is_none_or(|holder| holder.counters.acquisition_count == 0)

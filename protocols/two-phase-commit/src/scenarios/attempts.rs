@@ -23,13 +23,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_scenario("three-votes", 3, 1, 1)
             .add_request("driver", create_transaction(1, false))
-            .limit_abandonments(0)
             .add_monitor("one attempt suffices without a fault", forbid_refusals),
         create_scenario("trimmed-positions", 1, 1, 1)
             .set_parameter("min_retained_bytes", 1)
             .set_parameter("outcome_window", 1)
             .add_client(puts)
-            .limit_abandonments(0)
             .add_monitor("one attempt suffices without a fault", forbid_refusals)
             .add_node_invariant("a shard drops covered versions and old positions", |node| {
                 node.get_role::<Participant>().is_none_or(|shard| {

@@ -4,6 +4,7 @@
 mod driver;
 mod renewals;
 mod tokens;
+mod transfers;
 
 pub use driver::{describe_system, nodes};
 
@@ -91,6 +92,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     ];
     scenarios.extend(renewals::list_scenarios());
     scenarios.extend(tokens::list_scenarios());
+    scenarios.extend(transfers::list_scenarios());
     scenarios.extend(list_direct_scenarios());
     scenarios.extend((2..=10).map(|user_count| {
         create_race(&format!("race-{user_count}"), user_count, 1).set_suite(Suite::Nightly)

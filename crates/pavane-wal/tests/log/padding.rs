@@ -81,18 +81,30 @@ fn released_log_that_ends_inside_a_page_is_safe_to_append_to() {
 
 #[test]
 fn any_subset_of_the_last_batch_loses_only_that_batch() {
-    let directory = copy_released_log();
+    verify_lost_sectors(&copy_released_log(), &Vec::from_iter(LAST_BATCH_SECTORS));
+
+    // With padding to pages, the last batch has the sectors 32 to 47. Those from 41 hold only padding.
+    let directory = create_memory_directory();
+    append_session(directory.path(), &RECORD_LENGTHS);
+    verify_lost_sectors(&directory, &Vec::from_iter((32..=41).chain([47])));
+}
+
+/// Zeroes each non-empty subset of `sector_indices`, which begins with the data sectors of the last batch.
+/// That batch must be dropped exactly if one of those is lost.
+fn verify_lost_sectors(directory: &TempDir, sector_indices: &[usize]) {
     let path = &list_segments(directory.path())[0];
     let bytes = fs::read(path).unwrap();
-    for lost_mask in 1..1u32 << LAST_BATCH_SECTORS.len() {
+    for lost_mask in 1..1u32 << sector_indices.len() {
         let mut torn = bytes.clone();
-        for (bit_index, sector_index) in LAST_BATCH_SECTORS.enumerate() {
+        for (bit_index, sector_index) in sector_indices.iter().enumerate() {
             if lost_mask >> bit_index & 1 == 1 {
                 torn[sector_index * SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
             }
         }
         fs::write(path, torn).unwrap();
-        assert_eq!(count_records(directory.path()).unwrap(), 2, "{lost_mask:b}");
+        let is_intact = lost_mask.trailing_zeros() as usize >= LAST_BATCH_SECTORS.len();
+        let record_count = count_records(directory.path()).unwrap();
+        assert_eq!(record_count, 2 + usize::from(is_intact), "{lost_mask:b}");
     }
 }
 

@@ -18,6 +18,7 @@ Searching the original for every mutation was rejected, because the scenarios of
 | A cycle of `order_timers` disabled its timers | It is refused |
 
 **Tests.** `only_a_violation_that_the_mutation_causes_catches_it`, `a_diff_has_the_grouping_of_the_tested_expression` and `a_cycle_of_ordered_timers_is_refused`.
-The first two siblings have none.
+With the fixes of the first two siblings undone, `a_mutation_that_invalidates_a_join_does_not_survive` gets `survived`, and
+`a_volatile_field_reports_each_error_of_the_checker_except_its_absence` gets `unreached`.
 
 **Cost.** One more replay for each mutation.

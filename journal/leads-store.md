@@ -52,3 +52,25 @@ and [a late release](bug-late-duplicate-releases-leases.md) each have that sympt
 
 It was seen once, on a mutant of the log ([contention.md](contention.md#the-leases-that-did-not-expire)). A second reading of the timers, the waits for locks
 and the abort floor found no cause, and no new run was made. A restored part below the abort floor, which was the one suspect, is aborted by `abort_parts_below_floor` at each start.
+
+## Failed commits and expired leases on the fleet: not reproduced
+
+On 0.4.0, 1,476 commits failed under faults of minorities, and 3,589 of 10,000 leases expired after a cold restart. At `c293e3e`, with 300,000 keys, one run of the reference
+workload under such faults failed no commit, and three cold restarts lost no lease. Neither cause is known. The gateways had logged [dropped messages](bug-gateway-sheds-peers-at-frame-limit.md) before those expiries.
+
+## A power loss during a backup: read, not tried
+
+`backup` syncs each copy before it writes `backup.json`, and `restore` refuses a backup without that file. The command writes nothing to the nodes' directories, so for them it is an ordinary crash.
+
+One case remains. Replicas that are paused between a write and its sync put an unacknowledged entry into their backups. If a majority does, and loses power before `resume`, the cluster can
+replace that entry while a restore keeps it. That would be a further remainder of [this bug](bug-restore-repeats-fencing-token.md).
+
+## Observations that were not repeated
+
+None showed lost data or a wrong answer. Each has related fixes, but its own run was not made again.
+
+| Observation on 0.4.0 | Related fix |
+|---|---|
+| `large-values.toml` took over 44 GiB on the fleet | [A bound on unordered commits](bug-unordered-puts-exhaust-memory.md) |
+| `hot-key.toml` did not regain its rate after a sequencer outage of 12 s | [Bounded steps after an outage](bug-sequencer-outage-livelocks-shards.md) |
+| Overlapping faults of majorities left 18 and 20 s without a wide commit | [Fewer recoveries](bug-failover-counts-as-recovery.md) |

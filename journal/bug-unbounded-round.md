@@ -22,7 +22,7 @@ Three more loops were bounded later. The times are of a million durable frames, 
 |---|---|---|
 | A report of the collector | 620 ms of processor time in one turn | A round visits 4,096 frames or messages. The scan also visits what is stored or sent meanwhile, so it finds every reference that the role has at its end. No turn of the sweep took over 35 ms. |
 | A change of leader | 25 to 39 ms for each group | 0.6 ms, for 16,384 frames in each round. A frame that has sent since then keeps its timeout. |
-| The mailbox of a volatile frame, which each of its steps reads | No limit | It drops messages at `volatile_mailbox_bytes`, 1 GiB. A first limit of 16,384 messages broke a stream of small ones that 0.4.0 delivers. 64 buffered messages count as one more step of the round. |
+| The mailbox of a volatile frame, which each of its steps reads | No limit | It drops messages at `volatile_mailbox_bytes`, 1 GiB. A first limit of 16,384 messages broke a stream of small ones that 0.4.0 delivers. A long mailbox later got [an index](bug-volatile-stream-stalls-node.md). |
 
 **Tests.** `large_rounds.rs`, `large_tables.rs` and `mailboxes.rs` in `crates/pavane/tests/language`. The first test of each, in the case of the last with a limit in messages, failed before its fix.
 

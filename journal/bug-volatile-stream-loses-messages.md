@@ -6,7 +6,7 @@
 
 **Cause.** `is_mailbox_full` dropped messages at a count of 16,384, whatever their size.
 
-**Fix.** The limit is `volatile_mailbox_bytes`, 1 GiB by default. A long mailbox [still stalls its node](bug-volatile-stream-stalls-node.md).
+**Fix.** The limit is `volatile_mailbox_bytes`, 1 GiB by default. A long mailbox [still stalled its node](bug-volatile-stream-stalls-node.md).
 
 **Tests.** `a_long_stream_arrives_whole_over_several_turns` in `crates/pavane/tests/language/mailboxes.rs`.
 It was written with the fix, and not run before it. With the fix reverted later, it failed with 16,384 of 17,000 messages.

@@ -90,8 +90,15 @@ pub trait Frame: Debug + 'static {
     fn resume(&mut self, role: &mut dyn Any, context: &mut Context, wake: Wake)
     -> io::Result<Wait>;
 
-    /// Classifies a message. `point` is valid; `iteration` may have any length.
+    /// Classifies a message. `point` is valid; `iteration` may have any length. If the result is
+    /// [`Readiness::Never`], so is that of each lexicographically smaller iteration of the same length.
     fn classify(&self, point: u16, iteration: &[u64]) -> Readiness;
+
+    /// Lists each point and iteration that [`Self::classify`] reports as ready. A part that receives in no
+    /// loop may return `None`, and its mailbox is then scanned.
+    fn list_ready_points(&self) -> Option<Vec<(u16, Vec<u64>)>> {
+        None
+    }
 
     /// Returns whether the frame can no longer start the child at `site` in `iteration`, which are
     /// the arguments of [`Context::call`]. Only the collector of durable frames asks.

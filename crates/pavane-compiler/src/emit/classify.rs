@@ -30,7 +30,12 @@ impl PartEmitter<'_> {
             .states
             .iter()
             .map(|&state| self.emit_frame_position(state));
+        let list_ready_points = self
+            .is_receiving_in_loop()
+            .then(|| self.emit_ready_points());
         code! {
+            #list_ready_points
+
             fn classify(&self, point: u16, iteration: &[u64]) -> pavane_core::Readiness {
                 let frame_position: &[u64] = match *self {
                     #(#frame_positions)*
@@ -47,6 +52,27 @@ impl PartEmitter<'_> {
                 }
             }
         }
+    }
+
+    /// Returns `Frame::list_ready_points`.
+    fn emit_ready_points(&self) -> TokenStream {
+        let arms = self.part.states.iter().filter_map(|&state| {
+            let receives = self.list_receives(&self.list_alternatives(state));
+            let points = (receives.iter())
+                .map(|(point, indices)| code!((#point, ::std::vec![#(#indices),*])));
+            let pattern = self.emit_index_pattern(state);
+            (!receives.is_empty()).then(|| code!(#pattern => ::std::vec![#(#points),*],))
+        });
+        code! {
+            fn list_ready_points(&self) -> ::core::option::Option<::std::vec::Vec<(u16, ::std::vec::Vec<u64>)>> {
+                ::core::option::Option::Some(match *self { #(#arms)* _ => ::std::vec::Vec::new() })
+            }
+        }
+    }
+
+    fn is_receiving_in_loop(&self) -> bool {
+        let is_in_loop = |&id| !self.graph.list_message_loops(self.procedure, id).is_empty();
+        self.part.messages.iter().any(is_in_loop)
     }
 
     /// Returns `Frame::has_passed_call`, if the part can have durable children.
@@ -82,9 +108,7 @@ impl PartEmitter<'_> {
 
     /// Returns whether the part receives in a loop, or has a call or `par` block with other names.
     pub(super) fn has_unbounded_input(&self) -> bool {
-        let is_in_loop = |&id| !self.graph.list_message_loops(self.procedure, id).is_empty();
-        self.part.messages.iter().any(is_in_loop)
-            || self.list_calls().values().any(|(_, names)| names.len() > 1)
+        self.is_receiving_in_loop() || self.list_calls().values().any(|(_, names)| names.len() > 1)
     }
 
     /// Returns the last node and the participants of each call and `par` block, by ordinal.
@@ -172,10 +196,9 @@ impl PartEmitter<'_> {
         code!(#path { #(#indices,)* .. })
     }
 
-    /// Returns the arm that returns early if `state` takes the message, or else gives its position.
-    fn emit_frame_position(&self, state: usize) -> TokenStream {
-        let alternatives = self.list_alternatives(state);
-        let tests = alternatives.iter().filter_map(|alternative| {
+    /// Returns the point and the loop indices of each message that one of `alternatives` takes.
+    fn list_receives(&self, alternatives: &[Alternative]) -> Vec<(u16, Vec<TokenStream>)> {
+        let receives = alternatives.iter().filter_map(|alternative| {
             let message = self.procedure[alternative.action]
                 .kind
                 .get_received_message()?;
@@ -196,13 +219,24 @@ impl PartEmitter<'_> {
                         None => code!(#index),
                     }
                 });
-            let indices: Vec<_> = indices.collect();
-            let is_expected = match indices.is_empty() {
-                true => code!(iteration.is_empty()),
-                false => code!(iteration == [#(#indices),*]),
-            };
-            Some(code!(#point if #is_expected => return pavane_core::Readiness::Ready,))
+            Some((point, indices.collect()))
         });
+        receives.collect()
+    }
+
+    /// Returns the arm that returns early if `state` takes the message, or else gives its position.
+    fn emit_frame_position(&self, state: usize) -> TokenStream {
+        let alternatives = self.list_alternatives(state);
+        let tests = self
+            .list_receives(&alternatives)
+            .into_iter()
+            .map(|(point, indices)| {
+                let is_expected = match indices.is_empty() {
+                    true => code!(iteration.is_empty()),
+                    false => code!(iteration == [#(#indices),*]),
+                };
+                code!(#point if #is_expected => return pavane_core::Readiness::Ready,)
+            });
         let tests: Vec<_> = tests.collect();
         let pattern = self.emit_index_pattern(state);
         let position = self.list_position(state, &alternatives);

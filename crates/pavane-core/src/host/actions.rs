@@ -280,7 +280,8 @@ impl Host {
             }
             Target::Frame { slot, wake } => self.wake_frame(surroundings, slot, wake),
             Target::Message { slot, index } => {
-                self.consume_buffered_message(surroundings, slot, index)
+                let id = self.entries.slots[slot].list_mailbox().get_id(index);
+                self.consume_buffered_message(surroundings, slot, id)
             }
             Target::Request { part, counter } => {
                 self.services.deferred.uncount_request(part, counter)

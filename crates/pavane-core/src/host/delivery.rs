@@ -62,9 +62,8 @@ impl Host {
 
     fn is_mailbox_full(&self, slot: usize) -> bool {
         let entry = &self.entries.slots[slot];
-        let sizes = (entry.list_mailbox().iter())
-            .map(|message| size_of::<Message>() + message.payload.len());
-        !entry.id.is_durable() && sizes.sum::<usize>() >= self.settings.volatile_mailbox_bytes
+        !entry.id.is_durable()
+            && entry.list_mailbox().count_bytes() >= self.settings.volatile_mailbox_bytes
     }
 
     /// Returns whether delivering `message` now would run a step. Its point is valid for `part`.
@@ -231,14 +230,14 @@ impl Host {
         self.run_step(surroundings, slot, create_wake(message))
     }
 
-    /// Runs the frame at `slot` with the message at `index` of its mailbox.
+    /// Runs the frame at `slot` with the message `id` of its mailbox.
     pub(super) fn consume_buffered_message(
         &mut self,
         surroundings: &mut Surroundings,
         slot: usize,
-        index: usize,
+        id: usize,
     ) {
-        let message = self.entries.slots[slot].get_extras().mailbox.remove(index);
+        let message = self.entries.slots[slot].get_extras().mailbox.remove(id);
         self.consume_message(surroundings, slot, &message)
             .expect("the payload was validated on arrival");
     }

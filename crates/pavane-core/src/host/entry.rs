@@ -1,6 +1,6 @@
 //! The table of a role's frames, with what the node keeps beside each.
 
-use super::{awaited_groups::AwaitedGroups, waiters::Registration};
+use super::{awaited_groups::AwaitedGroups, mailbox::Mailbox, waiters::Registration};
 use crate::Slots;
 use crate::{Frame, FrameId, Lineage, Message, PartInfo, Readiness, Wait};
 use hashbrown::HashTable;
@@ -36,7 +36,7 @@ pub(super) struct Child {
 /// The state of an entry that most frames do not have.
 #[derive(Default)]
 pub(super) struct Extras {
-    pub mailbox: Vec<Message>,
+    pub mailbox: Mailbox,
     pub key: Option<Vec<u8>>,
     pub lineage: Lineage,
     /// The number of [`Entry::parents`] that no longer wait for this keyed instance.
@@ -110,8 +110,16 @@ impl Entry {
         self.extras.get_or_insert_default()
     }
 
-    pub fn list_mailbox(&self) -> &[Message] {
-        self.extras.as_ref().map_or(&[], |extras| &extras.mailbox)
+    pub fn list_mailbox(&self) -> &Mailbox {
+        static EMPTY: Mailbox = Mailbox::EMPTY;
+        self.extras
+            .as_ref()
+            .map_or(&EMPTY, |extras| &extras.mailbox)
+    }
+
+    /// Returns the id of the oldest buffered message that the frame can take now.
+    pub fn find_ready_message(&self) -> Option<usize> {
+        (self.extras.as_ref()?.mailbox).find_ready(self.frame.as_deref()?)
     }
 
     /// With `is_canonical`, the result does not depend on the order of arrival.
@@ -173,12 +181,11 @@ impl Entry {
 
     /// Whether the entry is durable, and only a further message or a child can wake it.
     pub fn is_passive(&self) -> bool {
-        let is_ready = |message| self.classify(message) == Readiness::Ready;
         self.id.is_durable()
             && matches!(self.wait, Wait::Message | Wait::Children | Wait::Done)
             && self.timeouts.is_empty()
             && matches!(self.registration, Registration::None)
-            && !self.list_mailbox().iter().any(is_ready)
+            && self.find_ready_message().is_none()
     }
 
     pub fn get_deadline(&self) -> Duration {

@@ -13,6 +13,7 @@ mod flow;
 mod keepalive;
 mod later_calls;
 mod leader_change;
+mod mailbox;
 mod outputs;
 mod responders;
 mod retransmission;

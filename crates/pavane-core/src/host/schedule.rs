@@ -2,7 +2,7 @@
 
 use super::entry::Entry;
 use super::{Host, Surroundings};
-use crate::{Readiness, TriggerKind, Wait, Wake, prefetch_value};
+use crate::{TriggerKind, Wait, Wake, prefetch_value};
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,8 +17,6 @@ const TIMEOUT_BATCH_SIZE: usize = 1024;
 const WAKE_CHAIN_LIMIT: usize = 256;
 /// The number of steps of one drain of the queue, and of the frames that continue after a `yield` in one round.
 const STEP_BATCH_SIZE: usize = 4096;
-/// A step reads its frame's whole mailbox, in which this many messages count as one more step.
-const MESSAGES_PER_STEP: usize = 64;
 /// One in about this many rounds varies the order of its triggers, and postpones the frames after a `yield`.
 /// A fixed order could always make a guard false just before it is evaluated.
 const VARIED_ROUND_PERIOD: u64 = 32;
@@ -64,14 +62,9 @@ impl Host {
                 step_count += 1;
                 continue;
             }
-            let entry = &self.entries.slots[slot];
-            if let Some(index) = entry
-                .list_mailbox()
-                .iter()
-                .position(|message| entry.classify(message) == Readiness::Ready)
-            {
-                step_count += 1 + entry.list_mailbox().len() / MESSAGES_PER_STEP;
-                self.consume_buffered_message(surroundings, slot, index);
+            if let Some(id) = self.entries.slots[slot].find_ready_message() {
+                step_count += 1;
+                self.consume_buffered_message(surroundings, slot, id);
             }
         }
     }

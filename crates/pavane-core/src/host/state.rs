@@ -1,6 +1,7 @@
 //! The encoding of a frame with its entry, as a durable instance stores it.
 
 use super::entry::{Child, Entries, Entry, Timeout};
+use super::mailbox::Mailbox;
 use super::{Host, Surroundings};
 use crate::codec::create_error;
 use crate::{FrameId, Lineage, Message, PartId, PartInfo, Wait, decode, encode};
@@ -200,7 +201,7 @@ impl Host {
     /// Encodes what `entry` references apart from its stored frame.
     pub(super) fn encode_mailbox_and_parents(&self, entry: &Entry) -> Vec<u8> {
         let parents = SavedLinks::new(&self.entries, entry, true).parents;
-        encode(&(entry.list_mailbox(), parents))
+        encode(&(Vec::from_iter(entry.list_mailbox().iter()), parents))
     }
 
     /// Links the frames that [`Self::restore_entry`] returned.
@@ -255,7 +256,7 @@ impl Host {
         entry.token = saved.token;
         if !saved.mailbox.is_empty() || saved.key.is_some() {
             let extras = entry.get_extras();
-            (extras.mailbox, extras.key) = (saved.mailbox, saved.key);
+            (extras.mailbox, extras.key) = (Mailbox::new(saved.mailbox), saved.key);
         }
         if let Some(index) = self
             .triggers

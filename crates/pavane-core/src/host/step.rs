@@ -5,8 +5,7 @@ use super::services::StepLineage;
 use super::waiters::Registration;
 use super::{Effect, Host, Surroundings};
 use crate::{
-    Condition, Frame, FrameId, Lineage, Output, PartInfo, Readiness, Refusal, RefusalKind, Wait,
-    Wake,
+    Condition, Frame, FrameId, Lineage, Output, PartInfo, Refusal, RefusalKind, Wait, Wake,
 };
 use bytes::Bytes;
 use std::{io, time::Duration};
@@ -481,18 +480,11 @@ impl Host {
         if entry.wait == Wait::Yield {
             self.services.waiters.yielded.push(slot);
         }
-        if let Some(mut extras) = entry.extras.take() {
-            extras
-                .mailbox
-                .retain(|message| entry.classify(message) != Readiness::Never);
-            if extras
-                .mailbox
-                .iter()
-                .any(|message| entry.classify(message) == Readiness::Ready)
-            {
+        if let (Some(extras), Some(frame)) = (&mut entry.extras, entry.frame.as_deref()) {
+            extras.mailbox.remove_stale(frame);
+            if extras.mailbox.find_ready(frame).is_some() {
                 self.services.waiters.ready.push_back(slot);
             }
-            entry.extras = Some(extras);
         }
     }
 

@@ -1,8 +1,11 @@
-//! A volatile frame buffers a bounded number of bytes.
+//! A volatile frame buffers a bounded number of bytes, with bounded work for each message.
 
 use crate::case::*;
 use crate::cluster::{Cluster, Log};
-use pavane::__private::{Message, ParameterValue, Parameters};
+use pavane::__private::{
+    Frame, Message, ParameterValue, Parameters, PartInfo, Readiness, Wait, Wake,
+};
+use std::{any::Any, io};
 
 choreography! {
     protocol Floods;
@@ -52,42 +55,82 @@ fn a_blocked_volatile_frame_drops_the_messages_past_its_limit() {
 fn a_long_stream_arrives_whole_over_several_turns() {
     let (first_count, count) = count_messages(17_000, Parameters::default());
     assert_eq!(count, 17_000);
-    // Each of these steps reads the whole mailbox.
-    assert!(first_count < 1_000, "one turn took {first_count} messages");
+    assert!(first_count <= 4_096, "one turn took {first_count} messages");
 }
 
-/// Asserts that the last of 3,000 messages are handled about as fast as the first. If `is_buffered`, all
-/// arrive during the `sleep`.
-fn assert_arrival_time_is_constant(is_buffered: bool) {
-    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 2);
-    cluster.send_request(0, flood::Request { count: 3_000 });
-    let mut durations = Vec::new();
-    for message in std::mem::take(&mut cluster.in_flight) {
-        let start_time = std::time::Instant::now();
-        cluster.nodes[1].handle_message(message).unwrap();
-        durations.push(start_time.elapsed());
-        if durations.len() == 1 && !is_buffered {
-            cluster.advance_time(DELAY);
+thread_local! {
+    static CLASSIFICATION_COUNT: std::cell::Cell<u32> = const { std::cell::Cell::new(0) };
+}
+
+/// The frame of `b`, with a count of the messages that the node reads for it.
+#[derive(Debug)]
+struct CountingFrame(Box<dyn Frame>);
+
+impl Frame for CountingFrame {
+    fn resume(
+        &mut self,
+        role: &mut dyn Any,
+        context: &mut pavane::Context,
+        wake: Wake,
+    ) -> io::Result<Wait> {
+        self.0.resume(role, context, wake)
+    }
+
+    fn classify(&self, point: u16, iteration: &[u64]) -> Readiness {
+        CLASSIFICATION_COUNT.set(CLASSIFICATION_COUNT.get() + 1);
+        self.0.classify(point, iteration)
+    }
+
+    fn list_ready_points(&self) -> Option<Vec<(u16, Vec<u64>)>> {
+        self.0.list_ready_points()
+    }
+
+    fn get_site(&self) -> u32 {
+        self.0.get_site()
+    }
+
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.0.encode(output);
+    }
+}
+
+fn create_counting_frame() -> Box<dyn Frame> {
+    let create = nodes::peer().list_parts().find_map(|part| part.create);
+    Box::new(CountingFrame(create.unwrap()()))
+}
+
+/// Sends 3,000 values in the order that `reorder_messages` gives them, all during the `sleep`.
+fn assert_work_is_linear(reorder_messages: fn(&mut [Message])) {
+    let (mut kind, count) = (nodes::peer(), 3_000);
+    for part in &mut kind.programs[0].parts {
+        if part.create.is_some() {
+            *part = Box::leak(Box::new(PartInfo {
+                create: Some(create_counting_frame),
+                ..**part
+            }));
         }
     }
-    // The minimum of 100 samples excludes preemptions.
-    let [first, last] =
-        [0, 2_900].map(|index| *durations[index..index + 100].iter().min().unwrap());
+    let mut cluster = Cluster::start(describe_system(), kind, 2);
+    cluster.send_request(0, flood::Request { count });
+    reorder_messages(cluster.in_flight.make_contiguous());
+    cluster.deliver_messages(|_| true);
+    cluster.advance_time(DELAY);
+    (0..100).for_each(|_| cluster.advance_time(Duration::ZERO));
+    assert_eq!(cluster.nodes[1].get_role::<Peer>().unwrap().value, count);
+    let read_count = CLASSIFICATION_COUNT.take();
     assert!(
-        last < 10 * first,
-        "the time per message has grown from {first:?} to {last:?}"
+        (count..20 * count).contains(&read_count),
+        "{count} values took {read_count} reads of a message"
     );
 }
 
 #[test]
-fn a_message_for_an_empty_mailbox_takes_constant_time() {
-    assert_arrival_time_is_constant(false);
+fn a_message_for_a_long_mailbox_takes_constant_time() {
+    assert_work_is_linear(|_| {});
 }
 
-/// An open bug. It is expected to fail: each arrival reads the whole mailbox.
+/// The message that starts the frame arrives last.
 #[test]
-#[should_panic(expected = "the time per message has grown")]
-#[ignore = "compares durations, so load can hide its bug"]
-fn a_message_for_a_long_mailbox_takes_constant_time() {
-    assert_arrival_time_is_constant(true);
+fn a_message_of_a_reversed_stream_takes_constant_time() {
+    assert_work_is_linear(<[Message]>::reverse);
 }

@@ -14,13 +14,13 @@ const KEEPALIVES_PER_TIMEOUT: u32 = 8;
 const MAX_HOP_COUNT: u64 = 16;
 
 impl Host {
-    /// Must follow each step after which the volatile frame at `slot` blocks.
+    /// Must follow each step after which the frame at `slot` blocks.
     #[inline]
     pub(super) fn send_keepalives_if_due(&mut self, surroundings: &Surroundings, slot: usize) {
         let now = surroundings.environment.now;
         let entry = &mut self.entries.slots[slot];
         entry.keepalive_time = entry.keepalive_time.min(now);
-        if self.is_keepalive_due(slot, now) {
+        if !entry.id.is_durable() && self.is_keepalive_due(slot, now) {
             self.send_loop_keepalives(slot, now);
         }
     }

@@ -280,7 +280,7 @@ impl Host {
             );
             if surroundings.environment.is_checked() {
                 self.entries.slots[slot].verify_frame();
-            } else if !self.entries.slots[slot].id.is_durable() {
+            } else {
                 self.send_keepalives_if_due(surroundings, slot);
             }
             self.block_frame(surroundings, slot);

@@ -548,8 +548,9 @@ class MetastoreClient:
         # Covers every response that the client has returned. A child process inherits it.
         self._watermark = ""
         self._has_found_loss = False
-        self._has_read_log = False
-        # Whether a part of the history was discarded since the first `read_log`.
+        # Covers every response to `read_log`, and the later responses from the same history.
+        self._log_watermark = ""
+        # Whether that was discarded. It stays set, because any number of readers may share the client.
         self._has_found_discard = False
 
     def __getstate__(self) -> dict[str, Any]:
@@ -637,15 +638,11 @@ class MetastoreClient:
             generation = self._wait_for_call("get_assignment_generation", {}, deadline)
             request = {**request, "generation": generation}
         response = self._wait_for_call(name, request, deadline)
-        if name == "read_log":
-            if not self._has_read_log:
-                self._has_read_log, self._has_found_discard = True, False
-            # It stays set, because any number of readers may share the client.
-            if self._has_found_discard and request["limit"]:
-                raise LogDiscardedError(
-                    "the store was restored, or a loss was accepted, after this client had read "
-                    "the log; positions repeat, so read the log from its start with a new client"
-                )
+        if name == "read_log" and self._has_found_discard and request["limit"]:
+            raise LogDiscardedError(
+                "the store was restored, or a loss was accepted, after this client had read "
+                "the log; positions repeat, so read the log from its start with a new client"
+            )
         return response
 
     def _wait_for_call(self, name: str, request: Mapping[str, object], deadline: float) -> Any:
@@ -771,8 +768,45 @@ class MetastoreClient:
             later = _select_later_watermark(self._watermark, response.watermark)
             if later is not None:
                 self._watermark = later
+        if later is None and (
+            failure := self._verify_history(process, gateway, response.watermark)
+        ):
+            return failure
+        return (
+            self._verify_log(process, gateway, response.watermark, name == "read_log") or response
+        )
+
+    def _verify_log(
+        self, process: _Process, gateway: _Gateway, received: str, is_log_read: bool
+    ) -> _Response | None:
+        """Raise the log's watermark to `received`, or note its discard. Return None or a failure."""
+        while (is_log_read or self._log_watermark) and not self._has_found_discard:
+            with process.lock:
+                verified = self._log_watermark
+                if (later := _select_later_watermark(verified, received)) is not None:
+                    self._log_watermark = later
+                    break
+            # Another late response from a discarded history says nothing about the log.
+            watermarks = [verified, received] if is_log_read else [verified]
+            body = json.dumps({"watermarks": watermarks}).encode()
+            response = self._post_request(process, gateway, "verify_history", body, _Transfer())
+            if response.status != http.client.OK:
                 return response
-        return self._verify_history(process, gateway, response.watermark) or response
+            history = json.loads(response.text)
+            if history["status"] == "lost":
+                self._has_found_loss = True
+                return _Response(response.status, verified, is_history_lost=True)
+            received = history["watermark"]
+            with process.lock:
+                self._watermark = (
+                    _select_later_watermark(self._watermark, received) or self._watermark
+                )
+                if history["status"] == "discarded":
+                    self._has_found_discard = True
+                elif self._log_watermark == verified:
+                    # Otherwise a concurrent call has raised it, and the next iteration verifies that.
+                    self._log_watermark = received
+        return None
 
     def _verify_history(
         self, process: _Process, gateway: _Gateway, *received: str
@@ -785,8 +819,6 @@ class MetastoreClient:
             return response
         history = json.loads(response.text)
         self._has_found_loss = history["status"] == "lost"
-        if history["status"] == "discarded":
-            self._has_found_discard = True
         if history["status"] == "lost":
             return _Response(response.status, verified, is_history_lost=True)
         with process.lock:

@@ -1,6 +1,7 @@
 """Tests the client against mock gateways, and under signals and forks. It needs no cluster."""
 
 import itertools
+import json
 import multiprocessing
 import os
 import signal
@@ -11,6 +12,7 @@ import threading
 import time
 import unittest
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from io import BufferedIOBase
@@ -19,7 +21,7 @@ from typing import Any
 from unittest import mock
 
 import metastore_client
-from metastore_client import MetastoreClient, RequestRefusedError
+from metastore_client import LogDiscardedError, MetastoreClient, RequestRefusedError
 
 # Generous, since it only bounds a failing test.
 TIMEOUT_SECONDS = 120
@@ -241,6 +243,65 @@ class GatewayFaultTest(unittest.TestCase):
             self.assertRaises(TimeoutError, client.read_keys, ["key"])
         self.assertNotIn(threading.get_native_id(), thread_ids)
         self.assertLessEqual(set(map(str, thread_ids)), set(os.listdir("/proc/self/task")))
+
+
+class RestoreTest(unittest.TestCase):
+    """One response arrives late from a mock store, in which each new epoch discards the others."""
+
+    def setUp(self) -> None:
+        self.watermark, self.delayed_name = "a-0-9", ""
+        self.delay_start, self.delay_end = threading.Event(), threading.Event()
+        self.executor = self.enterContext(ThreadPoolExecutor())
+        self.addCleanup(self.delay_end.set)
+        self.client = MetastoreClient(["127.0.0.1:1"], None, TIMEOUT_SECONDS)
+        self.enterContext(mock.patch.object(self.client, "_post_request", self.answer_request))
+        self.enterContext(mock.patch("metastore_client.MAX_HEDGE_SECONDS", TIMEOUT_SECONDS))
+
+    def answer_request(self, *arguments: Any) -> metastore_client._Response:
+        _, _, name, body, _ = arguments
+        is_intact = set(json.loads(body).get("watermarks", ())) <= {self.watermark}
+        history = {"status": "intact" if is_intact else "discarded", "watermark": self.watermark}
+        if name == self.delayed_name and not self.delay_start.is_set():
+            self.delay_start.set()
+            self.delay_end.wait()
+        return metastore_client._Response(200, json.dumps(history), history["watermark"])
+
+    def send_request(self, name: str) -> object:
+        return self.client.call_procedure(name, {"limit": 1})
+
+    def start_delayed_call(self, name: str, delayed_name: str) -> Callable[[], None]:
+        """Return a function that delivers the response to `delayed_name`, and awaits the call."""
+        self.delayed_name = delayed_name
+        future = self.executor.submit(self.send_request, name)
+        self.assertTrue(self.delay_start.wait(TIMEOUT_SECONDS))
+
+        def finish_call() -> None:
+            self.delay_end.set()
+            future.result()
+
+        return finish_call
+
+    def test_first_page_that_arrives_after_a_restore_is_not_continued(self) -> None:
+        finish_call = self.start_delayed_call("read_log", "read_log")
+        self.watermark = "b-1-5"
+        self.send_request("scan")
+        finish_call()
+        self.assertRaises(LogDiscardedError, self.send_request, "read_log")
+
+    def test_late_verification_does_not_fail_a_reader_of_the_new_log(self) -> None:
+        self.send_request("scan")
+        self.watermark = "b-1-5"
+        finish_call = self.start_delayed_call("read_log", "verify_history")
+        page = self.send_request("read_log")
+        finish_call()
+        self.assertEqual(self.send_request("read_log"), page)
+
+    def test_late_scan_of_the_old_history_does_not_fail_a_reader_of_the_new_log(self) -> None:
+        finish_call = self.start_delayed_call("scan", "scan")
+        self.watermark = "b-1-5"
+        page = self.send_request("read_log")
+        finish_call()
+        self.assertEqual(self.send_request("read_log"), page)
 
 
 if __name__ == "__main__":

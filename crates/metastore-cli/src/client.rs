@@ -338,7 +338,7 @@ impl StoreClient {
         let response = self.run_call(pool, request, deadline).await?;
         // The bounds of the log are positions too, but asking for them skips no entry.
         if let Some(request) = (request as &dyn Any).downcast_ref::<read_log::Request>()
-            && !pool.witness.continue_log()
+            && pool.witness.is_log_discarded()
             && request.limit > 0
         {
             return Err(StoreError::LogDiscarded);

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use metastore::{HistoryStatus, verify_history};
+use metastore::{HistoryStatus, read_log, verify_history};
 use pavane::runtime::client::{Client, ClientError};
 use pavane::{Call, Watermark};
 
@@ -14,9 +14,9 @@ pub(crate) struct Witness {
     /// Covers every response that the client has returned.
     watermark: Mutex<Watermark>,
     has_found_loss: AtomicBool,
-    has_read_log: AtomicBool,
-    /// Whether a part of the history was discarded since the first `read_log`. It stays set, because
-    /// any number of readers may share the client.
+    /// Covers every response to `read_log`, and the later responses from the same history.
+    log_watermark: Mutex<Watermark>,
+    /// Whether that was discarded. It stays set, because any number of readers may share the client.
     has_found_discard: AtomicBool,
 }
 
@@ -25,13 +25,9 @@ impl Witness {
         *lock_mutex(&self.watermark)
     }
 
-    /// Notes the response to a `read_log`. Returns false if an earlier one may belong to another history.
-    pub fn continue_log(&self) -> bool {
-        let has_read_log = self.has_read_log.swap(true, Ordering::Relaxed);
-        if !has_read_log {
-            self.has_found_discard.store(false, Ordering::Relaxed);
-        }
-        !self.has_found_discard.load(Ordering::Relaxed)
+    /// Returns whether the responses to `read_log` may belong to different histories.
+    pub fn is_log_discarded(&self) -> bool {
+        self.has_found_discard.load(Ordering::Relaxed)
     }
 
     /// Sends the encoded `request` to `client`. Returns `None` if the history there lacks the watermark.
@@ -48,6 +44,8 @@ impl Witness {
         let (response, received) = client.exchange_with_watermark::<C>(request).await?;
         let is_intact =
             self.raise_watermark(received) || self.verify_history(client, received).await?;
+        let is_log_read = C::NAME == read_log::Request::NAME;
+        let is_intact = is_intact && self.verify_log(client, received, is_log_read).await?;
         let result = is_intact.then(|| pavane::decode(&response)).transpose();
         result.map_err(ClientError::MalformedResponse)
     }
@@ -58,6 +56,46 @@ impl Witness {
         let later = watermark.select_later(received);
         *watermark = later.unwrap_or(*watermark);
         later.is_some()
+    }
+
+    /// Raises `log_watermark` to `received`, or notes its discard. Returns false if it is lost.
+    async fn verify_log(
+        &self,
+        client: &Client,
+        mut received: Watermark,
+        is_log_read: bool,
+    ) -> Result<bool, ClientError> {
+        while !self.is_log_discarded() {
+            let verified = {
+                let mut watermark = lock_mutex(&self.log_watermark);
+                if watermark.is_none() && !is_log_read {
+                    break;
+                }
+                if let Some(later) = watermark.select_later(received) {
+                    *watermark = later;
+                    break;
+                }
+                *watermark
+            };
+            let mut watermarks = vec![verified];
+            // Another late response from a discarded history says nothing about the log.
+            watermarks.extend(is_log_read.then_some(received));
+            let response = client.call(&verify_history::Request { watermarks }).await?;
+            if response.status == HistoryStatus::Lost {
+                self.has_found_loss.store(true, Ordering::Relaxed);
+                return Ok(false);
+            }
+            received = response.watermark;
+            self.raise_watermark(received);
+            let mut watermark = lock_mutex(&self.log_watermark);
+            if response.status == HistoryStatus::Discarded {
+                self.has_found_discard.store(true, Ordering::Relaxed);
+            } else if *watermark == verified {
+                // Otherwise a concurrent call has raised it, and the next iteration verifies that.
+                *watermark = received;
+            }
+        }
+        Ok(true)
     }
 
     async fn verify_history(
@@ -71,9 +109,6 @@ impl Witness {
         let is_lost = response.status == HistoryStatus::Lost;
         self.has_found_loss.store(is_lost, Ordering::Relaxed);
         let mut watermark = lock_mutex(&self.watermark);
-        let is_discarded = response.status == HistoryStatus::Discarded;
-        self.has_found_discard
-            .fetch_or(is_discarded, Ordering::Relaxed);
         if !is_lost {
             // A concurrent call may have raised it beyond `verified`. The next response then verifies that.
             let fallback = if *watermark == verified {

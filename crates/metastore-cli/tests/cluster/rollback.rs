@@ -183,6 +183,30 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
     assert_loss(send_request(&clients[1], 1).await);
 }
 
+#[tokio::test]
+async fn concurrent_first_reads_of_the_log_succeed_after_a_restore() {
+    let cluster = Cluster::start("single");
+    let backup_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let backup_path = backup_directory.path().to_str().unwrap();
+    cluster.run_pavane(&["backup", backup_path]);
+    let clients = [(); 20].map(|()| cluster.create_client());
+    for client in &clients {
+        commit_write(client, "key", Vec::new()).await.unwrap();
+    }
+    // The second start begins an epoch that discards nothing.
+    for arguments in [&["restore", backup_path][..], &["down"]] {
+        for arguments in [&["down"], arguments, &["up"]] {
+            cluster.run_pavane(arguments);
+        }
+        for client in &clients {
+            let calls = (0..4).map(|_| client.call(&read_log::Request { from: 1, limit: 1 }));
+            for result in futures_util::future::join_all(calls).await {
+                assert_eq!(result.unwrap().next_position, 1);
+            }
+        }
+    }
+}
+
 /// The long `inbox_timeout` stands for a crash before the shard has stored its slice.
 #[tokio::test]
 #[should_panic(expected = "the position of an acknowledged commit is assigned again")]

@@ -11,11 +11,13 @@ import _thread
 import argparse
 import copy
 import http.client
+import io
 import json
 import math
 import os
 import queue
 import random
+import selectors
 import socket
 import ssl
 import sys
@@ -23,7 +25,6 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Container, Mapping, Sequence
-from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import partial
@@ -57,6 +58,7 @@ MIN_TRANSFER_BYTES, TRANSFER_TIMEOUT_SECONDS, MAX_SLOW_COUNT = 16 << 10, 3.0, 3
 # A key or a value. The store returns `str` if the bytes are UTF-8.
 ByteString = str | bytes
 KeyType = TypeVar("KeyType", bound=ByteString)
+_ResultType = TypeVar("_ResultType")
 
 
 class RequestRefusedError(Exception):
@@ -480,46 +482,125 @@ def _get_workers() -> _Workers:
 
 
 class _ForkGuard:
-    """Delays `os.fork` until no TLS attempt runs: the child could inherit a held OpenSSL lock."""
+    """Delays `os.fork` until no thread is inside: the child could inherit a C library's held lock."""
 
     def __init__(self) -> None:
         self._reset_state()
         if hasattr(os, "register_at_fork"):
             os.register_at_fork(
-                before=self._wait_for_attempts,
+                before=self._wait_for_threads,
                 after_in_parent=lambda: self._entry_lock.release(),
                 after_in_child=self._reset_state,
             )
 
-    def __enter__(self) -> None:
+    def run_operation(self, operation: Callable[[], _ResultType]) -> _ResultType:
+        """A waiting fork delays new operations, so `operation` must not wait for a gateway."""
+        if sys.is_finalizing():
+            return operation()
         with self._entry_lock, self._condition:
-            self._attempt_count += 1
-
-    def __exit__(self, *_: object) -> None:
-        with self._condition:
-            self._attempt_count -= 1
-            self._condition.notify_all()
+            self._thread_count += 1
+        try:
+            return operation()
+        finally:
+            with self._condition:
+                self._thread_count -= 1
+                self._condition.notify_all()
 
     def _reset_state(self) -> None:
         self._entry_lock, self._count_lock = threading.RLock(), threading.RLock()
         self._condition = threading.Condition(self._count_lock)
-        self._attempt_count = 0
+        self._thread_count = 0
 
-    def _wait_for_attempts(self) -> None:
+    def _wait_for_threads(self) -> None:
         self._entry_lock.acquire()
         # A signal can interrupt `Condition.__exit__`, which is Python code, before it unlocks.
         with self._count_lock:
-            self._condition.wait_for(lambda: self._attempt_count <= 0, MAX_FORK_DELAY_SECONDS)
+            self._condition.wait_for(lambda: self._thread_count <= 0, MAX_FORK_DELAY_SECONDS)
 
 
-_FORK_GUARD = _ForkGuard()
+# A fork waits for the second one first, so a slow name lookup blocks no open connection.
+_OPENSSL_GUARD, _LOOKUP_GUARD = _ForkGuard(), _ForkGuard()
+# Unlike epoll, these need no file descriptor.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+
+
+class _TlsConnection(HTTPConnection):
+    """Calls OpenSSL inside its fork guard, and waits for the network outside it."""
+
+    default_port = http.client.HTTPS_PORT
+
+    def __init__(self, address: str, timeout_seconds: float, context: ssl.SSLContext) -> None:
+        super().__init__(address)
+        self._timeout_seconds, self._tls_context = timeout_seconds, context
+
+    def connect(self) -> None:
+        self._connect_socket()
+        wrap_socket = partial(
+            self._tls_context.wrap_socket,
+            self.sock,
+            server_hostname=self.host,
+            do_handshake_on_connect=False,
+        )
+        self.sock = _OPENSSL_GUARD.run_operation(wrap_socket)
+        self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.sock.setblocking(False)
+        self.complete_operation(self.sock.do_handshake)
+
+    def _connect_socket(self) -> None:
+        resolve_host = partial(socket.getaddrinfo, self.host, self.port, type=socket.SOCK_STREAM)
+        entries = _LOOKUP_GUARD.run_operation(resolve_host)
+        for index, (family, *_, address) in enumerate(entries):
+            try:
+                self.sock = socket.socket(family)
+                self.sock.settimeout(self._timeout_seconds)
+                return self.sock.connect(address)
+            except OSError:
+                self.close()
+                if index == len(entries) - 1:
+                    raise
+
+    def send(self, data: Any) -> None:
+        if self.sock is None:
+            self.connect()
+        while data:
+            data = data[self.complete_operation(partial(self.sock.send, data)) :]
+
+    def makefile(self, _: str) -> io.BufferedReader:
+        """Return the stream that `HTTPResponse` reads, as the method of a socket does."""
+        return io.BufferedReader(_TlsReader(self))
+
+    def complete_operation(self, operation: Callable[[], _ResultType]) -> _ResultType:
+        """Repeat the nonblocking `operation` of the socket until it has a result or times out."""
+        deadline = time.monotonic() + self._timeout_seconds
+        while True:
+            try:
+                return _OPENSSL_GUARD.run_operation(operation)
+            except ssl.SSLWantReadError:
+                event = selectors.EVENT_READ
+            except ssl.SSLWantWriteError:
+                event = selectors.EVENT_WRITE
+            with _Selector() as selector:
+                selector.register(self.sock, event)
+                if not selector.select(deadline - time.monotonic()):
+                    raise TimeoutError("timed out")
+
+
+class _TlsReader(io.RawIOBase):
+    def __init__(self, connection: _TlsConnection) -> None:
+        self._connection = connection
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        return self._connection.complete_operation(partial(self._connection.sock.recv_into, buffer))
 
 
 class MetastoreClient:
     """Prefers a gateway on this machine, avoids slow and failed ones, and retries and hedges.
 
     Threads, signal handlers and forked processes may share a client. Each concurrent call has its
-    own connection and client id. With TLS, a fork waits until the running attempts have ended.
+    own connection and client id.
     """
 
     def __init__(
@@ -685,8 +766,7 @@ class MetastoreClient:
 
         def run_attempt(gateway: _Gateway, transfer: _Transfer) -> None:
             try:
-                with self._get_fork_guard():
-                    response = self._post_verified_request(process, gateway, name, body, transfer)
+                response = self._post_verified_request(process, gateway, name, body, transfer)
             except ValueError as error:
                 response = _Response(None, f"malformed response: {error}")
             open_attempts.transfers.remove(transfer)
@@ -748,14 +828,18 @@ class MetastoreClient:
         process = self._processes.get(workers)
         return process or self._processes.setdefault(workers, _Process(self._addresses))
 
-    def _get_fork_guard(self) -> AbstractContextManager[None]:
-        return _FORK_GUARD if self._tls_context and not sys.is_finalizing() else nullcontext()
-
     def _create_connection(self, address: str) -> HTTPConnection:
         timeout = self._attempt_timeout_seconds
         if self._tls_context:
-            return http.client.HTTPSConnection(address, timeout=timeout, context=self._tls_context)
+            return _TlsConnection(address, timeout, self._tls_context)
         return HTTPConnection(address, timeout=timeout)
+
+    def _close_connection(self, connection: HTTPConnection) -> None:
+        """Only a worker may call this, since it takes a lock."""
+        if self._tls_context:
+            _OPENSSL_GUARD.run_operation(connection.close)
+        else:
+            connection.close()
 
     def _post_verified_request(
         self, process: _Process, gateway: _Gateway, name: str, body: bytes, transfer: _Transfer
@@ -848,7 +932,8 @@ class MetastoreClient:
                         connection.sock.setsockopt(*option, MIN_TRANSFER_BYTES)
                     connection.send(request[start : start + MIN_TRANSFER_BYTES])
                 transfer.finish_request()
-                with http.client.HTTPResponse(connection.sock) as response:
+                source: Any = connection if self._tls_context else connection.sock
+                with http.client.HTTPResponse(source) as response:
                     response.begin()
                     # `begin` takes the end of the stream for the end of the headers.
                     if response.length is None and not response.chunked:
@@ -861,7 +946,7 @@ class MetastoreClient:
                         transfer.record_chunk()
                     text = b"".join([*chunks, response.read()]).decode()
             except (OSError, http.client.HTTPException) as error:
-                connection.close()
+                self._close_connection(connection)
                 # A healthy gateway closes idle connections.
                 if is_reused and not isinstance(error, TimeoutError):
                     continue
@@ -869,7 +954,7 @@ class MetastoreClient:
             if not response.will_close:
                 gateway.idle_connections.append(connection)
             if response.will_close or self._processes.get(_get_workers()) is not process:
-                connection.close()
+                self._close_connection(connection)
             return _Response(response.status, text, response.getheader("Pavane-Watermark", ""))
 
 

@@ -10,6 +10,7 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -37,22 +38,45 @@ TIMEOUT_SECONDS = 120
 
 
 class ForkTest(unittest.TestCase):
-    def test_fork_waits_for_a_tls_handshake_in_the_background(self) -> None:
+    def start_handshake(self) -> socket.socket:
+        """Return the server's end of a connection on which an attempt runs in the background."""
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         client = MetastoreClient(
             [f"127.0.0.1:{listener.getsockname()[1]}"],
             ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
             timeout_seconds=0.0,
-            attempt_timeout_seconds=1.0,
+            attempt_timeout_seconds=metastore_client.MAX_FORK_DELAY_SECONDS - 5,
         )
         self.assertRaises(TimeoutError, client.read_keys, ["key"])
-        connection = self.enterContext(listener.accept()[0])
+        return self.enterContext(listener.accept()[0])
+
+    def test_fork_waits_for_a_call_into_openssl_in_the_background(self) -> None:
+        call_start, call_end, fork_end = (threading.Event() for _ in range(3))
+
+        def run_handshake(_: object) -> None:
+            call_start.set()
+            fork_end.wait(1)
+            call_end.set()
+            raise ConnectionResetError
+
+        self.enterContext(mock.patch("ssl.SSLSocket.do_handshake", run_handshake))
+        self.start_handshake()
+        self.assertTrue(call_start.wait(TIMEOUT_SECONDS))
+        context = multiprocessing.get_context("fork")
+        worker = context.Process(target=lambda: self.assertTrue(call_end.is_set()))
+        worker.start()
+        fork_end.set()
+        worker.join()
+        self.assertEqual(worker.exitcode, 0)
+
+    def test_fork_does_not_wait_for_a_silent_gateway(self) -> None:
+        connection = self.start_handshake()
+        self.assertNotEqual(connection.recv(65536), b"")
         worker = multiprocessing.get_context("fork").Process()
         worker.start()
         worker.join()
-        # While the attempt runs, the second call raises BlockingIOError.
-        self.assertNotEqual(connection.recv(65536), b"")
-        self.assertEqual(connection.recv(65536, socket.MSG_DONTWAIT), b"")
+        # An attempt that had ended would have closed the connection.
+        self.assertRaises(BlockingIOError, connection.recv, 65536, socket.MSG_DONTWAIT)
 
 
 class ClientTest(unittest.TestCase):
@@ -159,6 +183,13 @@ class ClientTest(unittest.TestCase):
         self.client.commit_writes({b"\xfe": b"\xff\x00"})
         [item] = self.client.read_keys([b"\xfe"])
         self.assertEqual((item.key, item.value), (b"\xfe", b"\xff\x00"))
+
+    def test_values_that_exceed_the_socket_buffers_are_preserved(self) -> None:
+        writes = {f"large-{index}": f"{index}-value;" * 125_000 for index in range(3)}
+        self.client.commit_writes(writes)
+        self.assertEqual(
+            {item.key: item.value for item in self.client.read_keys([*writes])}, writes
+        )
 
     def test_one_key_is_not_read_as_a_sequence_of_characters(self) -> None:
         with self.assertRaisesRegex(TypeError, "`keys`"):

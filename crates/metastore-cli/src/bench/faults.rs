@@ -1,7 +1,8 @@
 //! Runs a workload's fault schedule through `pavane cluster` and the nodes' fault injection.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -204,11 +205,7 @@ impl FaultSchedule {
         self.run_command(FaultAction::Kill, nodes)?;
         for node in nodes {
             let path = self.directory.get_node_directory(&node.name);
-            if let Err(error) = std::fs::remove_dir_all(&path)
-                && error.kind() != ErrorKind::NotFound
-            {
-                bail!("cannot delete {}: {error}", path.display());
-            }
+            clear_directory(&path).with_context(|| format!("cannot clear {}", path.display()))?;
         }
         self.run_command(FaultAction::Start, nodes)
     }
@@ -245,6 +242,23 @@ impl FaultSchedule {
         );
         Ok(())
     }
+}
+
+/// Deletes the files in `path`, but not `path`, which may be a mount point or a link to another disk.
+fn clear_directory(path: &Path) -> io::Result<()> {
+    let entries = match fs::read_dir(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    for entry in entries {
+        let entry = entry?;
+        if !entry.file_type()?.is_dir() {
+            fs::remove_file(entry.path())?;
+        } else if entry.file_name() != "lost+found" {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// Waits until each node of `addresses` has served once.

@@ -361,6 +361,27 @@ fn wipe_is_refused_while_another_replica_does_not_vote() {
 }
 
 #[test]
+fn wipe_leaves_a_replica_on_its_linked_disk() {
+    let disk = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let cluster = Cluster::start("single");
+    let link_path = cluster.get_directory().join("nodes/shard-0-0");
+    cluster.run_pavane(&["kill", "shard-0-0"]);
+    std::fs::rename(&link_path, &disk).unwrap();
+    std::os::unix::fs::symlink(&disk, &link_path).unwrap();
+    std::fs::write(link_path.join("sentinel"), "").unwrap();
+    std::fs::create_dir(link_path.join("lost+found")).unwrap();
+    cluster.run_pavane(&["up"]);
+    let workload_path = get_protocol_path("workloads/put.toml");
+    let mut command = cluster.create_metastore_command(&["bench", "--workload", &workload_path]);
+    command.args("--key-count 100 --rate 10 --duration 1 --fault 0:wipe:shard-0-0".split(' '));
+    expect_success(command.output().unwrap());
+    cluster.run_pavane(&["status", "--wait"]);
+    assert!(link_path.is_symlink());
+    assert!(!disk.path().join("sentinel").exists());
+    assert!(disk.path().join("lost+found").exists());
+}
+
+#[test]
 fn leases_that_expire_while_the_log_reader_lags_are_reported() {
     let cluster = Cluster::start("small");
     let workload_path = cluster.get_directory().join("workload.toml");

@@ -11,8 +11,13 @@ use bytes::Bytes;
 use std::{io, time::Duration};
 
 /// Work that remains in the current step. A queue keeps deep recursion off the stack.
+///
+/// Calls and returns enter at its front, so that nothing else runs before their instance or `par` block
+/// has blocked or ended. Spawned instances enter at its back.
 pub(super) enum Task {
     Continue(Handle),
+    /// The start of a `par` block after another one, which may have made a `scope` around both fail.
+    StartLaterBlock(Handle),
     /// `result` is `None` if the child was abandoned.
     Return {
         parent: Handle,
@@ -116,7 +121,11 @@ impl Host {
         while let Some(task) = self.tasks.pop_front() {
             match task {
                 _ if !self.is_attributed() => {}
-                Task::Continue(handle) if self.is_volatile(handle) => started_handles.push(handle),
+                Task::Continue(handle) | Task::StartLaterBlock(handle)
+                    if self.is_volatile(handle) =>
+                {
+                    started_handles.push(handle)
+                }
                 Task::Return { parent, .. }
                     if self.is_volatile(parent)
                         && !started_handles.iter().rev().any(|&handle| handle == parent) =>
@@ -167,12 +176,18 @@ impl Host {
     }
 
     fn run_task(&mut self, surroundings: &mut Surroundings, task: Task) -> io::Result<()> {
-        let (Task::Continue(handle) | Task::Return { parent: handle, .. }) = task;
+        let (Task::Continue(handle)
+        | Task::StartLaterBlock(handle)
+        | Task::Return { parent: handle, .. }) = task;
         let Some(slot) = self.entries.resolve_handle(handle) else {
             return Ok(());
         };
         let wake = match &task {
             Task::Continue(_) => Wake::Continue,
+            Task::StartLaterBlock(_) => match self.find_failed_scope(surroundings, slot) {
+                Some(caller) => return self.resume_frame(surroundings, caller, Wake::Condition),
+                None => Wake::Continue,
+            },
             Task::Return { child, result, .. } => {
                 let children = &mut self.entries.slots[slot].children;
                 let Some(index) = children.iter().position(|listed| listed.handle == *child) else {
@@ -254,8 +269,9 @@ impl Host {
         (entry.wait, entry.token) = (wait, self.services.token);
         if !self.services.effects.is_empty() {
             let mut effects = std::mem::take(&mut self.services.effects);
+            let mut call_count = 0;
             for effect in effects.drain(..) {
-                self.apply_effect(surroundings, slot, effect);
+                self.apply_effect(surroundings, slot, effect, &mut call_count);
             }
             self.services.effects = effects;
         }
@@ -304,7 +320,14 @@ impl Host {
         Some(tombstone)
     }
 
-    fn apply_effect(&mut self, surroundings: &mut Surroundings, slot: usize, effect: Effect) {
+    /// `call_count` counts the calls and `par` blocks among the frame's effects.
+    fn apply_effect(
+        &mut self,
+        surroundings: &mut Surroundings,
+        slot: usize,
+        effect: Effect,
+        call_count: &mut usize,
+    ) {
         let entry = &mut self.entries.slots[slot];
         match effect {
             Effect::StartTimeout(slot, duration) => {
@@ -344,14 +367,15 @@ impl Host {
                     self.services.channels.windows.add_child(step.id, id);
                 }
                 self.link_child(slot, child_slot, branch, true);
-                self.queue_first_step(child_slot);
+                self.queue_call(child_slot, *call_count);
+                *call_count += 1;
             }
             Effect::CallKeyed { part, frame, key } => {
                 let child_slot = self.entries.find_keyed_slot(&key).unwrap_or_else(|| {
                     let mut child = self.create_root_entry(part, frame, true);
                     child.get_extras().key = Some(key);
                     let child_slot = self.entries.insert(child);
-                    self.queue_first_step(child_slot);
+                    self.queue_call(child_slot, 0);
                     child_slot
                 });
                 self.link_child(slot, child_slot, 0, false);
@@ -368,6 +392,15 @@ impl Host {
     fn queue_first_step(&mut self, slot: usize) {
         self.tasks
             .push_back(Task::Continue(self.entries.get_handle(slot)));
+    }
+
+    /// `index` is the number of `par` blocks that start before the frame at `slot`.
+    fn queue_call(&mut self, slot: usize, index: usize) {
+        let handle = self.entries.get_handle(slot);
+        match index {
+            0 => self.tasks.push_front(Task::Continue(handle)),
+            _ => self.tasks.insert(index, Task::StartLaterBlock(handle)),
+        }
     }
 
     fn link_child(&mut self, slot: usize, child_slot: usize, branch: u8, is_owned: bool) {
@@ -428,17 +461,17 @@ impl Host {
                 .services
                 .outputs
                 .push(Output::Response { token, result }),
-            (None, [others @ .., last]) => {
+            (None, [first, others @ ..]) => {
                 let result = result.ok();
-                for &parent in others {
-                    self.tasks.push_back(Task::Return {
+                for &parent in others.iter().rev() {
+                    self.tasks.push_front(Task::Return {
                         parent,
                         child,
                         result: result.clone(),
                     });
                 }
-                self.tasks.push_back(Task::Return {
-                    parent: *last,
+                self.tasks.push_front(Task::Return {
+                    parent: *first,
                     child,
                     result,
                 });

@@ -3,6 +3,7 @@
 
 #[macro_use]
 mod case;
+mod atomic_calls;
 mod cluster;
 mod explorer;
 

@@ -116,6 +116,7 @@ impl Grantor {
         if !self.participant.source.is_serving() {
             return None;
         }
+        self.participant.source.announce_term(context);
         let mut renewal = earlier.clone();
         for (key, token) in leases {
             let is_current =

@@ -1,10 +1,10 @@
 //! A group returns to disks with an uncommitted entry, which a later leader had replaced by one of equal size.
 
 use metastore::{
-    LeaseResponse, Write, acquire_lease, commit, describe_system, nodes, renew_lease,
-    verify_history,
+    CommitResponse, Condition, LeaseResponse, Write, acquire_lease, commit, describe_system, nodes,
+    renew_lease, verify_history,
 };
-use pavane_core::Membership;
+use pavane_core::{Membership, Watermark};
 use pavane_simulation::{Records, Simulation};
 use sequencer::HistoryStatus;
 use std::{ops::Range, time::Duration};
@@ -20,6 +20,10 @@ struct Cluster {
     muted_node: Option<usize>,
     /// Whether the messages from the sequencer to the shard are lost once it serves.
     drops_grants: bool,
+    /// Whether the messages from the shard to the sequencer are lost.
+    drops_reports: bool,
+    /// Those of the acknowledged puts.
+    watermarks: Vec<Watermark>,
 }
 
 impl Cluster {
@@ -36,6 +40,8 @@ impl Cluster {
             simulation,
             muted_node: None,
             drops_grants: false,
+            drops_reports: false,
+            watermarks: Vec::new(),
         };
         cluster.run_ticks(2000);
         cluster
@@ -65,6 +71,9 @@ impl Cluster {
                     && !(self.drops_grants
                         && self.is_serving_sequencer(sender)
                         && SHARD.contains(&index))
+                    && !(self.drops_reports
+                        && SHARD.contains(&sender)
+                        && SEQUENCER.contains(&index))
                     && self.simulation.machines[index].node.is_some()
                 {
                     self.simulation.machines[index].inbox.push_back(message);
@@ -89,6 +98,11 @@ impl Cluster {
     fn commit_put(&mut self, request_id: u64) {
         let token = self.send_put(request_id);
         self.run_ticks(1000);
+        self.take_put_response(token);
+    }
+
+    fn take_put_response(&mut self, token: u64) {
+        self.watermarks.push(self.simulation.watermarks[&token]);
         self.simulation
             .take_response::<commit::Request>(token)
             .unwrap()
@@ -119,10 +133,7 @@ impl Cluster {
         self.muted_node = None;
         let token = self.send_put(3);
         self.run_ticks(3000);
-        self.simulation
-            .take_response::<commit::Request>(token)
-            .unwrap()
-            .unwrap();
+        self.take_put_response(token);
         disks
     }
 
@@ -195,25 +206,76 @@ fn current_disks_serve_after_a_failover() {
     }
 }
 
-/// A watermark has no term, so it does not tell the replaced cut from its replacement.
 #[test]
-#[should_panic(expected = "the lost commit is intact")]
+fn refusal_names_the_terms() {
+    for (group, expected) in [
+        (SHARD, "but the sequencer has seen its term"),
+        (SEQUENCER, "but shard-0 has seen its term"),
+    ] {
+        let mut cluster = Cluster::start();
+        let disks = cluster.replace_entry(group.clone(), 0);
+        let problem = cluster.roll_back_group(group, &disks);
+        assert!(problem.contains(expected), "problem is {problem:?}");
+    }
+}
+
+impl Cluster {
+    fn verify_history(&mut self, watermarks: Vec<Watermark>) -> HistoryStatus {
+        self.call_gateway(&verify_history::Request { watermarks })
+            .status
+    }
+
+    /// Returns the watermark of a read at a gateway that has received no cut.
+    fn read_shard_watermark(&mut self) -> Watermark {
+        self.simulation.restart_node(GATEWAY);
+        let request = metastore::read::Request {
+            keys: vec!["key".into()],
+        };
+        let token = self.simulation.send_request(GATEWAY, &request);
+        self.run_ticks(1000);
+        self.simulation.watermarks[&token]
+    }
+}
+
+#[test]
 fn client_detects_a_rollback_of_all_disks_to_a_replaced_cut() {
     for tick_count in 0..8 {
         let mut cluster = Cluster::start();
         let disks = cluster.replace_entry(SEQUENCER, tick_count);
-        let watermarks = Vec::from_iter(cluster.simulation.watermarks.values().copied());
+        let commit_watermarks = cluster.watermarks.clone();
+        let read_watermark = cluster.read_shard_watermark();
         cluster.roll_back_group(0..GATEWAY, &disks);
-        let token =
-            (cluster.simulation).send_request(GATEWAY, &verify_history::Request { watermarks });
-        cluster.run_ticks(1000);
-        let response = cluster
-            .simulation
-            .take_response::<verify_history::Request>(token);
-        assert!(
-            response.unwrap().unwrap().status != HistoryStatus::Intact,
-            "the lost commit is intact"
-        );
+        // A claim that precedes the election of the sequencer has to time out.
+        cluster.run_ticks(3000);
+        for watermarks in [commit_watermarks, vec![read_watermark]] {
+            assert_eq!(
+                cluster.verify_history(watermarks),
+                HistoryStatus::Lost,
+                "tick_count is {tick_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn watermarks_stay_intact_across_failovers_and_restarts() {
+    for tick_count in 0..8 {
+        let mut cluster = Cluster::start();
+        // A cold start raises the terms to the Unix time.
+        cluster.roll_back_group(0..0, &[]);
+        cluster.replace_entry(SEQUENCER, tick_count);
+        let read_watermark = cluster.read_shard_watermark();
+        let watermarks = cluster.watermarks.clone();
+        let counts = watermarks.iter().map(|watermark| watermark.count);
+        assert_eq!(counts.max(), Some(read_watermark.count));
+        assert!(read_watermark.count < 1 << 32, "{read_watermark}");
+        for _ in 0..2 {
+            assert_eq!(
+                cluster.verify_history(watermarks.clone()),
+                HistoryStatus::Intact
+            );
+            assert_eq!(cluster.roll_back_group(0..0, &[]), "");
+        }
     }
 }
 
@@ -259,9 +321,8 @@ fn accepted_loss_is_served_after_either_a_clock_error_or_a_shard_crash() {
     assert_accepted_loss_is_served(Duration::ZERO, true);
 }
 
-/// An open bug: the repeated claim has a higher term of the sequencer than the new disks have.
+/// The repeated claim has a higher term of the sequencer than the new disks have.
 #[test]
-#[should_panic(expected = "the sequencer is behind")]
 fn accepted_loss_is_served_after_a_clock_error_and_a_shard_crash() {
     assert_accepted_loss_is_served(Duration::from_secs(3600), true);
 }
@@ -286,9 +347,17 @@ impl Cluster {
     }
 }
 
+/// The period in which the shard's new leader cannot reach the sequencer.
+#[derive(PartialEq)]
+enum Partition {
+    None,
+    DuringRenewal,
+    UntilRollback,
+}
+
 /// Rolls the shard back to before a failover and a renewal. If `has_expiry`, the disk of the first leader
 /// holds an uncommitted expiry of the lease.
-fn assert_renewal_outlasts_rollback(has_expiry: bool) {
+fn assert_renewal_outlasts_rollback(has_expiry: bool, partition: Partition) {
     let mut cluster = Cluster::start();
     let LeaseResponse::Granted { token } = cluster.acquire_lease("alice") else {
         panic!("the free lease is not granted");
@@ -309,6 +378,7 @@ fn assert_renewal_outlasts_rollback(has_expiry: bool) {
     let disks = cluster.copy_disks();
     cluster.simulation.kill_node(leader);
     cluster.muted_node = None;
+    cluster.drops_reports = partition != Partition::None;
     cluster.run_ticks(3000);
 
     let deadline = cluster.simulation.now + TTL;
@@ -320,6 +390,10 @@ fn assert_renewal_outlasts_rollback(has_expiry: bool) {
         cluster.call_gateway(&renewal),
         LeaseResponse::Granted { token }
     );
+    cluster.drops_reports = false;
+    if partition == Partition::DuringRenewal {
+        cluster.run_ticks(500);
+    }
     // A refusal of the rollback would be right too.
     if !cluster
         .roll_back_group(SHARD, &disks)
@@ -337,12 +411,87 @@ fn assert_renewal_outlasts_rollback(has_expiry: bool) {
 
 #[test]
 fn renewal_outlasts_a_rollback_to_disks_without_an_expiry() {
-    assert_renewal_outlasts_rollback(false);
+    assert_renewal_outlasts_rollback(false, Partition::None);
+    assert_renewal_outlasts_rollback(false, Partition::UntilRollback);
 }
 
-/// An open bug: a leader that only confirms renewals stores no term, so the rollback is not detected.
+#[test]
+fn renewal_outlasts_a_rollback_to_an_uncommitted_expiry() {
+    assert_renewal_outlasts_rollback(true, Partition::None);
+}
+
+#[test]
+fn renewal_outlasts_a_rollback_after_a_lost_report() {
+    assert_renewal_outlasts_rollback(true, Partition::DuringRenewal);
+}
+
+/// An open bug: the rollback includes every node that knew of the new leader.
 #[test]
 #[should_panic(expected = "the renewed lease has ended early")]
-fn renewal_outlasts_a_rollback_to_an_uncommitted_expiry() {
-    assert_renewal_outlasts_rollback(true);
+fn renewal_without_the_sequencer_outlasts_a_rollback() {
+    assert_renewal_outlasts_rollback(true, Partition::UntilRollback);
+}
+
+#[test]
+fn current_disks_serve_after_a_failover_and_a_renewal() {
+    for drops_reports in [false, true] {
+        let mut cluster = Cluster::start();
+        let LeaseResponse::Granted { token } = cluster.acquire_lease("alice") else {
+            panic!("the free lease is not granted");
+        };
+        let leader = cluster.find_leader(SHARD).unwrap();
+        cluster.simulation.kill_node(leader);
+        cluster.run_ticks(3000);
+        let name = "volume".into();
+        let renewal = renew_lease::Request { name, token };
+        for _ in 0..2 {
+            cluster.drops_reports = drops_reports;
+            assert_eq!(
+                cluster.call_gateway(&renewal),
+                LeaseResponse::Granted { token }
+            );
+            cluster.drops_reports = false;
+            assert_eq!(cluster.roll_back_group(0..0, &[]), "");
+        }
+    }
+}
+
+/// The disk of the first leader holds a deletion, and a commit that requires it. Neither is committed.
+#[test]
+fn conflict_outlasts_a_rollback_to_its_uncommitted_attempt() {
+    let deletion = commit::Request {
+        client_id: "client".into(),
+        request_id: 2,
+        conditions: Vec::new(),
+        writes: vec![Write {
+            key: "key".into(),
+            value: None,
+        }],
+    };
+    let request = commit::Request {
+        request_id: 3,
+        conditions: vec![Condition {
+            key: "key".into(),
+            version: None,
+        }],
+        ..deletion.clone()
+    };
+    let mut cluster = Cluster::start();
+    cluster.commit_put(1);
+    let leader = cluster.find_leader(SHARD).unwrap();
+    cluster.simulation.send_request(GATEWAY, &deletion);
+    cluster.simulation.send_request(GATEWAY, &request);
+    cluster.muted_node = Some(leader);
+    cluster.run_ticks(30);
+    let disks = cluster.copy_disks();
+    cluster.simulation.kill_node(leader);
+    cluster.simulation.restart_node(GATEWAY);
+    cluster.muted_node = None;
+    cluster.run_ticks(3000);
+    assert_eq!(cluster.call_gateway(&request), CommitResponse::Conflict);
+
+    let problem = cluster.roll_back_group(SHARD, &disks);
+    if !problem.contains("is behind the sequencer") {
+        assert_eq!(cluster.call_gateway(&request), CommitResponse::Conflict);
+    }
 }

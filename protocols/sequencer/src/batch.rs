@@ -118,6 +118,10 @@ impl Batch {
             byte_count,
             ..
         } = *transaction;
+        // `uncovered` has no terms. A decision shows as well that an old disk lacks these entries; a refusal does not.
+        if self.is_aborted(ledger, base_cut, sources) {
+            return self.refuse_transaction(subscriber, id);
+        }
         // The entries that a source appended before it voted precede the transaction. Their own
         // report has usually arrived, and any order of the remaining sources is valid.
         let mut unreported = uncovered
@@ -141,6 +145,12 @@ impl Batch {
         self.refused.push((subscriber, id));
     }
 
+    fn is_aborted(&self, ledger: &Ledger, base_cut: u64, sources: &MemberSet) -> bool {
+        let aborted =
+            sources.select_members(|source| base_cut < self.get_abort_floor(ledger, source));
+        !aborted.is_empty()
+    }
+
     /// Commits the transaction for which all of its `sources` have cast `vote`, unless one has aborted it.
     pub(crate) fn decide_transaction(
         &mut self,
@@ -148,9 +158,7 @@ impl Batch {
         vote: &DirectVote,
         sources: &MemberSet,
     ) {
-        let aborted =
-            sources.select_members(|source| vote.base_cut < self.get_abort_floor(ledger, source));
-        if !aborted.is_empty() {
+        if self.is_aborted(ledger, vote.base_cut, sources) {
             return self.refuse_transaction(vote.subscriber, vote.id);
         }
         let decision = Decision {

@@ -1,5 +1,6 @@
 //! The sequencer's half of the comparison of histories.
 
+use crate::epochs::compute_watermark_count;
 use crate::ledger::{Boundary, SourceRecord};
 use crate::session::{Claim, Grant, Session, compute_version_floor};
 use crate::{
@@ -21,12 +22,15 @@ pub struct Sessions {
     version_floor: u64,
     /// A transaction's version exceeds its position by this much. No other entry's does by more.
     pub(crate) version_offset: u64,
-    records: MemberMap<SessionRecord>,
+    pub(crate) records: MemberMap<SessionRecord>,
+    /// The term in which `recovery_id` was stored.
+    #[pavane(added)]
+    recovery_term: u64,
 }
 
 #[pavane::data]
 #[derive(Copy, Default)]
-struct SessionRecord {
+pub(crate) struct SessionRecord {
     session: Session,
     /// The session that the source still has if it did not store the grant.
     previous_id: SessionId,
@@ -36,7 +40,10 @@ struct SessionRecord {
     first_cut: u64,
     /// The highest term of the source's reports. See [`Terms`](crate::Terms).
     #[pavane(added)]
-    source_term: u64,
+    pub(crate) source_term: u64,
+    /// The sequencer's term that the source had in `previous_id`.
+    #[pavane(added)]
+    previous_term: u64,
 }
 
 /// Which side lacks a part of the history that the other has seen.
@@ -61,19 +68,40 @@ impl Sequencer {
             self.operator_time_ms = recovery.operator_time_ms;
             self.start_time_ms = recovery.start_time_ms;
             self.accepts_loss = recovery.accepts_loss;
+            self.leader_term = context.get_term().unwrap_or(*self.term);
         }
         context.set_problem(self.get_health(context).into_problem());
     }
 
     /// Until the histories are compared, `term` remains that of the disks.
-    pub(crate) fn store_terms(&mut self, context: &Context) {
-        if let Some(term) = context.get_term()
-            && self.is_serving()
-            && !self.trusts_disks.0
-            && term != *self.term
-        {
-            self.term.set(term);
+    pub(crate) fn store_terms(&mut self) {
+        if self.is_serving() && self.leader_term != *self.term {
+            self.term.set(self.leader_term);
         }
+        self.store_source_terms();
+    }
+
+    /// Stores and returns `term`, unless the session `id` of `source` has ended.
+    pub(crate) fn store_announced_term(
+        &mut self,
+        source: Member,
+        id: SessionId,
+        term: u64,
+    ) -> Option<u64> {
+        self.is_current(source, id).then(|| {
+            self.raise_source_term(source, term);
+            self.store_source_terms();
+            term
+        })
+    }
+
+    fn raise_source_term(&mut self, source: Member, term: u64) {
+        if term > self.get_source_term(source) {
+            self.source_terms.insert(source, term);
+        }
+    }
+
+    fn store_source_terms(&mut self) {
         if !self.source_terms.is_empty() {
             self.sessions.records =
                 self.sessions
@@ -102,8 +130,16 @@ impl Sequencer {
         Watermark {
             epoch: self.recovery_id,
             restore_time_ms: self.sessions.restore_time_ms,
-            count: self.ledger.cut_number,
+            count: self.get_watermark_count(),
         }
+    }
+
+    pub(crate) fn get_watermark_count(&self) -> u64 {
+        compute_watermark_count(
+            self.ledger.cut_number,
+            *self.term,
+            self.sessions.recovery_term,
+        )
     }
 
     fn get_record(&self, source: Member) -> SessionRecord {
@@ -127,9 +163,7 @@ impl Sequencer {
     /// Adds `report` to the next cut, unless its session of `source` has ended.
     pub fn handle_report(&mut self, source: Member, report: &Report) {
         if self.is_current(source, report.session) {
-            if report.term > self.get_source_term(source) {
-                self.source_terms.insert(source, report.term);
-            }
+            self.raise_source_term(source, report.term);
             if report.abort_floor > self.batch.get_abort_floor(&self.ledger, source) {
                 self.refuse_votes(source, report.abort_floor);
             }
@@ -209,6 +243,7 @@ impl Sequencer {
         if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
             self.end_epoch(self.sessions.recovery_id);
             self.sessions.recovery_id = self.recovery_id;
+            self.sessions.recovery_term = self.leader_term;
             self.sessions.restore_time_ms = last_restore_time_ms.max(self.restore_time_ms);
             let floor = compute_version_floor(self.sessions.restore_time_ms, self.start_time_ms);
             self.sessions.version_floor = floor.max(self.sessions.version_floor);
@@ -216,7 +251,7 @@ impl Sequencer {
             let next_version = self.sessions.version_floor + 1;
             let offset = next_version.saturating_sub(self.ledger.end.position);
             self.sessions.version_offset = offset.max(self.sessions.version_offset);
-            self.store_terms(context);
+            self.store_terms();
         }
         context.set_problem(self.get_health(context).into_problem());
     }
@@ -256,11 +291,13 @@ impl Sequencer {
                 sequencer_recovery: self.recovery_id,
                 restore_time_ms: self.sessions.restore_time_ms,
                 version_floor: self.sessions.version_floor,
+                recovery_term: self.sessions.recovery_term,
             },
             previous_id: claim.last_session.id,
             first_count: self.batch.get_count(&self.ledger, source),
             first_cut: self.get_last_cut(source),
             source_term: claim.terms.source,
+            previous_term: claim.terms.sequencer,
         }
     }
 
@@ -282,13 +319,25 @@ impl Sequencer {
                 && claim.cut <= record.first_cut);
         Comparison {
             is_source_behind: claim.progress.count < count
-                || claim.terms.source < self.get_source_term(source)
+                || self.has_source_lost_term(source, claim)
                 || !self.can_continue_slices(source, claim)
                 || (!is_related && last_session.number <= record.session.number),
             is_sequencer_behind: claim.cut > self.get_last_cut(source)
-                || claim.terms.sequencer > *self.term
+                || self.has_sequencer_lost_term(source, claim)
                 || (!is_related && last_session.number >= record.session.number),
         }
+    }
+
+    fn has_source_lost_term(&self, source: Member, claim: &Claim) -> bool {
+        claim.terms.source < self.get_source_term(source)
+    }
+
+    /// Until it stores its grant, a source repeats the term of a history whose loss was accepted.
+    fn has_sequencer_lost_term(&self, source: Member, claim: &Claim) -> bool {
+        let record = self.get_record(source);
+        let is_accepted = claim.last_session.id == record.previous_id
+            && claim.terms.sequencer <= record.previous_term;
+        claim.terms.sequencer > *self.term && !is_accepted
     }
 
     /// Whether every slice after the claim's cut is retained, and decides only prepared transactions.
@@ -326,8 +375,22 @@ impl Sequencer {
             }
             (true, true) => format!("the histories of {name} and the sequencer have diverged"),
         };
+        let mut term_details = String::new();
+        if self.has_source_lost_term(source, claim) {
+            term_details += &format!(
+                "; the data of {name} ends in its leader term {}, but the sequencer has seen its term {}",
+                claim.terms.source,
+                self.get_source_term(source)
+            );
+        }
+        if self.has_sequencer_lost_term(source, claim) {
+            term_details += &format!(
+                "; the data of the sequencer ends in its leader term {}, but {name} has seen its term {}",
+                *self.term, claim.terms.sequencer
+            );
+        }
         Some(format!(
-            "{summary} ({name} has session {}, cut {} and {} entries; the sequencer recorded session {}, cut {} and {} entries). {REMEDY}",
+            "{summary} ({name} has session {}, cut {} and {} entries; the sequencer recorded session {}, cut {} and {} entries{term_details}). {REMEDY}",
             claim.last_session.number,
             claim.cut,
             claim.progress.count,
@@ -358,7 +421,11 @@ impl Sequencer {
             .ledger
             .list_slices(source, claim.cut)
             .unwrap_or_default();
-        Some(Ok(Grant { session, slices }))
+        Some(Ok(Grant {
+            session,
+            term: *self.term,
+            slices,
+        }))
     }
 
     /// Makes the ledger agree with every claim. If one differed, the global log has gaps, so it is

@@ -9,11 +9,22 @@ use std::collections::VecDeque;
 /// The watermark of an older epoch counts as lost.
 const MAX_EPOCH_COUNT: usize = 1024;
 
+/// Exceeds the number of uncommitted cuts on any disk.
+const COUNTS_PER_TERM: u64 = 1 << 20;
+
+/// Returns [`Watermark::count`] for the cuts up to `cut_number` and `term`, in the epoch that began in `recovery_term`.
+///
+/// A rollback can commit a cut that a later leader had replaced. The replacement has its number, and a higher count.
+pub(crate) fn compute_watermark_count(cut_number: u64, term: u64, recovery_term: u64) -> u64 {
+    let term_count = term.saturating_sub(recovery_term);
+    cut_number.saturating_add(term_count.saturating_mul(COUNTS_PER_TERM))
+}
+
 /// The epochs that the current one continues.
 #[pavane::data]
 #[derive(Default)]
 pub struct Epochs {
-    /// The id of each, with its last cut that the next recovery found.
+    /// The id of each, with the watermark count of its last cut that the next recovery found.
     ends: VecDeque<(RecoveryId, u64)>,
     /// When an operator last restored the cluster or accepted a loss.
     operator_time_ms: u64,
@@ -44,11 +55,12 @@ pub struct HistoryResponse {
 
 impl Sequencer {
     pub(crate) fn end_epoch(&mut self, epoch: RecoveryId) {
+        let count = self.get_watermark_count();
         let epochs = &mut *self.epochs;
         if epochs.ends.len() == MAX_EPOCH_COUNT {
             epochs.ends.pop_front();
         }
-        epochs.ends.push_back((epoch, self.ledger.cut_number));
+        epochs.ends.push_back((epoch, count));
         epochs.operator_time_ms = epochs.operator_time_ms.max(self.operator_time_ms);
     }
 
@@ -95,7 +107,11 @@ impl Source {
         Watermark {
             epoch: self.session.sequencer_recovery,
             restore_time_ms: self.session.restore_time_ms,
-            count: self.get_received_cut(),
+            count: compute_watermark_count(
+                self.get_received_cut(),
+                self.get_sequencer_term(),
+                self.session.recovery_term,
+            ),
         }
     }
 }

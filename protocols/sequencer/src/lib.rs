@@ -48,7 +48,7 @@ pub const RETAINED_BYTES: u64 = 2 << 30;
 /// The default of `min_retained_bytes`.
 pub const MIN_RETAINED_BYTES: u64 = 256 << 20;
 
-/// The time between two attempts to open a session.
+/// The time between two attempts to open a session, or to report a term.
 const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest wait for one message of such an attempt.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -64,6 +64,8 @@ choreography! {
         durable sessions: Cell<Sessions>,
         /// The term of the last cut or recovery. See [`Terms`].
         durable term: Cell<u64>,
+        /// The term of this leader, which its first cut stores.
+        leader_term: u64,
         /// The terms of reports, which the next cut stores.
         source_terms: MemberMap<u64>,
         /// The position from which every source can serve the log, according to their reports.
@@ -120,6 +122,10 @@ choreography! {
         durable terms: Cell<Terms>,
         /// The terms that the next entry and the next taken slice store, if they are higher.
         pending_terms: Terms,
+        /// The term of the last call of [`Source::announce_term`].
+        announced_term: u64,
+        /// Starts `report_term`.
+        term_timer: Timer,
         /// Whether the start has set `progress`, so that any further change is a new entry.
         has_progress: bool,
         /// [`Recovery::id`].
@@ -210,7 +216,7 @@ choreography! {
         when (self.batch.is_cut_needed()) interval (self.cut_interval)
     {
         sequencer.{ self.evict_votes(); }
-        sequencer.{ self.store_terms(context); }
+        sequencer.{ self.store_terms(); }
         let batch: Batch = sequencer.(std::mem::take(&mut self.batch));
         let cut: Cut =
             sequencer.(batch.build_cut(&self.ledger, self.get_required_bytes(), self.sessions.version_offset));
@@ -241,6 +247,19 @@ choreography! {
                 self.handle_slice(update.0, update.1, slice, context);
             }
         }
+    }
+
+    /// Repeats the term of [`Source::announce_term`] until the sequencer has stored it.
+    on timer report_term at source: Source from self.term_timer {
+        source.{ self.term_timer.set(CLAIM_INTERVAL, context); }
+        let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
+        source.((self.get_session_id(), self.announced_term)) -> sequencer.report: (SessionId, u64);
+        let stored_term: Option<u64> = sequencer.(self.store_announced_term(source, report.0, report.1));
+
+        // As in `pull`, no frame waits for the answer.
+        let receiver: Source = sequencer.(source);
+        sequencer.(stored_term)? -> receiver.term: u64;
+        receiver.{ if term == self.announced_term { self.term_timer.cancel(); } }
     }
 
     /// Asks for prepared transactions to be committed, and returns their verdicts. Pass each id at most once.

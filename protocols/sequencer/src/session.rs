@@ -38,17 +38,23 @@ pub struct Session {
     /// The result of [`compute_version_floor`] at the sequencer's recovery.
     #[pavane(added)]
     pub(crate) version_floor: u64,
+    /// The sequencer's term at its recovery.
+    #[pavane(added)]
+    pub(crate) recovery_term: u64,
 }
 
 /// The terms of the latest leaders in a session, or 0 for a role without a replicated log.
 ///
 /// An old disk can hold an uncommitted change that a later leader has replaced, so counts alone do not show
-/// its age. Each leader stores its term with its first entry or cut, and the other side keeps the highest one.
+/// its age. Each leader stores its term with its first entry or cut, or in [`Source::announce_term`], and the
+/// other side keeps the highest one.
 #[pavane::data]
 #[derive(Copy, Default)]
 pub struct Terms {
-    pub(crate) source: u64,
-    pub(crate) sequencer: u64,
+    /// The term of the source's leader.
+    pub source: u64,
+    /// The term of the sequencer's leader.
+    pub sequencer: u64,
 }
 
 /// A sorted list of ids. A shard can have hundreds of thousands, which the sequencer searches in one step.
@@ -84,6 +90,8 @@ pub struct Claim {
 #[pavane::data]
 pub struct Grant {
     pub(crate) session: Session,
+    /// The term of the sequencer's last cut or recovery. After an accepted loss it may be below the claim's.
+    pub(crate) term: u64,
     pub(crate) slices: Vec<Slice>,
 }
 
@@ -153,7 +161,7 @@ impl Source {
     pub(crate) fn begin_recovery(&mut self, context: &mut Context) {
         if !self.trusts_disks.0 {
             self.recovery_id = context.get_recovery().id;
-            self.pending_terms.source = context.get_term().unwrap_or(0);
+            self.pending_terms.source = context.get_term().unwrap_or(self.terms.source);
         }
         self.is_claim_due = !self.has_session();
         context.set_problem(self.get_health().into_problem());
@@ -176,6 +184,11 @@ impl Source {
         self.is_claim_due = true;
     }
 
+    /// Returns the highest term that the sequencer has sent in this session.
+    pub(crate) fn get_sequencer_term(&self) -> u64 {
+        self.terms.sequencer.max(self.pending_terms.sequencer)
+    }
+
     pub(crate) fn create_claim(&self) -> Claim {
         let last_slice = self.inbox.back();
         let runs = self
@@ -189,7 +202,7 @@ impl Source {
             recovery_id: self.recovery_id,
             last_session: *self.session,
             terms: Terms {
-                sequencer: self.terms.sequencer.max(self.pending_terms.sequencer),
+                sequencer: self.get_sequencer_term(),
                 ..*self.terms
             },
             progress: self.progress,
@@ -211,11 +224,19 @@ impl Source {
         context: &mut Context,
     ) {
         self.mismatch = result.as_ref().err().cloned();
-        if let Ok(Grant { session, slices }) = result {
+        if let Ok(Grant {
+            session,
+            term,
+            slices,
+        }) = result
+        {
             self.session.set(session);
             self.has_session_ended.set(false);
             self.pending_terms.sequencer = 0;
-            self.terms.set(self.pending_terms);
+            self.terms.set(Terms {
+                sequencer: term,
+                ..self.pending_terms
+            });
             self.recovered_transactions = TransactionIds::default();
             context.notify(SERVING);
             self.is_claim_due = false;
@@ -223,7 +244,7 @@ impl Source {
             self.is_report_due |=
                 self.get_uncovered_progress().is_some() || self.requested_floor > 0;
             for slice in slices {
-                self.handle_slice(session.sequencer_recovery, 0, slice, context);
+                self.handle_slice(session.sequencer_recovery, term, slice, context);
             }
         }
         context.set_problem(self.get_health().into_problem());

@@ -50,6 +50,16 @@ impl Source {
         self.is_report_due |= progress.count > self.get_covered_count();
     }
 
+    /// Stores this leader's term, and reports it to the sequencer. Call it in the step of an answer that
+    /// appends no entry, and that an uncommitted entry of an earlier leader could contradict.
+    pub fn announce_term(&mut self, context: &Context) {
+        if self.pending_terms.source > self.announced_term {
+            self.announced_term = self.pending_terms.source;
+            self.terms.source = self.announced_term;
+            self.term_timer.set(Duration::ZERO, context);
+        }
+    }
+
     /// Sets the position from which this source can serve the log.
     pub fn set_log_start(&mut self, position: u64) {
         self.is_report_due |= position - 1 > self.dropped_count;
@@ -223,7 +233,7 @@ impl Source {
             if self.inbox.is_empty() {
                 self.inbox_timer.set(self.inbox_timeout, context);
             }
-            if sequencer_term > self.terms.sequencer.max(self.pending_terms.sequencer) {
+            if sequencer_term > self.get_sequencer_term() {
                 self.pending_terms.sequencer = sequencer_term;
             }
             if let Some(decision) = slice.decisions.last() {

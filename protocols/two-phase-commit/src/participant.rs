@@ -110,6 +110,7 @@ impl Participant {
         }
         if let Some(required_count) = self.find_conflict(attempt, waiter) {
             if attempt.is_home() {
+                self.source.announce_term(context);
                 self.detect_first_outcome();
                 self.store
                     .record_conflict(&attempt.commit, content_hash, self.get_retry_limits());

@@ -62,6 +62,11 @@ choreography! {
         return user.(is_acquired);
     }
 
+    /// Stands for a failover, since a role without the log has no terms.
+    on request raise_term() at shard: LeaseShard {
+        shard.{ self.grantor.participant.source.pending_terms.source += 1; }
+    }
+
     on timer pass_lease at user: User every (Duration::from_secs(1)) when (!self.holder.grants.is_empty()) {
         let grant: Grant = user.(self.get_grant());
         let recipient: Member = user.(context.choose_member(&context.list_members::<Holder>().exclude(user)));

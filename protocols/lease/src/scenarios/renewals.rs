@@ -1,6 +1,6 @@
 //! What a renewal promises, and what a holder concludes from its answer.
 
-use super::driver::{nodes, take_lease};
+use super::driver::{nodes, raise_term, take_lease};
 use super::{INTACT, create_scenario};
 use crate::{Grant, Grantor, Holder, HolderCounters, Relay, get_lease_key};
 use pavane::checker::prelude::*;
@@ -103,6 +103,18 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("renew_grant", 2)
             .limit_starts("expire", 1)
             .expect_node("both renewals are confirmed", |node| get_counters(node).renewal_count == 2),
+        create_scenario("renewal-in-new-term", 1)
+            .add_setup(Setup::request("lease_shard", raise_term::Request {}))
+            .limit_starts("renew_grant", 1)
+            .add_pair_invariant(
+                "a leader announces its term with its first renewal",
+                |node| {
+                    let term = node.get_role().map(|grantor: &Grantor| grantor.participant.source.announced_term);
+                    Some((get_counters(node).renewal_count > 0, term == Some(0)))
+                },
+                |&(is_renewed, _): &(bool, bool), &(_, lacks_term)| !(is_renewed && lacks_term),
+            )
+            .expect_node("the renewal is confirmed", |node| get_counters(node).renewal_count == 1),
         create_scenario("release-and-acquisition", 1)
             .limit_starts("drop_lease", 1)
             .add_request("user", take_lease::Request { request_id: 2 })

@@ -1,10 +1,14 @@
 //! The smallest users of the sequencer: logs that only count their entries, and their clients.
 
 use crate::{
-    DirectVote, HistoryResponse, HistoryStatus, Progress, SessionId, Snapshot, Source, Transaction,
-    TransactionId, Verdict,
+    Batch, DirectVote, HistoryResponse, HistoryStatus, Progress, Report, SessionId, Snapshot,
+    Source, Transaction, TransactionId, Verdict,
 };
 use pavane::prelude::*;
+
+/// The event of a position that an uncommitted entry of an old disk has got.
+#[pavane::data]
+pub struct ForkedPosition(pub u64);
 
 choreography! {
     protocol SequencerDriver;
@@ -18,6 +22,10 @@ choreography! {
         durable transaction_position: Cell<u64>,
         /// The base cut of the last `request_abort`.
         aborted_cut: Option<u64>,
+        /// The index of the entry that `has_forked_disks` has added.
+        forked_index: Option<u64>,
+        /// Whether each restart finds one more entry, which the leader of that disk had not committed.
+        parameter has_forked_disks: bool = false,
     }
 
     role Client[] {
@@ -33,6 +41,10 @@ choreography! {
 
     on start restore at writer: Writer {
         writer.{
+            if self.has_forked_disks && self.source.session.number > 0 {
+                self.forked_index = Some(*self.count);
+                *self.count += 1;
+            }
             self.source.set_progress(get_progress(*self.count));
             if *self.transaction_position > 0 {
                 self.source.restore_transactions(Vec::new(), *self.transaction_position, context);
@@ -46,6 +58,9 @@ choreography! {
                 if let Some(decision) = slice.decisions.last() {
                     self.transaction_position.set(decision.position);
                 }
+                if let Some(position) = self.forked_index.and_then(|index| slice.run.find_position(index)) {
+                    context.emit(&ForkedPosition(position));
+                }
             }
         }
     }
@@ -53,6 +68,55 @@ choreography! {
     /// Stands for `pavane cluster accept-loss` before the start of the sequencer.
     on timer accept_loss at sequencer: Sequencer every (Duration::MAX) when (!self.is_serving()) {
         sequencer.{ (self.accepts_loss, self.operator_time_ms, self.restore_time_ms) = (true, 1, 1); }
+    }
+
+    /// Stands for a failover, since a role without the log has no terms.
+    on request raise_writer_term() at writer: Writer {
+        writer.{ self.source.pending_terms.source += 1; }
+    }
+
+    on request raise_sequencer_term() at sequencer: Sequencer {
+        sequencer.{ self.leader_term += 1; }
+    }
+
+    /// Stands for an uncommitted cut on the disk of a recovery. It only raises the abort floor of the only log.
+    on timer add_forked_cut at sequencer: Sequencer every (Duration::MAX)
+        when (!self.is_serving() && self.claims.is_empty())
+    {
+        sequencer.{
+            let (mut batch, report) = (Batch::default(), Report { abort_floor: 1, ..Report::default() });
+            batch.add_report(&self.ledger, context.get_single_member::<Writer>(), &report);
+            let cut = batch.build_cut(&self.ledger, self.get_required_bytes(), 0);
+            self.ledger.apply_change(cut);
+        }
+    }
+
+    on request announce_term() at writer: Writer {
+        writer.{ self.source.announce_term(context); }
+    }
+
+    /// Takes the watermark of the only log.
+    on request fetch_watermark() at client: Client {
+        let writer: Writer = client.(context.get_single_member::<Writer>());
+        writer.(self.source.get_watermark()) -> client.watermark: pavane::Watermark;
+        client.{ self.watermark = watermark; }
+    }
+
+    /// Proposes a transaction with the base cut 0, after the entries of the only log.
+    on request propose_transaction() at client: Client {
+        let writer: Writer = client.(context.get_single_member::<Writer>());
+        client.(()) -> writer._: () when (self.source.is_serving());
+        let transaction: Transaction = writer.(Transaction {
+            id: Default::default(),
+            base_cut: 0,
+            sources: context.list_members::<Writer>(),
+            sessions: self.source.list_vote_sessions(context),
+            uncovered: [(context.get_member(), self.source.progress)].into_iter().collect(),
+            byte_count: 1,
+        });
+        let receiver: Client = writer.(client);
+        writer.(transaction) -> receiver.transaction: Transaction;
+        receiver.{ self.subscriber.proposals.push(transaction); }
     }
 
     /// Returns the length of the only log.

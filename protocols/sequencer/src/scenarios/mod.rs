@@ -5,6 +5,7 @@ mod claims;
 mod driver;
 mod positions;
 mod status;
+mod terms;
 mod votes;
 
 pub use driver::{describe_system, nodes};
@@ -23,6 +24,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend(claims::list_scenarios());
     scenarios.extend(positions::list_scenarios());
     scenarios.extend(status::list_scenarios());
+    scenarios.extend(terms::list_scenarios());
     scenarios.extend(votes::list_scenarios());
     scenarios.extend(list_witness_scenarios());
     scenarios.push(create_accepted_source_loss());

@@ -109,6 +109,11 @@ choreography! {
         return participant.(());
     }
 
+    /// Stands for a failover, since a role without the log has no terms.
+    on request raise_term() at participant: Participant {
+        participant.{ self.source.pending_terms.source += 1; }
+    }
+
     /// Reads from any shard.
     on request get() -> Item at driver: Driver {
         let shard: Member = driver.(context.choose_member(&context.list_members::<Participant>()));

@@ -8,6 +8,7 @@ pub mod first_attempt;
 mod lock_table;
 mod model;
 mod slices;
+mod terms;
 
 pub use driver::{describe_system, nodes};
 pub use model::Model;
@@ -31,6 +32,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_quick_scenarios();
     scenarios.extend(list_hot_key_scenarios());
     scenarios.extend(bounded_steps::list_scenarios());
+    scenarios.push(terms::create_conflict_scenario());
     scenarios.extend(direct::list_scenarios());
     scenarios.extend(lock_table::list_scenarios());
     scenarios.extend(slices::list_scenarios());

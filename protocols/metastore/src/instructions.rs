@@ -14,7 +14,7 @@ choreography! {
     use role crate::Storage;
 
     /// Gives `instruction` the next generation, or `max_generation` if that is lower, and sends it to the
-    /// storage nodes. A report gets the last generation. Returns that generation once all have applied it.
+    /// storage nodes. A report only reserves it. Returns that generation once all have applied it.
     procedure change_assignment(instruction: Instruction, max_generation: Option<u64>)
         -> Result<(HolderStatistics, u64), Refusal> at gateway: Gateway
     {
@@ -24,7 +24,7 @@ choreography! {
         if gateway.(stored.is_none()) { return gateway.(Err(refuse_as_unavailable())); }
         let has_effect: bool = gateway.(instruction != Instruction::Report);
         let last: u64 = gateway.(survey.generation.max(stored.unwrap_or(0)));
-        let generation: u64 = gateway.(if has_effect { max_generation.unwrap_or(u64::MAX).min(last + 1) } else { last });
+        let generation: u64 = gateway.(max_generation.unwrap_or(u64::MAX).min(last + 1));
         let kind: RefusalKind = gateway.(if has_effect { RefusalKind::Unknown } else { RefusalKind::Unavailable });
         let is_stored: bool = call generations::store_generations(Generations { last: generation, release: 0 }) at gateway;
         if gateway.(!is_stored) { return gateway.(Err(refuse_as_unavailable())); }

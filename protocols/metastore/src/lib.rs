@@ -672,12 +672,12 @@ choreography! {
         }
     }
 
-    /// Returns a generation above that of every acknowledged `assign_leases` and `release_assigned_leases`.
+    /// Reserves a generation above that of every acknowledged `assign_leases` and `release_assigned_leases`.
     on request get_assignment_generation() -> u64 at gateway: Gateway limit (self.page_limit) {
-        // Every later request must find its predecessor, or an attempt with the result would get a lower one.
+        // Every later request must exceed the result, even if no attempt with it has arrived.
         let result: Result<(HolderStatistics, u64), Refusal> = call instructions::change_assignment(Instruction::Report, None) at gateway;
         match gateway.(result) {
-            Ok((_, generation)) => { return gateway.(generation + 1); }
+            Ok((_, generation)) => { return gateway.(generation); }
             Err(refusal) => { refuse gateway.(refusal); }
         }
     }

@@ -17,7 +17,29 @@ pub fn list_scenarios() -> Vec<Scenario> {
         .send_after::<release_assigned_leases::Request, _>("gateway", |response| {
             response.map(|_| create_assignment(Some(1)))
         });
+    let late_first_attempt = Client::new()
+        .send("gateway", get_assignment_generation::Request {})
+        .send_after::<get_assignment_generation::Request, _>("gateway", |generation| {
+            (generation == Some(&1)).then(|| create_assignment(None))
+        })
+        .send_after::<assign_leases::Request, _>("gateway", |response| {
+            response.map(|_| release_assigned_leases::Request {
+                generation: Some(1),
+            })
+        });
     vec![
+        create_holder("late-first-attempt")
+            .add_client(late_first_attempt)
+            .limit_timeouts_in("raise_at_sequencer", 1)
+            .add_node_invariant("the earlier release removes no policy", |node| {
+                node.get_role::<Storage>().is_none_or(|storage| {
+                    storage.release_generation == 0 || !storage.policies.is_empty()
+                })
+            })
+            .expect_node("the release arrives", |node| {
+                node.get_role::<Storage>()
+                    .is_some_and(|storage| storage.release_generation == 1)
+            }),
         create_holder("release-without-sequencer")
             .add_client(late_assignment)
             .limit_timeouts_in("raise_at_sequencer", 1)

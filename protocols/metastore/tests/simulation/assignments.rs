@@ -191,6 +191,41 @@ fn fetch_generation(cluster: &mut Cluster) -> Option<u64> {
     )
 }
 
+#[test]
+fn a_delayed_first_attempt_undoes_no_later_assignment() {
+    for has_generation in [false, true] {
+        let mut cluster = Cluster::start(0, &[]);
+        let release = release_assigned_leases::Request {
+            generation: fetch_generation(&mut cluster),
+        };
+        let assignment = assign_leases::Request {
+            generation: has_generation
+                .then(|| fetch_generation(&mut cluster))
+                .flatten(),
+            ..create_assignment("new", 60_000, None)
+        };
+        cluster.call(&assignment).unwrap();
+        cluster.call(&release).unwrap();
+        cluster.run_for(SECOND);
+        assert_eq!(list_held(&mut cluster, "new").len(), LEASE_COUNT);
+    }
+}
+
+#[test]
+fn a_delayed_first_attempt_replaces_no_later_terms() {
+    let mut cluster = Cluster::start(0, &[]);
+    let [earlier, later] = [30_000, 60_000].map(|ttl_ms| assign_leases::Request {
+        generation: fetch_generation(&mut cluster),
+        ..create_assignment("new", ttl_ms, None)
+    });
+    cluster.call(&later).unwrap();
+    cluster.call(&earlier).unwrap();
+    cluster.run_for(SECOND);
+    let leases = list_held(&mut cluster, "new");
+    let ttls_ms = Vec::from_iter(leases.iter().map(|lease| lease.ttl_ms));
+    assert_eq!(ttls_ms, [60_000; LEASE_COUNT]);
+}
+
 fn restart_nodes(cluster: &mut Cluster, node_indices: &[usize]) {
     for &node_index in node_indices {
         cluster.restart_node(node_index);

@@ -34,6 +34,20 @@ choreography! {
         relay.(()) -> front._: ();
     }
 
+    on request fetch_by_key(is_remote: bool) at front: Front {
+        let relay: Front = front.(front);
+        front.(is_remote) -> relay.is_remote: bool;
+        call run_job(is_remote) at relay key (0_u8);
+        relay.(()) -> front._: ();
+    }
+
+    durable procedure run_job(is_remote: bool) at front: Front {
+        while front.(!is_remote) { sleep front.(DELAY); }
+        let back: Back = front.(context.get_single_member::<Back>());
+        call poll(true) at back;
+        back.(()) -> front._: ();
+    }
+
     /// Its message is discarded, and the loop belongs to another instance.
     on request fetch_beside_loop(is_sleeping: bool) at back: Back {
         spawn poll(is_sleeping) at back;
@@ -98,6 +112,16 @@ fn a_request_that_waits_for_an_endless_loop_is_never_answered() {
         ),
     ] {
         assert_fails(describe_system(), scenario, expected);
+    }
+}
+
+#[test]
+fn a_request_that_waits_for_an_endless_keyed_loop_is_never_answered() {
+    for is_remote in [false, true] {
+        let scenario = create_scenario("front", fetch_by_key::Request { is_remote })
+            .allow_waiting_frames("fetch_by_key")
+            .allow_waiting_frames("run_job");
+        assert_fails(describe_system(), scenario, ViolationKind::Livelock);
     }
 }
 

@@ -206,6 +206,8 @@ pub(super) struct Entries {
     pub slots: Slots<Entry>,
     /// The slots of the frames that messages can reach. It holds no ids, so that it fits the cache.
     by_id: HashTable<u32>,
+    /// The durable frames that only keepalives reach. A sender on an old disk may start one twice.
+    durable_callers: BTreeSet<(FrameId, usize)>,
     /// Two instances have one key only if version 0.4.0 or an earlier one stored them with two types.
     by_key: BTreeSet<(Vec<u8>, usize)>,
     /// By outermost caller, the number of durable calls that have messages and no frame.
@@ -220,6 +222,12 @@ impl Entries {
             .by_id
             .find(hash_id(id), |&slot| self.slots[slot as usize].id == id)?;
         Some(*slot as usize)
+    }
+
+    /// Returns the slot of the frame that takes the keepalives for `id`.
+    pub fn find_keepalive_slot(&self, id: FrameId) -> Option<usize> {
+        let mut callers = self.durable_callers.range((id, 0)..=(id, usize::MAX));
+        self.find_slot(id).or_else(|| Some(callers.next()?.1))
     }
 
     pub fn find_keyed_slot(&self, key: &[u8]) -> Option<usize> {
@@ -307,12 +315,16 @@ impl Entries {
     /// in its first step, or receives no messages, never pays for that.
     pub fn make_addressable(&mut self, slot: usize) {
         let entry = &mut self.slots[slot];
-        let takes_keepalives = entry.wait == Wait::Children
-            && entry.part.procedure.has_several_names
-            && !entry.id.is_durable();
-        let has_no_input =
-            entry.part.points.is_empty() && !entry.is_tombstone() && !takes_keepalives;
-        if has_no_input || std::mem::replace(&mut entry.is_addressable, true) {
+        let takes_keepalives =
+            entry.wait == Wait::Children && entry.part.procedure.has_several_names;
+        let takes_messages = !entry.part.points.is_empty() || entry.is_tombstone();
+        if takes_keepalives && !takes_messages && entry.id.is_durable() {
+            self.durable_callers.insert((entry.id, slot));
+            return;
+        }
+        if !(takes_keepalives || takes_messages)
+            || std::mem::replace(&mut entry.is_addressable, true)
+        {
             return;
         }
         let (id, name) = (entry.id, entry.part.procedure.name);
@@ -337,6 +349,9 @@ impl Entries {
         {
             indexed.remove();
         }
+        if entry.id.is_durable() {
+            self.durable_callers.remove(&(entry.id, slot));
+        }
         if let Some(key) = entry.get_key() {
             self.by_key.remove(&(key.clone(), slot));
         }
@@ -346,6 +361,7 @@ impl Entries {
     pub fn clear(&mut self) {
         self.slots.clear();
         self.by_id.clear();
+        self.durable_callers.clear();
         self.by_key.clear();
         self.pending_call_counts.clear();
     }

@@ -1,11 +1,12 @@
 //! Keeps volatile names from being abandoned while they wait for a loop that sends them nothing.
 //!
 //! A frame in a loop, and its callers, send keepalives to the names that they still address. A receiver
-//! passes one on to its own names, which may wait for it in turn.
+//! passes one on to its own names, which may wait for it in turn. Durable frames send and pass them on
+//! too, since a keyed instance can have volatile callers.
 
 use super::{Host, Surroundings};
 use crate::{Delivery, FrameId, Header, Iteration, Message, Name, Output, PartId};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 /// A frame sends keepalives at most this often per `abandon_timeout`.
 const KEEPALIVES_PER_TIMEOUT: u32 = 8;
@@ -20,7 +21,7 @@ impl Host {
         let now = surroundings.environment.now;
         let entry = &mut self.entries.slots[slot];
         entry.keepalive_time = entry.keepalive_time.min(now);
-        if !entry.id.is_durable() && self.is_keepalive_due(slot, now) {
+        if self.is_keepalive_due(slot, now) {
             self.send_loop_keepalives(slot, now);
         }
     }
@@ -36,7 +37,7 @@ impl Host {
         let entry = &mut self.entries.slots[slot];
         if entry.frame.as_ref().is_some_and(|frame| frame.is_in_loop()) {
             entry.keepalive_time = now;
-            let callers = Vec::from_iter(self.list_callers(slot));
+            let callers = self.list_waiting_callers(slot);
             self.note_running_loop(&callers, now);
             for caller in callers {
                 self.send_keepalives(caller, 0);
@@ -70,12 +71,18 @@ impl Host {
 
     /// Restarts the `abandon_timeout` of the frame with `header`, and of its calls.
     pub(super) fn handle_keepalive(&mut self, surroundings: &Surroundings, header: &Header) {
-        let Some(slot) = self.find_volatile_slot(header.frame) else {
+        let Some(slot) = self.entries.find_keepalive_slot(header.frame) else {
             return;
         };
         let now = surroundings.environment.now;
+        let entry = &mut self.entries.slots[slot];
+        // A restored frame may have taken no step yet.
+        if entry.id.is_durable() {
+            entry.keepalive_time = entry.keepalive_time.min(now);
+        }
         let mut slots = self.list_kept_slots(slot);
-        for &slot in &slots {
+        // The deadline of a durable frame only starts a sweep of the collector.
+        for &slot in slots.iter().filter(|_| !header.frame.is_durable()) {
             let deadline = &mut self.entries.slots[slot].abandon_deadline;
             *deadline = now
                 .saturating_add(self.settings.abandon_timeout)
@@ -85,7 +92,7 @@ impl Host {
             && self.is_keepalive_due(slot, now)
         {
             self.entries.slots[slot].keepalive_time = now;
-            slots.extend(self.list_callers(slot).skip(1));
+            slots.extend(self.list_waiting_callers(slot).split_off(1));
             self.note_running_loop(&slots, now);
             slots
                 .into_iter()
@@ -93,10 +100,20 @@ impl Host {
         }
     }
 
-    fn find_volatile_slot(&self, frame: FrameId) -> Option<usize> {
-        self.entries
-            .find_slot(frame)
-            .filter(|_| !frame.is_durable())
+    /// Like [`Self::list_callers`], and continues with each frame that waits for a keyed instance.
+    fn list_waiting_callers(&self, slot: usize) -> Vec<usize> {
+        let (mut slots, mut visited, mut index) = (vec![slot], BTreeSet::from([slot]), 0);
+        while let Some(&slot) = slots.get(index) {
+            let (entries, handle) = (&self.entries, self.entries.get_handle(slot));
+            let is_waiting = |&caller: &usize| {
+                (entries.slots[caller].children.iter()).any(|child| child.handle == handle)
+            };
+            let parents = entries.slots[slot].parents.iter();
+            let callers = parents.filter_map(|&parent| entries.resolve_handle(parent));
+            slots.extend(callers.filter(|caller| is_waiting(caller) && visited.insert(*caller)));
+            index += 1;
+        }
+        slots
     }
 
     /// Lists the frames whose `abandon_timeout` a keepalive for the one at `slot` restarts.
@@ -126,19 +143,25 @@ impl Host {
             .entries
             .slots
             .iter()
-            .filter(|(_, entry)| entry.id == frame && !frame.is_durable());
+            .filter(|(_, entry)| entry.id == frame);
         let callers = entries.flat_map(|(slot, _)| self.list_callers(slot));
-        self.list_addressed_names(callers.skip_while(|slot| !is_in_loop(slot)))
+        let innermost_loop = callers.filter(is_in_loop).take(1);
+        self.list_addressed_names(innermost_loop.flat_map(|slot| self.list_waiting_callers(slot)))
     }
 
     /// See [`Node::trace_keepalive`](crate::Node::trace_keepalive).
     pub fn trace_keepalive(&self, frame: FrameId, receivers: &mut Vec<Name>) -> Vec<FrameId> {
-        let Some(slot) = self.find_volatile_slot(frame) else {
+        let Some(slot) = self.entries.find_keepalive_slot(frame) else {
             return Vec::new();
         };
         let slots = self.list_kept_slots(slot);
         receivers.extend(
-            self.list_addressed_names(slots.iter().copied().chain(self.list_callers(slot).skip(1))),
+            self.list_addressed_names(
+                slots
+                    .iter()
+                    .copied()
+                    .chain(self.list_waiting_callers(slot).split_off(1)),
+            ),
         );
         slots
             .iter()

@@ -37,10 +37,11 @@ impl Host {
             });
         }
         for entry in slots.iter().map(|&slot| &self.entries.slots[slot]) {
-            if entry
-                .frame
-                .as_ref()
-                .is_some_and(|frame| frame.has_later_calls())
+            if !entry.id.is_durable()
+                && entry
+                    .frame
+                    .as_ref()
+                    .is_some_and(|frame| frame.has_later_calls())
             {
                 let instance = calls.instances.entry(FrameId {
                     path: 0,

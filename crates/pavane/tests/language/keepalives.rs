@@ -55,6 +55,39 @@ choreography! {
         b.(()) -> a._: ();
     }
 
+    procedure await_report() at a: Peer with b: Peer { call report() at b with a; }
+
+    durable procedure run_job(variant: u8) at a: Peer {
+        match a.(variant) {
+            0 => { while a.(self.value < ITERATION_COUNT) { sleep a.(DELAY); a.{ self.value += 1; } } }
+            1 => { call run_loop() at a; }
+            2 => { let b: Peer = a.(get_peer(context, 2)); call run_loop() at b; call await_report() at a with b; }
+            3 => {
+                let b: Peer = a.(get_peer(context, 2));
+                let c: Peer = b.(get_peer(context, 0));
+                call run_loop() at c;
+                c.(()) -> b._: ();
+                b.(()) -> a._: ();
+            }
+            _ => { sleep a.(DELAY * ITERATION_COUNT); }
+        }
+    }
+
+    on request submit_job(variant: u8) at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        a.(variant) -> b.variant: u8;
+        call run_job(variant) at b key (variant);
+        b.(()) -> a._: ();
+    }
+
+    /// `b` leaves the job, and then waits without a loop.
+    on request leave_job() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        within b.(DELAY) { call run_job(0) at b key (0); } else {}
+        sleep b.(DELAY * ITERATION_COUNT);
+        b.(()) -> a._: ();
+    }
+
     procedure time_out() at a: Peer with b: Peer {
         sleep b.(DELAY * 2);
         b.(()) -> a._: () timeout (DELAY) else {}
@@ -104,6 +137,43 @@ fn a_keepalive_passes_through_calls_and_waiting_names() {
         run_request(scan_behind_relay::Request { is_sent: true }).0,
         [true]
     );
+}
+
+#[test]
+fn a_loop_in_a_keyed_instance_keeps_alive_the_names_of_its_callers() {
+    for variant in 0..5 {
+        assert_eq!(
+            run_request(submit_job::Request { variant }).0,
+            [variant < 4],
+            "{variant}"
+        );
+    }
+}
+
+#[test]
+fn a_restored_frame_passes_keepalives_on() {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 3);
+    cluster.send_request(0, submit_job::Request { variant: 3 });
+    cluster.run_for(DELAY);
+    let restarted = Cluster::recover(describe_system(), nodes::peer(), cluster.logs.clone());
+    cluster.nodes[2] = restarted.unwrap().nodes.remove(2);
+    cluster.run_for(5 * ABANDON_TIMEOUT);
+    assert!(
+        matches!(cluster.responses[..], [Ok(_)]),
+        "{:?}",
+        cluster.responses
+    );
+}
+
+#[test]
+fn a_keyed_instance_keeps_no_name_of_a_former_caller_alive() {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 3);
+    // With this many callers, the instance does not forget one at once.
+    (0..20).for_each(|_| cluster.send_request(0, submit_job::Request { variant: 0 }));
+    cluster.send_request(0, leave_job::Request {});
+    cluster.run_for(5 * ABANDON_TIMEOUT);
+    let results = Vec::from_iter(cluster.responses.iter().map(Result::is_ok));
+    assert_eq!(results, [&[false][..], &[true; 20]].concat());
 }
 
 #[test]

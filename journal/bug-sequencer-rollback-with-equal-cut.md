@@ -7,7 +7,6 @@ The store served, and a client read another commit at its own acknowledged posit
 
 **Cause.** The recovery committed the replaced cut, and `compare_claim` compared only cut numbers.
 
-**Fix.** A claim [carries the term of the sequencer](bug-shard-rollback-with-equal-count.md). If the disks of all machines return, the rollback is still undetected, as that entry explains.
+**Fix.** A claim [carries the term of the sequencer](bug-shard-rollback-with-equal-count.md). If the disks of all machines return, only [a client](bug-watermark-of-replaced-cut.md) detects the rollback.
 
 **Tests.** `sequencer_with_a_replaced_cut_is_refused_until_the_loss_is_accepted` in `protocols/metastore/tests/forked_rollbacks.rs` failed before the fix.
-`client_detects_a_rollback_of_all_disks_to_a_replaced_cut` is expected to fail.

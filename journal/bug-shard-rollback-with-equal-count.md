@@ -19,10 +19,9 @@ The replacing entry has a later term than every old disk with the replaced one a
 
 **Sibling.** A rolled-back sequencer with an uncommitted cut passed in the same way. It has the same fix.
 
-**What remains.** If all disks return to such a state, only a client can notice, and its watermark has no term. One that names exactly the replaced cut counts as intact.
-`client_detects_a_rollback_of_all_disks_to_a_replaced_cut` is expected to fail. A term in the watermark would change its public format, and was not tried.
+If all disks return to such a state, only a client can notice, by [its watermark](bug-watermark-of-replaced-cut.md).
 
-**Tests.** `protocols/metastore/tests/forked_rollbacks.rs` runs both on the replicated log; two of its tests failed before the fix. No scenario covers it: those of
-sessions run without the log, and so without terms.
+**Tests.** `protocols/metastore/tests/forked_rollbacks.rs` runs both on the replicated log; two of its tests failed before the fix. The scenarios `forked-writer` and
+`forked-sequencer` catch `ignore-term-of-source` and `ignore-term-of-sequencer`. They run without the log: their driver raises the terms, and adds the uncommitted entry or cut to an old disk.
 
 **Cost.** Three stored values, which are 0 after an upgrade.

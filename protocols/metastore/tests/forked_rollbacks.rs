@@ -457,8 +457,7 @@ fn current_disks_serve_after_a_failover_and_a_renewal() {
 }
 
 /// The disk of the first leader holds a deletion, and a commit that requires it. Neither is committed.
-#[test]
-fn conflict_outlasts_a_rollback_to_its_uncommitted_attempt() {
+fn assert_conflict_outlasts_rollback(drops_reports: bool) {
     let deletion = commit::Request {
         client_id: "client".into(),
         request_id: 2,
@@ -487,11 +486,29 @@ fn conflict_outlasts_a_rollback_to_its_uncommitted_attempt() {
     cluster.simulation.kill_node(leader);
     cluster.simulation.restart_node(GATEWAY);
     cluster.muted_node = None;
+    cluster.drops_reports = drops_reports;
     cluster.run_ticks(3000);
     assert_eq!(cluster.call_gateway(&request), CommitResponse::Conflict);
+    cluster.drops_reports = false;
 
     let problem = cluster.roll_back_group(SHARD, &disks);
     if !problem.contains("is behind the sequencer") {
-        assert_eq!(cluster.call_gateway(&request), CommitResponse::Conflict);
+        assert_eq!(
+            cluster.call_gateway(&request),
+            CommitResponse::Conflict,
+            "the request has committed after its conflict"
+        );
     }
+}
+
+#[test]
+fn conflict_outlasts_a_rollback_to_its_uncommitted_attempt() {
+    assert_conflict_outlasts_rollback(false);
+}
+
+/// An open bug, like `renewal_without_the_sequencer_outlasts_a_rollback`.
+#[test]
+#[should_panic(expected = "the request has committed after its conflict")]
+fn conflict_without_the_sequencer_outlasts_a_rollback() {
+    assert_conflict_outlasts_rollback(true);
 }

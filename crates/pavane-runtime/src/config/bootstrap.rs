@@ -32,7 +32,7 @@ impl Manifest {
             || node.data_move_generation > 0
             || is_replicated
                 && node.group.is_some()
-                && (self.bootstrap_deadline_ms.is_some_and(is_expired)
+                && (self.bootstrap_deadline_ms.is_none_or(is_expired)
                     || self.nodes.iter().any(is_moved_replica))
     }
 }
@@ -60,5 +60,25 @@ impl ClusterDirectory {
         }
         manifest.bootstrapped_groups.extend(names.iter().cloned());
         self.save_manifest(&manifest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Topology;
+
+    #[test]
+    fn cluster_of_a_release_without_deadlines_counts_as_bootstrapped() {
+        let text = "[[group]]\nkind = 'a'\nreplicas = 3";
+        let topology = Topology::parse(text, "a.toml".as_ref()).unwrap();
+        let list_results = |previous: &Manifest| {
+            let updated = Manifest::resolve_topology(&topology, Some(previous)).unwrap();
+            [previous, &updated].map(|manifest| manifest.is_bootstrapped(&manifest.nodes[0], true))
+        };
+        let mut manifest = Manifest::resolve_topology(&topology, None).unwrap();
+        assert_eq!(list_results(&manifest), [false; 2]);
+        manifest.bootstrap_deadline_ms = None;
+        assert_eq!(list_results(&manifest), [true; 2]);
     }
 }

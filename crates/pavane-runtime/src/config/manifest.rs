@@ -129,7 +129,8 @@ pub struct Manifest {
     /// An empty directory of one is a lost disk. Nodes and commands add to their own copy of the set.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub bootstrapped_groups: BTreeSet<String>,
-    /// The Unix time after which every replica group counts as bootstrapped.
+    /// The Unix time after which every replica group counts as bootstrapped. A cluster of release 0.3.0 or
+    /// earlier has none, and always counts as bootstrapped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bootstrap_deadline_ms: Option<u64>,
     /// The nodes. Those of one group are adjacent. Stored data refers to nodes by index, so the list
@@ -167,9 +168,10 @@ impl Manifest {
             bootstrapped_groups: previous
                 .map(|manifest| manifest.bootstrapped_groups.clone())
                 .unwrap_or_default(),
-            bootstrap_deadline_ms: previous
-                .and_then(|manifest| manifest.bootstrap_deadline_ms)
-                .or_else(|| Some(compute_bootstrap_deadline_ms())),
+            bootstrap_deadline_ms: match previous {
+                Some(manifest) => manifest.bootstrap_deadline_ms,
+                None => Some(compute_bootstrap_deadline_ms()),
+            },
             nodes,
         })
     }

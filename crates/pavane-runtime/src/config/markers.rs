@@ -80,7 +80,7 @@ impl ClusterDirectory {
     /// Returns the time of the latest restore marker in any directory of the node called `name`, or 0.
     pub(super) fn load_latest_restore_time_ms(&self, name: &str) -> Result<u64, ConfigError> {
         let path = self.get_latest_restore_path(name);
-        let marker: Option<RestoreMarker> = if is_damaged(&path) {
+        let marker: Option<RestoreMarker> = if is_damaged::<RestoreMarker>(&path) {
             None
         } else {
             load_marker(&path)?
@@ -91,7 +91,7 @@ impl ClusterDirectory {
     /// Reads the storage marker of the node called `name`. A damaged one still shows that the node has stored data.
     pub fn load_storage_marker(&self, name: &str) -> Result<Option<StorageMarker>, ConfigError> {
         let path = self.get_storage_marker_path(name);
-        if !is_damaged(&path) {
+        if !is_damaged::<StorageMarker>(&path) {
             return load_marker(&path);
         }
         Ok(self.find_manifest()?.map(|manifest| StorageMarker {
@@ -156,7 +156,7 @@ impl ClusterDirectory {
     /// Reads the restore marker of the node called `name`. A damaged one applies to no start.
     pub fn load_restore_marker(&self, name: &str) -> Result<Option<RestoreMarker>, ConfigError> {
         let path = self.get_restore_marker_path(name);
-        match is_damaged(&path) {
+        match is_damaged::<RestoreMarker>(&path) {
             true => Ok(Some(RestoreMarker::default())),
             false => load_marker(&path),
         }
@@ -189,10 +189,12 @@ impl ClusterDirectory {
     }
 }
 
-/// Returns whether the file at `path` exists, and is no marker of any version.
-fn is_damaged(path: &Path) -> bool {
-    let parse_marker = |bytes: &[u8]| serde_json::from_slice::<Versioned<serde_json::Value>>(bytes);
-    fs::read(path).is_ok_and(|bytes| parse_marker(&bytes).is_err())
+/// Returns whether the file at `path` exists, and is neither a `T` nor a marker of a later version.
+fn is_damaged<T: DeserializeOwned>(path: &Path) -> bool {
+    let is_marker = |Versioned { version, contents }| {
+        version > FORMAT_VERSION || version > 0 && serde_json::from_value::<T>(contents).is_ok()
+    };
+    fs::read(path).is_ok_and(|bytes| !serde_json::from_slice(&bytes).is_ok_and(is_marker))
 }
 
 pub(super) fn load_marker<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, ConfigError> {

@@ -325,3 +325,43 @@ fn backup_fails_without_the_directories_of_a_majority() {
     cluster.run_pavane(&["up"]);
     cluster.run_pavane(&["backup", &get_backup_path(&cluster, "accepted")]);
 }
+
+#[test]
+fn backup_fails_on_replicas_that_have_lost_their_markers_too() {
+    let cluster = Cluster::start("single");
+    write_value(&cluster, "lost");
+    cluster.run_pavane(&["down"]);
+    for name in ["nodes", "markers"] {
+        fs::remove_dir_all(cluster.get_directory().join(name)).unwrap();
+    }
+    expect_failure(&cluster, &["up", "--timeout", "1"], "");
+    let has_marker = |name: &String| {
+        let path = format!("markers/{name}.json");
+        cluster.get_directory().join(path).exists()
+    };
+    let names = cluster.list_nodes("name", |node| node["kind"] != "gateway");
+    wait_until(|| names.iter().all(has_marker));
+    let arguments = ["backup", &get_backup_path(&cluster, "backup")];
+    expect_failure(&cluster, &arguments, "is missing from");
+}
+
+#[test]
+fn backup_with_one_outdated_replica_serves_after_its_restore() {
+    let cluster = Cluster::start("single");
+    let [path, copy] = ["nodes/shard-0-1", "copy"].map(|name| cluster.get_directory().join(name));
+    write_value(&cluster, "old");
+    cluster.run_pavane(&["down"]);
+    copy_path(&path, &copy);
+    cluster.run_pavane(&["up"]);
+    write_value(&cluster, "new");
+    cluster.run_pavane(&["kill", "shard-0-1"]);
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(copy, path).unwrap();
+    let backup_path = get_backup_path(&cluster, "backup");
+    cluster.run_pavane(&["backup", &backup_path]);
+    assert!(!Path::new(&backup_path).join("nodes/shard-0-1").exists());
+    for arguments in [&["down"][..], &["restore", &backup_path], &["up"]] {
+        cluster.run_pavane(arguments);
+    }
+    assert_eq!(read_value(&cluster), "new");
+}

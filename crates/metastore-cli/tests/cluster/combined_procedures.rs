@@ -200,3 +200,29 @@ fn backup_fails_on_an_outdated_directory_unless_its_loss_is_accepted() {
     machines.run_pavane("m1", "accept-loss");
     machines.run_on_each(&NAMES, "backup BACKUP");
 }
+
+#[test]
+fn copied_directories_of_another_machine_are_ignored() {
+    let machines = Machines::start("");
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    machines.distribute_files("m4");
+    // In a copy of a running machine, the progress records can be later than the logs.
+    for name in ["nodes", "markers"] {
+        machines.run_pavane("m1", "down");
+        copy_path(
+            &machines.get_path("m1").join(name),
+            &machines.get_path("m4").join(name),
+        );
+        machines.run_pavane("m1", "up --machine m1");
+        machines.commit_keys(10);
+    }
+    machines.run_pavane("m4", "move shard-1-0 --to m4");
+    machines.run_on_each(&["m1", "m2", "m3", "m4"], "down");
+    for arguments in ["backup BACKUP", "restore BACKUP"] {
+        machines.run_on_each(&["m1", "m2", "m3", "m4"], arguments);
+    }
+    for name in ["m1", "m2", "m3", "m4"] {
+        machines.run_pavane(name, &format!("up --machine {name}"));
+    }
+    machines.verify_keys();
+}

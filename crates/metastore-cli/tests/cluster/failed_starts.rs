@@ -1,4 +1,4 @@
-//! Starts that fail while a node writes its markers.
+//! Faults while a start reads and writes the markers of a node.
 
 use std::fs;
 
@@ -31,6 +31,38 @@ fn current_copies_serve_after_a_start_on_a_full_disk() {
             .all(|name| stopped_names.contains(&name.to_string()))
     });
     cluster.run_pavane(&["down"]);
+    cluster.run_pavane(&["up"]);
+    assert_eq!(read_value(&cluster), "stored");
+}
+
+#[test]
+fn progress_record_stays_empty_until_its_link_is_durable() {
+    let cluster = Cluster::start("single");
+    cluster.run_pavane(&["kill", "shard-0-0"]);
+    let mut command = cluster.create_pavane_command(&["start", "shard-0-0"]);
+    command
+        .env("LD_PRELOAD", compile_library(&cluster, "stopping_call"))
+        .env("STOPPING_CALL", "fsync */shard-0-0.progress");
+    let mut child = command.spawn().unwrap();
+    wait_until(|| list_nodes_in_state(&cluster, "paused") == ["shard-0-0"]);
+    let path = cluster.get_directory().join("markers/shard-0-0.progress/2");
+    let (contents, has_link) = (fs::read(&path), path.with_extension("link").is_symlink());
+    cluster.run_pavane(&["resume"]);
+    assert!(child.wait().unwrap().success());
+    assert_eq!((contents.unwrap().len(), has_link), (0, true));
+}
+
+#[test]
+fn damaged_field_name_in_a_marker_stops_no_command() {
+    let cluster = Cluster::start("single");
+    write_value(&cluster, "stored");
+    cluster.run_pavane(&["down"]);
+    let path = cluster.get_directory().join("markers/shard-0-1.json");
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(text.contains("cluster_id"));
+    fs::write(path, text.replace("cluster_id", "cluster_if")).unwrap();
+    let backup_path = cluster.get_directory().join("backup");
+    cluster.run_pavane(&["backup", backup_path.to_str().unwrap()]);
     cluster.run_pavane(&["up"]);
     assert_eq!(read_value(&cluster), "stored");
 }

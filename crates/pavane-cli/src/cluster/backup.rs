@@ -90,6 +90,16 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
         manifest,
     } = cluster;
     let machines = list_hosted_machines(cluster);
+    let started_machines: BTreeSet<_> = (manifest.nodes.iter())
+        .filter(|node| directory.has_original_record(node, manifest.cluster_id))
+        .map(|node| &node.machine)
+        .collect();
+    // A new machine may have received a copy of another machine's data directory.
+    let is_copied = |node: &NodeEntry| {
+        !started_machines.is_empty()
+            && !started_machines.contains(&node.machine)
+            && directory.has_recorded_log(node, manifest.cluster_id)
+    };
     let mut groups = Vec::new();
     for replicas in manifest.list_groups() {
         let mut group = Vec::new();
@@ -100,7 +110,7 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
                     || machines.contains(&node.machine)
                     || directory.has_recorded_log(node, manifest.cluster_id)
             })
-            .filter(|node| !has_copied_link(cluster, node))
+            .filter(|node| !has_copied_link(cluster, node) && !is_copied(node))
         {
             group.extend(
                 directory
@@ -115,21 +125,28 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
 
 /// Fails if `backup` lacks the complete logs of all replicas of a group that have stored data here, or of a
 /// majority of that group, which may have been the only replicas with an acknowledged commit.
-fn verify_stored_data(
-    cluster: &Cluster,
+/// Returns the stopped replicas whose directories are outdated.
+fn verify_stored_data<'a>(
+    cluster: &'a Cluster,
     backup: &ClusterDirectory,
     running: &[RunningNode],
-) -> Result<()> {
-    let has_log = |(node, marker): &(&NodeEntry, StorageMarker)| {
-        let may_be_empty =
-            cluster.manifest.get_settings(&node.kind).allow_lost_disk && !marker.has_voted;
+) -> Result<Vec<&'a str>> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let mut outdated_names = Vec::new();
+    let mut has_log = |(node, marker): &(&'a NodeEntry, StorageMarker)| {
+        let may_be_empty = manifest.get_settings(&node.kind).allow_lost_disk && !marker.has_voted;
         let path = backup.get_node_directory(&node.name);
-        let is_outdated = || {
-            running.iter().all(|(other, _)| other.name != node.name)
-                && cluster.directory.has_outdated_log(node, marker, &path)
-        };
+        let is_outdated = !may_be_empty
+            && running.iter().all(|(other, _)| other.name != node.name)
+            && directory.has_outdated_log(node, marker, &path);
+        outdated_names.extend(is_outdated.then_some(node.name.as_str()));
+        let is_recorded = directory.has_recorded_log(node, manifest.cluster_id);
         pavane_wal::Directory::has_all_segments(&path)
-            && (may_be_empty || !backup.has_lost_log(&node.name, marker) && !is_outdated())
+            && !is_outdated
+            && (may_be_empty || !backup.has_lost_log(&node.name, marker, is_recorded))
     };
     for replicas in list_stored_groups(cluster)? {
         let name = &replicas[0].0.name;
@@ -151,7 +168,7 @@ fn verify_stored_data(
             lost_names.join(", ")
         );
     }
-    Ok(())
+    Ok(outdated_names)
 }
 
 /// Updates the copy of each node's directory in `backup`, or creates it.
@@ -232,7 +249,12 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
             .try_for_each(DirectoryCopy::verify_unchanged)
     })?;
     let pause_duration = pause_start.elapsed();
-    verify_stored_data(cluster, &backup, &running)?;
+    // A restore would trust such a log, and its group would take it for the backup of another time.
+    for name in verify_stored_data(cluster, &backup, &running)? {
+        if copies.remove(name).is_some() {
+            fs::remove_dir_all(backup.get_node_directory(name))?;
+        }
+    }
 
     let mut checksums = Checksums::new();
     for (name, copy) in &copies {

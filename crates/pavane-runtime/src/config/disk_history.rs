@@ -364,8 +364,8 @@ impl DiskHistory {
 
 impl ClusterDirectory {
     /// Returns whether the directory of the node called `name` shows that it has lost the log of which
-    /// its storage marker, `marker`, is the record.
-    pub fn has_lost_log(&self, name: &str, marker: &StorageMarker) -> bool {
+    /// its storage marker, `marker`, is the record. For `is_recorded`, see [`Self::has_recorded_log`].
+    pub fn has_lost_log(&self, name: &str, marker: &StorageMarker, is_recorded: bool) -> bool {
         let has_file = |file_name| self.get_node_directory(name).join(file_name).exists();
         if marker.has_voted {
             return has_file(INCOMPLETE_FILE);
@@ -373,7 +373,10 @@ impl ClusterDirectory {
         // An operator may have accepted the empty directory, or restored it, since the node last stored data.
         let restore = self.load_restore_marker(name).ok().flatten();
         let is_accepted = restore.is_some_and(|restore| restore.time_ms > marker.restore_time_ms);
-        marker.start_stamp.is_some() && !has_file(START_FILE) && !is_accepted
+        // A replica that starts on a lost disk records nothing until it votes. Release 0.3.0, whose markers
+        // have no start time, never records.
+        let is_joining = has_file(INCOMPLETE_FILE) && !is_recorded && marker.max_start_time_ms > 0;
+        (marker.start_stamp.is_some() && !has_file(START_FILE) || is_joining) && !is_accepted
     }
 }
 

@@ -303,10 +303,11 @@ impl Progress {
             start_number.to_string(),
             path.with_extension(LINK_EXTENSION),
         );
+        // A record that outlasts its link in a power loss would count as a copy.
+        File::open(&self.record_directory)?.sync_all()?;
         record.record_file_id = read_record_id(&path, RECORD_VERSION);
         file.write_all_at(&pavane_core::encode(&record), 0)?;
         file.sync_all()?;
-        File::open(&self.record_directory)?.sync_all()?;
         for old_name in std::mem::replace(&mut self.record_names, vec![name]) {
             let old_path = old_name.get_path(&self.record_directory);
             _ = fs::remove_file(old_path.with_extension(LINK_EXTENSION));
@@ -378,6 +379,12 @@ impl ClusterDirectory {
         Progress::load(self, node, cluster_id).is_ok_and(|progress| {
             (progress.record.iter()).any(|(_, record)| record.generation >= node.generation)
         })
+    }
+
+    /// Returns whether the current generation of `node` has written its record here, so that it is no copy.
+    pub fn has_original_record(&self, node: &NodeEntry, cluster_id: ClusterId) -> bool {
+        Progress::load(self, node, cluster_id)
+            .is_ok_and(|progress| progress.hash_record().is_some())
     }
 
     /// Returns whether the record of the stopped `node` shows that `log_path`, a copy of its directory, lacks

@@ -1,6 +1,6 @@
 # A start on a full disk outdated a current directory
 
-**Found by** a model that wrote none of the code, testing the operator's tools, which saw the wrong error message. Reading the code showed the refusal.
+**Found by** a model that wrote none of the code, testing the operator's tools.
 
 **How it showed.** A replica that started on a full disk reported `File exists`. If its directory was a current copy, and only the write of `lineage.json` failed, the directory
 was outdated at every later start. With a majority, the group reported lost data until `accept-loss`.

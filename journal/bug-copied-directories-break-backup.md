@@ -1,0 +1,13 @@
+# `backup` failed on a machine that had received a copy of another one
+
+**Found by** a model that wrote none of the code, testing the operator's tools.
+
+**How it showed.** The documented `rsync -a` and `replace` ran from a serving machine of four. `backup` on the new machine reported the data of a node of the source machine as missing.
+
+**Cause.** `list_stored_groups` took each unmoved node with a marker for a local one. A copy of running nodes is inconsistent. [An earlier fix](bug-copied-links-break-backup.md) covered only links.
+
+**Fix.** `backup` and `restore` do not verify the nodes of a machine whose progress records are all copies, if another machine has original ones in that directory.
+
+**Tests.** `copied_directories_of_another_machine_are_ignored` in `crates/metastore-cli/tests/cluster/combined_procedures.rs` fails without the fix.
+
+**Cost.** None.

@@ -114,6 +114,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
         constants: &[],
         compatible_edits: &[],
     },
+    is_recurring: false,
     is_never_shed: false,
     has_several_names: true,
     callees: &[],

@@ -89,6 +89,12 @@ impl Lineage {
         Self { by_child, ..*self }
     }
 
+    /// Lists the callers that no call has started.
+    pub(crate) fn list_outermost_callers(&self) -> impl Iterator<Item = FrameId> {
+        let callers = self.by_child.values().map(|call| call.caller);
+        callers.filter(|caller| !self.by_child.contains_key(caller))
+    }
+
     /// Lists the derivation of `id`, then that of its caller, and so on.
     pub(crate) fn list_derivations(&self, id: FrameId) -> impl Iterator<Item = &Derivation> {
         let find_next = |derivation: &&Derivation| self.by_child.get(&derivation.caller);

@@ -196,6 +196,8 @@ pub struct ProcedureInfo {
     pub outside_code: OutsideCode,
     /// Whether instances that a trigger or `spawn` starts are durable.
     pub is_durable: bool,
+    /// Whether a condition or timer starts its instances.
+    pub is_recurring: bool,
     /// Whether it has `#[never_shed]`, so that an overloaded role still takes its messages.
     pub is_never_shed: bool,
     /// Whether it has more than one name. Their nodes must then run one version of it, even if only its

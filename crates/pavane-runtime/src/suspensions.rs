@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::NodeError;
 use crate::config::write_file_atomically;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 lacks the `repeats` of a [`Suspension`].
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Contents {
@@ -30,11 +31,11 @@ fn read_suspensions(path: &Path) -> io::Result<Suspensions> {
     }
     match serde_json::from_slice(&fs::read(path)?)? {
         Contents {
-            format_version: FORMAT_VERSION,
+            format_version: 1..=FORMAT_VERSION,
             suspensions,
         } => Suspensions::restore(suspensions),
         Contents { format_version, .. } => Err(io::Error::other(format!(
-            "the file has format version {format_version}, expected {FORMAT_VERSION}"
+            "the file has format version {format_version}, expected 1 to {FORMAT_VERSION}"
         ))),
     }
 }
@@ -84,5 +85,30 @@ impl SuspensionFile {
         }
         tracing::warn!(id, ?resolution, "resolved a suspended instance");
         self.save_suspensions()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_of_version_1_keeps_its_suspensions() {
+        let directory = tempfile::tempdir().unwrap();
+        let frame_id = pavane_core::encode(&(pavane_core::Member::from_node(0), [1_u64; 3]));
+        let contents = serde_json::json!({ "format_version": 1, "suspensions": [{
+            "instance": { "id": "01", "procedure": "P::run", "location": "lib.rs:1", "message": "" },
+            "encoded_frame_id": frame_id, "suspends_trigger": false, "resolution": null,
+        }] });
+        fs::write(
+            directory.path().join("suspended.json"),
+            contents.to_string(),
+        )
+        .unwrap();
+        for _ in 0..2 {
+            let file = SuspensionFile::load(directory.path()).unwrap();
+            assert_eq!(file.suspensions.list_instances()[0].id, "01");
+            file.save_suspensions().unwrap();
+        }
     }
 }

@@ -283,6 +283,10 @@ impl<'a> ProcedureEmitter<'a> {
                 }) => Some(code!(@path => #path::QUALIFIED_NAME)),
                 _ => None,
             });
+        let is_recurring = matches!(
+            procedure.header.trigger,
+            Trigger::Condition { .. } | Trigger::Periodic { .. } | Trigger::Timer { .. }
+        );
         let is_never_shed = procedure.has_attribute("never_shed");
         let has_only_plain_receives = procedure.has_only_plain_receives();
         let (schema, has_several_names) = (&self.schema, procedure.names.len() > 1);
@@ -325,6 +329,7 @@ impl<'a> ProcedureEmitter<'a> {
                 schema: #schema,
                 outside_code: #outside_code,
                 is_durable: #is_durable,
+                is_recurring: #is_recurring,
                 is_never_shed: #is_never_shed,
                 has_several_names: #has_several_names,
                 callees: &[#(#callees),*],

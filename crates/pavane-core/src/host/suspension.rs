@@ -3,9 +3,12 @@
 //! A panic ends the process, because the step may have changed the role in part. The frame would
 //! repeat that step after each restart, so the runtime stores a [`Suspension`] before it exits. The
 //! frame then takes no step until an operator resolves it. To the protocol it is a slow frame.
+//!
+//! A step counts as one of its outermost caller, which could otherwise call it again.
 
+use super::entry::Entry;
 use super::{Host, Surroundings};
-use crate::{FrameId, PartInfo, TriggerKind, Wake, decode, encode};
+use crate::{FrameId, PartInfo, Wake, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +17,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The number of suspensions at which the resolved ones are forgotten.
 const SUSPENSION_LIMIT: usize = 256;
+
+/// The number of callers that the attribution of a step visits. It keeps deep recursion linear.
+const MAX_CALLER_COUNT: usize = 256;
 
 /// An operator's decision about a suspended instance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,11 +55,55 @@ pub struct Suspension {
     suspends_trigger: bool,
     /// It is kept, because the frame may exist only after a retransmission or an election.
     resolution: Option<Resolution>,
+    /// Version 0.4.0 stored none.
+    repeats: Option<Repeats>,
+}
+
+/// Selects the frames that a loop or trigger at another name starts in place of a suspended one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Repeats {
+    part_id: u64,
+    /// The paths of the outermost callers in the lineage. Instances of two procedures can share a counter and
+    /// a callee, but none of these.
+    caller_paths: Vec<u64>,
+}
+
+fn have_same_counter(first: FrameId, second: FrameId) -> bool {
+    (first.origin, first.nonce, first.counter) == (second.origin, second.nonce, second.counter)
+}
+
+fn format_instance_id(id: FrameId) -> String {
+    format!("{:016x}", xxh3_64(&encode(&id)))
+}
+
+impl Suspension {
+    /// Returns whether `entry` would repeat the step of the suspended frame, whose address is `id`.
+    fn is_repeated_by(&self, id: FrameId, entry: &Entry) -> bool {
+        let has_part = |repeats: &&Repeats| repeats.part_id == entry.part.id.0;
+        let (Some(repeats), Some(_)) = (self.repeats.as_ref().filter(has_part), &entry.frame)
+        else {
+            return false;
+        };
+        // The trigger may be on another node, which knows no suspension.
+        let is_started_by_trigger =
+            entry.part.procedure.is_recurring && entry.part.trigger.is_none();
+        if is_started_by_trigger && self.resolution.is_none() {
+            return true;
+        }
+        let mut callers = entry.get_lineage().list_outermost_callers();
+        have_same_counter(id, entry.id)
+            && match repeats.caller_paths.as_slice() {
+                [] => callers.next().is_none(),
+                paths => callers.any(|caller| paths.contains(&caller.path)),
+            }
+    }
 }
 
 #[derive(Clone, Copy)]
 struct RunningStep {
+    /// The address and the part of the outermost caller.
     id: FrameId,
+    outermost_part: &'static PartInfo,
     part: &'static PartInfo,
     site: u32,
     is_triggered: bool,
@@ -64,6 +114,8 @@ struct RunningStep {
 pub struct Suspensions {
     by_frame: RefCell<BTreeMap<FrameId, Suspension>>,
     running_step: Cell<Option<RunningStep>>,
+    /// The [`Repeats::caller_paths`] of `running_step`.
+    running_caller_paths: RefCell<Vec<u64>>,
 }
 
 impl Suspensions {
@@ -100,8 +152,8 @@ impl Suspensions {
             .get(step.site as usize)
             .map_or(0, |site| site.line);
         let instance = SuspendedInstance {
-            id: format!("{:016x}", xxh3_64(&encoded_frame_id)),
-            procedure: procedure.format_name(),
+            id: format_instance_id(step.id),
+            procedure: step.outermost_part.procedure.format_name(),
             location: format!("{}:{line}", procedure.file),
             message: message.to_owned(),
         };
@@ -114,6 +166,10 @@ impl Suspensions {
             encoded_frame_id,
             suspends_trigger: step.is_triggered,
             resolution: None,
+            repeats: Some(Repeats {
+                part_id: step.outermost_part.id.0,
+                caller_paths: self.running_caller_paths.take(),
+            }),
         };
         by_frame.insert(step.id, suspension);
         Some(instance)
@@ -122,12 +178,34 @@ impl Suspensions {
     /// Resolves the instance `id`, and returns whether it is known. Call `Node::run_ready` afterwards.
     pub fn resolve_instance(&self, id: &str, resolution: Resolution) -> bool {
         let mut by_frame = self.by_frame.borrow_mut();
-        let entry = by_frame.values_mut().find(|entry| entry.instance.id == id);
-        let is_known = entry
-            .map(|entry| entry.resolution = Some(resolution))
-            .is_some();
-        by_frame.retain(|_, entry| entry.resolution != Some(Resolution::Retry));
-        is_known
+        let Some((&frame_id, entry)) = by_frame.iter_mut().find(|pair| pair.1.instance.id == id)
+        else {
+            return false;
+        };
+        entry.resolution = Some(resolution);
+        if resolution == Resolution::Retry {
+            by_frame.remove(&frame_id);
+        }
+        true
+    }
+
+    /// Returns whether the frame of `entry` repeats a suspended one. A resolution ends only the
+    /// frame that the operator has named, so the next repeat takes over the suspension and is listed.
+    fn suspend_if_repeated(&self, entry: &Entry) -> bool {
+        let mut by_frame = self.by_frame.borrow_mut();
+        let mut suspensions = by_frame.iter_mut();
+        let Some((_, suspension)) = suspensions.find(|pair| pair.1.is_repeated_by(*pair.0, entry))
+        else {
+            return false;
+        };
+        if suspension.resolution.is_some() {
+            let mut successor = suspension.clone();
+            suspension.repeats = None;
+            successor.instance.id = format_instance_id(entry.id);
+            (successor.encoded_frame_id, successor.resolution) = (encode(&entry.id), None);
+            by_frame.insert(entry.id, successor);
+        }
+        true
     }
 }
 
@@ -151,22 +229,24 @@ impl Host {
         if !entry.id.is_durable() || running_step.get().is_some() {
             return false;
         }
-        let is_triggered = match entry
-            .trigger_index
-            .and(entry.part.trigger.as_ref())
-            .map(|trigger| &trigger.kind)
+        let outermost_slot = self.list_callers(slot).take(MAX_CALLER_COUNT).last();
+        let outermost = &self.entries.slots[outermost_slot.unwrap_or(slot)];
+        let is_triggered =
+            outermost.trigger_index.is_some() && outermost.part.procedure.is_recurring;
+        // A restart forgets the instance.
+        if entry.trigger_index.is_some()
+            && !is_triggered
+            && !self.stored_frames.contains_key(&entry.id)
         {
-            None => false,
-            Some(TriggerKind::Condition(_) | TriggerKind::Periodic(_) | TriggerKind::Timer(_)) => {
-                true
-            }
-            Some(_) if self.stored_frames.contains_key(&entry.id) => false,
-            // A restart forgets the instance.
-            Some(_) => return false,
-        };
+            return false;
+        }
+        let mut caller_paths = self.suspended.shared.running_caller_paths.borrow_mut();
+        caller_paths.clear();
+        caller_paths.extend((outermost.get_lineage().list_outermost_callers()).map(|id| id.path));
         let site = entry.frame.as_ref().map_or(0, |frame| frame.get_site());
         running_step.set(Some(RunningStep {
-            id: entry.id,
+            id: outermost.id,
+            outermost_part: outermost.part,
             part: entry.part,
             site,
             is_triggered,
@@ -194,11 +274,13 @@ impl Host {
     /// Returns whether the frame at `slot` must take no step. [`Self::apply_resolutions`] resumes it.
     #[inline]
     pub(super) fn pause_if_suspended(&mut self, slot: usize) -> bool {
-        let by_frame = self.suspended.shared.by_frame.borrow();
-        let is_suspended = !by_frame.is_empty()
-            && self
-                .list_callers(slot)
-                .any(|slot| by_frame.contains_key(&self.entries.slots[slot].id));
+        let (shared, slots) = (&self.suspended.shared, &self.entries.slots);
+        if shared.by_frame.borrow().is_empty() || !slots[slot].id.is_durable() {
+            return false;
+        }
+        let is_listed = |slot: usize| shared.by_frame.borrow().contains_key(&slots[slot].id);
+        let is_suspended = self.list_callers(slot).any(is_listed)
+            || shared.suspend_if_repeated(&slots[self.list_callers(slot).last().unwrap_or(slot)]);
         if is_suspended {
             self.suspended.slots.insert(slot);
         }

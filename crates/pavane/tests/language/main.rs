@@ -40,6 +40,7 @@ mod retransmission;
 mod scheduling;
 mod statements;
 mod stored_keys;
+mod suspensions;
 mod timeouts;
 mod type_edits;
 mod versions;

@@ -1,0 +1,224 @@
+//! After a panic in a durable step, neither a caller, a retry loop nor a timer repeats that step.
+
+use crate::case::*;
+use crate::cluster::Cluster;
+use pavane::__private::{Resolution, Suspensions};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+choreography! {
+    protocol Division;
+
+    role Gateway { addend: u64, durable timer_index: Cell<u8>, durable quotients: Cell<Vec<u64>>, durable cleanup_count: Cell<u32> }
+    role Worker { addend: u64 }
+    node server { Gateway, Worker }
+
+    on request set_addend(addend: u64) at gateway: Gateway {
+        gateway.{ self.addend = addend; }
+        let worker: Worker = gateway.(context.get_single_member::<Worker>());
+        gateway.(addend) -> worker.addend: u64;
+        worker.{ self.addend = addend; }
+    }
+
+    procedure divide_locally(divisor: u64) at gateway: Gateway {
+        scope gateway.(true) {
+            sleep gateway.(Duration::from_secs(1));
+            gateway.{ self.quotients.push(100 / (divisor + self.addend)); }
+        } cleanup { *self.cleanup_count += 1; }
+    }
+
+    procedure divide_remotely(divisor: u64) at gateway: Gateway {
+        loop {
+            let worker: Worker = gateway.(context.get_single_member::<Worker>());
+            gateway.(divisor) -> worker.divisor: u64;
+            worker.(100 / (divisor + self.addend)) -> gateway.quotient: u64 timeout (ATTEMPT_TIMEOUT) else { continue; }
+            gateway.{ self.quotients.push(quotient); }
+            return;
+        }
+    }
+
+    durable on request retry_call(divisor: u64) at gateway: Gateway {
+        loop {
+            within gateway.(ATTEMPT_TIMEOUT) {
+                call divide_locally(divisor) at gateway;
+                return;
+            }
+        }
+    }
+
+    durable on request retry_message(divisor: u64) at gateway: Gateway {
+        loop {
+            let worker: Worker = gateway.(context.get_single_member::<Worker>());
+            gateway.(divisor) -> worker.divisor: u64;
+            worker.(100 / (divisor + self.addend)) -> gateway.quotient: u64 timeout (ATTEMPT_TIMEOUT) else { continue; }
+            gateway.{ self.quotients.push(quotient); }
+            return;
+        }
+    }
+
+    durable on request first_caller(divisor: u64) at gateway: Gateway { call divide_remotely(divisor) at gateway; }
+    durable on request second_caller(divisor: u64) at gateway: Gateway { call divide_remotely(divisor) at gateway; }
+
+    on request select_timer(index: u8) at gateway: Gateway { gateway.{ *self.timer_index = index; } }
+
+    durable on timer call_periodically at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 1) limit (9) {
+        call divide_locally(0) at gateway;
+    }
+
+    durable on timer send_periodically at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 2) {
+        let worker: Worker = gateway.(context.get_single_member::<Worker>());
+        gateway.(0) -> worker.divisor: u64;
+        worker.{ _ = 100 / (divisor + self.addend); }
+    }
+
+    durable on timer delegate_periodically at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 3) limit (9) {
+        call divide_remotely(0) at gateway;
+    }
+}
+
+struct RestartedNode {
+    cluster: Cluster,
+    suspensions: Rc<Suspensions>,
+}
+
+impl RestartedNode {
+    /// Runs `request` until the node panics, restarts the node, and runs it for several attempts.
+    fn restart_after_panic(request: impl pavane::Call) -> Self {
+        let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
+        let suspensions = Rc::new(Suspensions::default());
+        cluster.nodes[0].set_suspensions(&suspensions);
+        cluster.send_request(0, request);
+        catch_unwind(AssertUnwindSafe(|| cluster.run_for(ATTEMPT_TIMEOUT * 3))).unwrap_err();
+        suspensions.suspend_running_frame("a message").unwrap();
+        let suspensions = Rc::new(Suspensions::restore(suspensions.list_stored()).unwrap());
+        let mut cluster =
+            Cluster::recover(describe_system(), nodes::server(), cluster.logs).unwrap();
+        cluster.nodes[0].set_suspensions(&suspensions);
+        let mut node = Self {
+            cluster,
+            suspensions,
+        };
+        node.run_attempts();
+        node
+    }
+
+    fn run_attempts(&mut self) {
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            self.cluster.run_for(ATTEMPT_TIMEOUT * 25)
+        }));
+        assert!(result.is_ok(), "the node has panicked again");
+    }
+
+    fn run_request(&mut self, request: impl pavane::Call) {
+        self.cluster.send_request(0, request);
+        self.run_attempts();
+    }
+
+    fn resolve_only_instance(&mut self, resolution: Resolution) {
+        let instances = self.suspensions.list_instances();
+        assert_eq!(instances.len(), 1, "{instances:?}");
+        assert!(
+            self.suspensions
+                .resolve_instance(&instances[0].id, resolution)
+        );
+        self.run_attempts();
+    }
+
+    fn retry_after_repair(&mut self) {
+        self.run_request(set_addend::Request { addend: 1 });
+        self.resolve_only_instance(Resolution::Retry);
+        assert_eq!(self.suspensions.list_instances(), []);
+    }
+
+    fn get_gateway(&mut self) -> &Gateway {
+        self.cluster.nodes[0].get_role::<Gateway>().unwrap()
+    }
+}
+
+/// Asserts that `healthy` finishes while `failing` is suspended, and `failing` after a retry.
+fn assert_only_one_is_suspended(failing: impl pavane::Call, healthy: impl pavane::Call) {
+    let mut node = RestartedNode::restart_after_panic(failing);
+    node.run_request(healthy);
+    assert_eq!(*node.get_gateway().quotients, [20]);
+    node.retry_after_repair();
+    assert_eq!(*node.get_gateway().quotients, [20, 100]);
+    assert_eq!(node.cluster.count_frames(), [0]);
+}
+
+#[test]
+fn a_retry_loop_does_not_repeat_a_call_that_has_panicked() {
+    assert_only_one_is_suspended(
+        retry_call::Request { divisor: 0 },
+        retry_call::Request { divisor: 5 },
+    );
+}
+
+#[test]
+fn a_retry_loop_does_not_repeat_the_panic_of_its_receiver() {
+    assert_only_one_is_suspended(
+        retry_message::Request { divisor: 0 },
+        retry_message::Request { divisor: 5 },
+    );
+}
+
+/// Both instances have the counter 0.
+#[test]
+fn another_caller_of_a_suspended_procedure_keeps_running() {
+    assert_only_one_is_suspended(
+        first_caller::Request { divisor: 0 },
+        second_caller::Request { divisor: 5 },
+    );
+}
+
+#[test]
+fn a_resolution_ends_the_retry_loop_of_a_caller() {
+    for (resolution, cleanup_count) in [(Resolution::Abandon, 1), (Resolution::Discard, 0)] {
+        let mut node = RestartedNode::restart_after_panic(retry_call::Request { divisor: 0 });
+        assert_eq!(*node.get_gateway().cleanup_count, 0);
+        node.resolve_only_instance(resolution);
+        assert_eq!(*node.get_gateway().cleanup_count, cleanup_count);
+        assert_eq!(node.cluster.count_frames(), [0]);
+        assert_eq!(node.suspensions.list_instances(), []);
+    }
+}
+
+#[test]
+fn the_attempt_after_an_abandoned_one_is_suspended_without_a_panic() {
+    let mut node = RestartedNode::restart_after_panic(retry_message::Request { divisor: 0 });
+    node.resolve_only_instance(Resolution::Abandon);
+    node.resolve_only_instance(Resolution::Discard);
+    node.retry_after_repair();
+    assert_eq!(*node.get_gateway().quotients, [100]);
+}
+
+#[test]
+fn a_timer_does_not_repeat_the_panic_of_its_callee() {
+    let mut node = RestartedNode::restart_after_panic(select_timer::Request { index: 1 });
+    node.retry_after_repair();
+    assert!(node.get_gateway().quotients.len() > 1);
+}
+
+#[test]
+fn a_timer_does_not_repeat_the_panic_of_its_receiver() {
+    let mut node = RestartedNode::restart_after_panic(select_timer::Request { index: 2 });
+    node.retry_after_repair();
+    assert_eq!(node.cluster.count_frames(), [0]);
+}
+
+#[test]
+fn the_later_instances_of_a_timer_run_after_one_is_abandoned() {
+    let mut node = RestartedNode::restart_after_panic(select_timer::Request { index: 2 });
+    node.run_request(set_addend::Request { addend: 1 });
+    node.resolve_only_instance(Resolution::Abandon);
+    assert_eq!(node.suspensions.list_instances(), []);
+    assert_eq!(node.cluster.count_frames(), [0]);
+}
+
+/// An open bug. It is expected to fail: the worker cannot tell that a timer has started the caller.
+#[test]
+#[should_panic(expected = "the node has panicked again")]
+fn a_timer_does_not_repeat_the_panic_of_a_name_that_its_callee_binds() {
+    RestartedNode::restart_after_panic(select_timer::Request { index: 3 });
+}

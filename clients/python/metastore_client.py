@@ -128,6 +128,8 @@ class _Gateway:
     answer_time: float = 0.0
     refusal_end: float = 0.0
     silence_deadline: float = math.inf
+    # When that deadline last passed.
+    silence_time: float = 0.0
 
     def get_host(self) -> str:
         return self.address.rpartition(":")[0]
@@ -230,7 +232,10 @@ class _Balancer:
         """Return a gateway to send `call` to again, or the seconds until the next decision."""
         self._update_state(now)
         last = call.last_gateway
-        is_retry = call.is_refused or last.failure_time > call.last_time
+        # Unlike in Rust, each attempt has its own connection. If the failure of one repeated every
+        # other call each time, the failures of those attempts would multiply.
+        is_stranded = not call.repeat_count and last.failure_time > call.first_time
+        is_retry = call.is_refused or is_stranded or last.silence_time > call.last_time
         factor = 1 << min(call.repeat_count, 10)
         if is_retry:
             delay = min(MIN_BACKOFF_SECONDS * factor, MAX_BACKOFF_SECONDS)
@@ -249,7 +254,6 @@ class _Balancer:
 
         gateway = min(self.gateways, key=get_rank)
         # The other gateways may refuse only the calls for a stopped shard, and have not seen this one.
-        is_stranded = not call.repeat_count and last.failure_time > call.first_time
         is_cheap = is_retry and (is_stranded or now >= gateway.refusal_end)
         if not self._spend_tokens(RETRY_COST if is_cheap else 1):
             return POLL_SECONDS
@@ -320,6 +324,7 @@ class _Balancer:
         for gateway in self.gateways:
             if now >= gateway.silence_deadline:
                 gateway.mark_down(now)
+                gateway.silence_time = now
 
 
 @dataclass(eq=False)
@@ -765,6 +770,7 @@ class MetastoreClient:
         open_attempts = _OpenAttempts(len(balancer.gateways))
 
         def run_attempt(gateway: _Gateway, transfer: _Transfer) -> None:
+            start_time = time.monotonic()
             try:
                 response = self._post_verified_request(process, gateway, name, body, transfer)
             except ValueError as error:
@@ -773,7 +779,12 @@ class MetastoreClient:
             if transfer.is_cancelled and response.status is None:
                 return
             with process.lock:
-                balancer.record_status(call, gateway, response.status, time.monotonic())
+                status, now = response.status, time.monotonic()
+                is_timeout = status is None and now - start_time >= self._attempt_timeout_seconds
+                if is_timeout and gateway.answer_time > start_time:
+                    # The gateway is up, and the request may wait for a stopped shard.
+                    status = http.client.GATEWAY_TIMEOUT
+                balancer.record_status(call, gateway, status, now)
             results.put((gateway, response))
 
         cause = "the gateway did not answer"

@@ -184,6 +184,22 @@ class GatewayFaultTest(unittest.TestCase):
         self.assertEqual(self.enterContext(closing(client)).commit_writes({"k": "v" * 20_000}), 7)
         self.assertLessEqual(len(self.bodies), 2)
 
+    def test_timeout_does_not_mark_a_gateway_that_answers_other_calls_as_down(self) -> None:
+        client = MetastoreClient(["127.0.0.1:1"], None, TIMEOUT_SECONDS, 0.0)
+        names = []
+
+        def answer_request(*arguments: Any) -> metastore_client._Response:
+            names.append(arguments[2])
+            if names == ["commit"]:
+                client.call_procedure("read", {})
+                return metastore_client._Response(None, "timed out")
+            return metastore_client._Response(200, "{}")
+
+        self.enterContext(mock.patch.object(client, "_post_request", answer_request))
+        with mock.patch.object(metastore_client._Gateway, "mark_down") as mark_down:
+            client.call_procedure("commit", {})
+        mark_down.assert_not_called()
+
     def test_descendant_with_the_same_process_id_opens_its_own_connection(self) -> None:
         client = self.create_client(self.start_constant_gateway(200))
         client.commit_writes({"key": "value"})

@@ -286,6 +286,30 @@ class BalancerTest(unittest.TestCase):
             self.assertNotIn("a", choices[40:100], fault)
             self.assertEqual({*choices[:20], *choices[-20:]}, {"a"}, fault)
 
+    def count_open_attempts(self, call_count: int) -> int:
+        """Return the maximum in 30 s, if every attempt fails after 5 s. Calls start 0.1 s apart."""
+        balancer = _Balancer([_Gateway(name) for name in "ab"], 0)
+        calls: list[_Call] = []
+        attempts: dict[int, list[tuple[_Call, _Gateway]]] = {}
+        max_count = 0
+        for tick in range(3000):
+            now, attempts[tick] = tick / 100, []
+            for call, gateway in attempts.pop(tick - 500, []):
+                balancer.record_status(call, gateway, None, now)
+            if tick % 10 == 0 and len(calls) < call_count:
+                call, targets = balancer.start_call(_Duplication.CHEAP, now)
+                calls.append(call)
+                attempts[tick] = [(call, gateway) for gateway in targets]
+            for call in calls:
+                if isinstance(decision := balancer.decide_attempt(call, now), _Gateway):
+                    attempts[tick].append((call, decision))
+            max_count = max(max_count, sum(map(len, attempts.values())))
+        return max_count
+
+    def test_failed_attempts_do_not_multiply_the_attempts_of_other_calls(self) -> None:
+        # Each call has one attempt and one early retry. Each further one takes a token.
+        self.assertLessEqual(self.count_open_attempts(64), 64 * 2 + 8 + 4 * 30)
+
     def test_slowdown_of_all_gateways_moves_no_call(self) -> None:
         self.assertEqual({*self.simulate_calls((0.4, 200), faulty_count=3)}, {"a"})
 

@@ -55,7 +55,7 @@ pub struct HolderCounters {
     pub renewal_count: u64,
     /// Leases that it handed off.
     pub handoff_count: u64,
-    /// Leases that it lost by expiry or in a failed handoff.
+    /// Leases that it lost by expiry or in a failed transfer.
     pub loss_count: u64,
 }
 
@@ -137,6 +137,19 @@ impl Holder {
             }
             self.note_change(&grant.key);
             self.grants.insert(grant.key.clone(), grant);
+        }
+    }
+
+    /// Counts the lease `key` as lost, if it is held under `token`.
+    pub(crate) fn drop_stale_grant(&mut self, key: &Key, token: u64) {
+        if self
+            .grants
+            .get(key)
+            .is_some_and(|grant| grant.token == token)
+        {
+            self.grants.remove(key);
+            self.note_change(key);
+            self.counters.loss_count += 1;
         }
     }
 
@@ -226,15 +239,7 @@ impl Holder {
             stale_leases,
         } = confirmation;
         for (key, token) in stale_leases.list_sorted_values().into_iter().flatten() {
-            if self
-                .grants
-                .get(key)
-                .is_some_and(|grant| grant.token == *token)
-            {
-                self.grants.remove(key);
-                self.note_change(key);
-                self.counters.loss_count += 1;
-            }
+            self.drop_stale_grant(key, *token);
         }
         let cycle = self.cycles.get_mut(ttl_ms);
         let Some(cycle) =

@@ -218,6 +218,11 @@ choreography! {
             }
             return holder.(true);
         }
+        holder.{
+            if let (Outcome::Conflict, Some(token)) = (outcome, transfer.token) {
+                self.drop_stale_grant(&transfer.key, token);
+            }
+        }
         return holder.(false);
     }
 

@@ -76,6 +76,7 @@ choreography! {
             Rotation::HandOff(transfer) => {
                 let recipient: Member = storage.(get_successor(context));
                 let grant: Option<Grant> = call lease::hand_off(shard, transfer, recipient) at storage;
+                storage.{ if grant.is_none() { self.schedule_reacquisition(&key, context); } }
                 if storage.(grant.is_some()) { call pass_policy(key.clone(), recipient, grant) at storage; }
             }
             Rotation::Release(transfer) => {

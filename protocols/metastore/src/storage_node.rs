@@ -255,6 +255,12 @@ impl Storage {
                     };
                     self.add_policy(key, policy)
                 });
+                // Only a renewal shows whether the leases that already have these terms are still held.
+                if !keys.is_empty() && self.holder.cycles.contains_key(&policy.ttl_ms) {
+                    self.holder
+                        .renewal_timers
+                        .set(policy.ttl_ms, Duration::ZERO, context);
+                }
                 keys
             }
             Instruction::Release => self.release_policies(generation),
@@ -483,6 +489,25 @@ impl Storage {
         self.rotation_timers.set(key, delay, context);
     }
 
+    /// Makes the first attempt to acquire a lost lease soon, because an assignment may have just named it.
+    /// Returns false if the lease `key` is held, or has no policy.
+    pub(crate) fn schedule_reacquisition(&mut self, key: &Key, context: &Context) -> bool {
+        let Some(policy) = self
+            .policies
+            .get(key)
+            .filter(|_| !self.holder.grants.contains_key(key))
+        else {
+            return false;
+        };
+        let max_delay = START_SPREAD.min(Duration::from_millis(policy.ttl_ms) / 4);
+        self.rotation_timers.set(
+            key.clone(),
+            context.draw_duration(Duration::ZERO, max_delay),
+            context,
+        );
+        true
+    }
+
     /// Sets the time of the next rotation of the lease `key`. A running rotation does that at its end.
     fn schedule_rotation(&mut self, key: Key, context: &Context) {
         if self.rotations.contains_key(&key) {
@@ -523,7 +548,10 @@ impl Storage {
         let keys = self.holder.changed_grants.as_mut().map(std::mem::take);
         for key in keys.into_iter().flatten() {
             if self.policies.contains_key(&key) {
-                self.schedule_rotation(key, context);
+                if !self.rotations.contains_key(&key) && !self.schedule_reacquisition(&key, context)
+                {
+                    self.schedule_rotation(key, context);
+                }
             } else if self.holder.grants.contains_key(&key) && !self.rotation_timers.is_set(&key) {
                 self.schedule_release(key, context);
             }

@@ -90,6 +90,25 @@ pub fn list_scenarios() -> Vec<Scenario> {
         .add_setup(Setup::start("renew_grant", "storage"))
         .limit_starts("expire", 1)
         .limit_starts("renew_grant", 1),
+        create_fleet("reassignment-after-expiry", None)
+            .add_setup(Setup::start("expire", "shard"))
+            .add_setup(Setup::request(
+                "gateway",
+                assign_leases::Request {
+                    ttl_ms: 2000,
+                    ..create_assignment(None)
+                },
+            ))
+            .limit_starts("rotate_lease", 2)
+            .add_node_invariant("a conflict ends the stale grant", |node| {
+                node.get_role::<Storage>().is_none_or(|storage| {
+                    storage.request_count < 3 || storage.holder.counters.loss_count == 1
+                })
+            })
+            .expect_node("the lease is acquired again", |node| {
+                node.get_role::<Storage>()
+                    .is_some_and(|storage| storage.holder.counters.acquisition_count == 2)
+            }),
         // The release of the setup has the generation 1.
         create_fleet("late-release", None)
             .add_request("gateway", get_assignment_generation::Request {})

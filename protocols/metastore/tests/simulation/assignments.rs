@@ -410,3 +410,51 @@ fn leases_that_are_dealt_to_other_nodes_directly_after_their_release_are_acquire
     cluster.run_for(SECOND);
     assert_eq!(list_held(&mut cluster, "old").len(), LEASE_COUNT);
 }
+
+/// A client has released the leases, so their nodes have stale grants when `assignment` arrives.
+fn assert_released_leases_are_acquired(assignment: assign_leases::Request, timeout: Duration) {
+    let mut cluster = start_holders(600_000, None);
+    for (name, lease) in list_names("old")
+        .into_iter()
+        .zip(list_held(&mut cluster, "old"))
+    {
+        let release = release_lease::Request {
+            client_id: "client".into(),
+            request_id: cluster.allocate_number(),
+            name,
+            token: lease.token,
+        };
+        cluster.call(&release).unwrap();
+    }
+    assert_eq!(list_held(&mut cluster, "old"), []);
+    cluster.call(&assignment).unwrap();
+    cluster.run_for(timeout);
+    assert_eq!(list_held(&mut cluster, "old").len(), LEASE_COUNT);
+}
+
+#[test]
+fn an_assignment_with_another_ttl_replaces_stale_grants() {
+    assert_released_leases_are_acquired(create_assignment("old", 3000, None), SECOND);
+}
+
+#[test]
+fn an_assignment_with_handoffs_replaces_stale_grants() {
+    assert_released_leases_are_acquired(create_assignment("old", 600_000, Some(60_000)), SECOND);
+}
+
+#[test]
+fn an_assignment_with_the_same_terms_replaces_stale_grants() {
+    // A gateway collects these renewals for one second.
+    assert_released_leases_are_acquired(create_assignment("old", 600_000, None), 2 * SECOND);
+}
+
+#[test]
+fn a_loss_postpones_no_acquisition_of_an_assignment() {
+    let mut cluster = start_holders(300, None);
+    cluster.isolated_nodes = STORAGE_NODES.to_vec();
+    cluster.run_for(SECOND);
+    cluster.isolated_nodes.clear();
+    (cluster.call(&create_assignment("old", 600_000, None))).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(list_held(&mut cluster, "old").len(), LEASE_COUNT);
+}

@@ -107,6 +107,8 @@ fn a_release_needs_no_shard_while_a_storage_node_knows_the_generations() {
 fn large_assignments_that_wait_for_a_silent_node_leave_most_of_a_gateway_free() {
     let mut cluster = Cluster::start(0, &[]);
     cluster.isolated_nodes = vec![STORAGE_NODES[0], GATEWAYS[1]];
+    // Three such instructions can reach a storage node in one tick. The gateway repeats one that is shed.
+    cluster.allows_shedding = true;
     // About 10 MB.
     let assignment = assign_leases::Request {
         names: vec!["x".repeat(1000).into(); 10_000],

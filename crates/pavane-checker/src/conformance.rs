@@ -227,7 +227,9 @@ pub fn check_conformance(
             let can_repeat = |&frame: &usize| {
                 let name = recording.frames[frame].0;
                 name.frame.is_durable()
-                    && (has_disk_faults || name.member.get_group_index().is_some())
+                    && (has_disk_faults
+                        || name.member.get_group_index().is_some()
+                        || machine.has_failovers(name.member))
             };
             match allows_instance(&recording.histories, root) {
                 Ok(true) => {

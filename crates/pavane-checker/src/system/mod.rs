@@ -178,7 +178,7 @@ impl SystemMachine {
     }
 
     /// Whether `member` is a node whose restart leaves a deposed leader.
-    fn has_failovers(&self, member: pavane_core::Member) -> bool {
+    pub(crate) fn has_failovers(&self, member: pavane_core::Member) -> bool {
         member
             .get_node_index()
             .is_some_and(|node| self.plan.get_group(node).1.has_failovers)

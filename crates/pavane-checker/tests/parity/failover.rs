@@ -67,6 +67,17 @@ fn create_nodes() -> Scenario {
 }
 
 #[test]
+fn a_step_that_a_deposed_leader_repeats_is_no_violation_of_conformance() {
+    let scenario = create_nodes().add_request("front", increment::Request {});
+    let directory = tempfile::tempdir().unwrap();
+    let reports = Checker::new("test", describe_system(), &[scenario])
+        .check_conformance(&crate::support::create_arguments(&directory))
+        .unwrap();
+    assert_eq!(reports[0].violation, None);
+    assert!(reports[0].instance_count > 0 && reports[0].undecided_count > 0);
+}
+
+#[test]
 fn a_deposed_leader_runs_steps_on_stale_state() {
     let scenario = create_nodes().add_request("front", verify::Request { is_asserting: true });
     assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);

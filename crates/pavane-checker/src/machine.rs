@@ -414,6 +414,22 @@ pub trait Machine: Send + Sync {
         Vec::new()
     }
 
+    /// Returns the longest time that can precede `action`, or `Duration::MAX` if that is unknown.
+    fn get_action_delay(&self, _node: usize, _state: &[u8], _action: usize) -> std::time::Duration {
+        std::time::Duration::MAX
+    }
+
+    /// Returns the shortest duration for which the `recent` steps of `node` set the timer whose expiry is
+    /// `action`, if they change it. It is zero if they may also cancel the timer or leave it unchanged.
+    fn find_timer_duration(
+        &self,
+        _node: usize,
+        _recent: &RecentSteps<'_>,
+        _action: usize,
+    ) -> Option<std::time::Duration> {
+        None
+    }
+
     /// Hashes a state or a message without the ids of instances, which never repeat.
     fn hash_content(&self, item: Item<'_>) -> u128 {
         xxhash_rust::xxh3::xxh3_128(item.get_bytes())

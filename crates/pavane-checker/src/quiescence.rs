@@ -6,12 +6,14 @@
 //! cut off at a limit shows a violation only if it repeats itself, and is undecided otherwise.
 
 mod history;
+mod renewals;
 
 use std::cell::Cell;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::history::{History, list_postponed_steps};
+use self::renewals::is_timer_renewed;
 use crate::machine::{ActionKind, Item, MessageKind, PlacementMask, ViewPropertyKind};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step, StepList};
 use crate::transitions::{Cause, MessageId, Transition, Transitions};
@@ -480,11 +482,15 @@ fn run_timers<'a>(
             (timer_count, mandatory_count) = (timer_count + 1, 0);
             let mut timers = list_due_steps(transitions, &state, history, !steps.is_empty());
             let is_unlimited = |&step: &Step| !is_limited_start(transitions, &state, step);
-            if timer_count <= CHECKED_TIMER_STEP_COUNT && timers.iter().any(is_unlimited) {
-                timers.retain(is_unlimited);
-            }
-            if !timers.is_empty() {
-                steps = timers;
+            timers.sort_by_cached_key(|step| {
+                let is_deferred = timer_count <= CHECKED_TIMER_STEP_COUNT && !is_unlimited(step);
+                (is_deferred, rank_step(transitions, *step, seed))
+            });
+            let is_due = |&step: &Step| {
+                !steps.is_empty() || !is_timer_renewed(semantics, &state, placement, step, seed)
+            };
+            if let Some(step) = timers.into_iter().find(is_due) {
+                steps = vec![step];
             }
         }
         let Some(next) = select_outcome(

@@ -200,6 +200,8 @@ pub trait TimerSource {
     fn list_keys(&self, limit: usize) -> Vec<Vec<u8>>;
     /// Lists the armed keys whose deadline is after `time`.
     fn list_keys_after(&self, time: Duration) -> Vec<Vec<u8>>;
+    /// Gives each armed key `deadline`, and returns the previous deadline of `key` if it is armed.
+    fn replace_deadlines(&mut self, key: &[u8], deadline: Duration) -> Option<Duration>;
     /// Disarms a key that `list_keys` returned.
     fn disarm_key(&mut self, key: &[u8]);
 }
@@ -222,6 +224,16 @@ impl<K: Data + Ord + Clone> TimerSource for Timers<K> {
         entries.map(|entry| encode(&entry.1)).collect()
     }
 
+    fn replace_deadlines(&mut self, key: &[u8], deadline: Duration) -> Option<Duration> {
+        let previous = std::mem::take(self).deadlines;
+        for key in previous.keys() {
+            self.set_deadline(key.clone(), deadline);
+        }
+        previous
+            .get(&decode(key).expect("list_keys encoded the key"))
+            .copied()
+    }
+
     fn disarm_key(&mut self, key: &[u8]) {
         self.cancel(&decode(key).expect("list_keys encoded the key"));
     }
@@ -238,6 +250,11 @@ impl TimerSource for Timer {
 
     fn list_keys_after(&self, time: Duration) -> Vec<Vec<u8>> {
         self.list_keys((self.deadline > time).into())
+    }
+
+    fn replace_deadlines(&mut self, _: &[u8], deadline: Duration) -> Option<Duration> {
+        self.is_set
+            .then(|| std::mem::replace(&mut self.deadline, deadline))
     }
 
     fn disarm_key(&mut self, _: &[u8]) {

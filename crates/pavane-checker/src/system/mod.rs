@@ -4,6 +4,7 @@ pub(crate) mod bounds;
 mod channels;
 mod clients;
 mod describe;
+mod durations;
 mod encoding;
 mod failover;
 mod faults;
@@ -522,6 +523,19 @@ impl Machine for SystemMachine {
 
     fn list_postponed_actions(&self, nodes: &[RecentSteps<'_>]) -> Vec<(usize, usize)> {
         self.select_postponed_actions(nodes)
+    }
+
+    fn get_action_delay(&self, node: usize, state: &[u8], action: usize) -> std::time::Duration {
+        self.measure_action_delay(node, state, action)
+    }
+
+    fn find_timer_duration(
+        &self,
+        node: usize,
+        recent: &RecentSteps<'_>,
+        action: usize,
+    ) -> Option<std::time::Duration> {
+        self.measure_timer_duration(node, recent, action)
     }
 
     fn hash_content(&self, item: Item<'_>) -> u128 {

@@ -8,10 +8,22 @@ use crate::support::{assert_fails, assert_passes};
 
 const DELAY: Duration = Duration::from_millis(20);
 
+/// How the periodic procedure sets the timer.
+#[pavane::data(json)]
+pub enum Renewal {
+    Local,
+    AfterRoundTrip,
+    Short,
+    Once,
+    BeforeSleep,
+    Shortened,
+    Alternating,
+}
+
 choreography! {
     protocol Polling;
 
-    role Front { expired_key: Option<u8>, timers: Timers<u8>, is_renewing: bool }
+    role Front { expired_key: Option<u8>, timers: Timers<u8>, renewal: Option<Renewal>, is_odd: bool }
     role Back { is_ready: bool }
 
     node front { Front }
@@ -74,13 +86,30 @@ choreography! {
         }
     }
 
-    on request await_renewed_timer() at front: Front {
-        front.{ self.is_renewing = true; }
+    on request await_renewed_timer(renewal: Renewal) at front: Front {
+        front.{ self.renewal = Some(renewal); }
         wait front.(self.expired_key.is_some());
     }
 
-    on timer renew_timer at front: Front every (DELAY) when (self.is_renewing) {
-        front.{ self.timers.set(0, 100 * DELAY, context); }
+    on timer renew_timer at front: Front every (DELAY) when (self.renewal.is_some()) {
+        if front.(self.renewal == Some(Renewal::AfterRoundTrip)) {
+            let back: Back = front.(context.get_single_member::<Back>());
+            back.(()) -> front._: ();
+        }
+        front.{
+            self.timers.set(0, 100 * DELAY, context);
+            match self.renewal {
+                Some(Renewal::Short) => self.timers.set(0, DELAY / 2, context),
+                Some(Renewal::Once) => self.renewal = None,
+                Some(Renewal::Alternating) => self.is_odd = !self.is_odd,
+                _ => {}
+            }
+        }
+        if front.(self.renewal == Some(Renewal::BeforeSleep)) { sleep front.(200 * DELAY); }
+    }
+
+    on timer shorten_timer at front: Front every (7 * DELAY) when (self.renewal == Some(Renewal::Shortened)) {
+        front.{ self.timers.set(0, Duration::ZERO, context); }
     }
 
     on timer expire(key: u8) at front: Front from self.timers {
@@ -149,13 +178,40 @@ fn only_the_timer_that_a_loop_sets_never_expires() {
     }
 }
 
-/// An open bug: only the durations show that the timer never expires.
+fn create_renewal_scenario(renewal: Renewal) -> Scenario {
+    create_scenario("front", await_renewed_timer::Request { renewal })
+}
+
+#[test]
+fn a_timer_that_a_periodic_procedure_sets_never_expires() {
+    for renewal in [Renewal::Local, Renewal::AfterRoundTrip] {
+        assert_fails(
+            describe_system(),
+            create_renewal_scenario(renewal),
+            ViolationKind::Deadlock,
+        );
+    }
+}
+
+#[test]
+fn a_timer_that_is_renewed_too_rarely_expires() {
+    for renewal in [
+        Renewal::Short,
+        Renewal::Once,
+        Renewal::BeforeSleep,
+        Renewal::Shortened,
+    ] {
+        assert_passes(describe_system(), create_renewal_scenario(renewal));
+    }
+}
+
+/// An open bug: the state repeats only after two periods.
 #[test]
 #[should_panic(expected = "polling: passed")]
-fn a_timer_that_a_periodic_procedure_sets_never_expires() {
+fn a_timer_that_is_renewed_beside_a_changing_field_never_expires() {
     assert_fails(
         describe_system(),
-        create_scenario("front", await_renewed_timer::Request {}),
+        create_renewal_scenario(Renewal::Alternating),
         ViolationKind::Deadlock,
     );
 }

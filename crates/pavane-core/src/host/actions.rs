@@ -4,6 +4,7 @@ use super::{Host, Surroundings};
 use crate::{
     Condition, Frame, FrameId, PartId, PartInfo, Readiness, SiteInfo, TriggerKind, Wait, Wake,
 };
+use std::time::Duration;
 
 /// The class of an [`Action`], by which the checker applies budgets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -262,6 +263,39 @@ impl Host {
                 let timers = keys.into_iter().map(|key| (trigger.part.id, key));
                 environment.observations.started_timers.extend(timers);
             }
+        }
+    }
+
+    /// See [`Node::replace_timer_deadlines`](crate::Node::replace_timer_deadlines).
+    pub fn replace_timer_deadlines(
+        &mut self,
+        expiry: &Action,
+        deadline: Duration,
+    ) -> Option<Duration> {
+        let Target::Trigger { index, key } = &expiry.target else {
+            return None;
+        };
+        let trigger = &self.triggers[*index];
+        let TriggerKind::Timer(get_source) = trigger.info.kind else {
+            return None;
+        };
+        get_source(self.role.get_role(trigger.part)).replace_deadlines(key, deadline)
+    }
+
+    /// See [`Node::get_start_interval`](crate::Node::get_start_interval).
+    pub fn get_start_interval(
+        &mut self,
+        surroundings: &mut Surroundings,
+        start: &Action,
+    ) -> Option<Duration> {
+        let Target::Trigger { index, .. } = start.target else {
+            return None;
+        };
+        match self.triggers[index].info.kind {
+            TriggerKind::Condition(interval) | TriggerKind::Periodic(interval) => {
+                Some(self.evaluate_header(surroundings, index, interval))
+            }
+            _ => None,
         }
     }
 

@@ -47,7 +47,7 @@ impl Host {
     }
 
     #[inline(always)]
-    fn evaluate_header<T>(
+    pub(super) fn evaluate_header<T>(
         &mut self,
         surroundings: &mut Surroundings,
         index: usize,

@@ -10,7 +10,7 @@ use crate::{
     Rejection, Timing, TimingReads, encode_into,
 };
 use borsh::BorshDeserialize;
-use std::io;
+use std::{io, time::Duration};
 
 impl Node {
     /// Lists the steps that the node can take without an input, in an order that depends only on the state.
@@ -45,6 +45,24 @@ impl Node {
         self.list_hosts()
             .flat_map(|host| host.trace_keepalive(frame, receivers))
             .collect()
+    }
+
+    /// Gives `deadline` to each armed key of the timer field of `expiry`, which may be an action of another
+    /// state. Returns the previous deadline of its own key, if that is armed. The time of a checked node is 0.
+    pub fn replace_timer_deadlines(
+        &mut self,
+        expiry: &Action,
+        deadline: Duration,
+    ) -> Option<Duration> {
+        self.get_host(expiry.host_index)
+            .0
+            .replace_timer_deadlines(expiry, deadline)
+    }
+
+    /// Returns the period or interval of the periodic or condition procedure that `action` starts.
+    pub fn get_start_interval(&mut self, action: &Action) -> Option<Duration> {
+        let (host, mut surroundings) = self.get_host(action.host_index);
+        host.get_start_interval(&mut surroundings, action)
     }
 
     /// Returns whether the node has stored `message` and would answer a copy with a deferral.

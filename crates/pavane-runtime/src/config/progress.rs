@@ -211,7 +211,10 @@ impl Progress {
         if !record.lineage_ids.contains(&self.lineage.id) {
             return is_moved;
         }
-        let is_exact = record.is_final || Some(record.boot_id) == read_boot_id();
+        // The node syncs equal ids before it appends anything.
+        let is_exact = record.is_final
+            || record.lineage_ids[0] != record.lineage_ids[1]
+            || Some(record.boot_id) == read_boot_id();
         let is_original =
             record.lineage_file_id == read_file_id(&self.lineage_path, record.version > 1);
         // A record that was copied with the directory is as old as the directory.
@@ -437,6 +440,33 @@ mod tests {
         // That release records no `min_data_generation`.
         node.generation += 1;
         assert!(!directory.has_recorded_log(&node, manifest.cluster_id));
+    }
+
+    #[test]
+    fn directory_is_current_after_a_power_loss_while_its_lineage_is_replaced() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary.path());
+        let topology = Topology::parse("[[group]]\nkind = 'a'", "a.toml".as_ref());
+        let manifest = directory.apply_topology(&topology.unwrap()).unwrap();
+        let load_progress =
+            || Progress::load(&directory, &manifest.nodes[0], manifest.cluster_id).unwrap();
+        // Without the interruption, that record describes a copy, whose node may have synced more.
+        for is_interrupted in [true, false] {
+            let mut progress = load_progress();
+            progress
+                .begin_recording(100, RestoreTimes::default())
+                .unwrap();
+            progress
+                .update_record(false, |record| {
+                    record.lineage_ids[0] ^= u64::from(is_interrupted);
+                    record.lineage_file_id ^= 1;
+                    record.boot_id ^= 1;
+                })
+                .unwrap();
+            progress.file = None;
+            assert_eq!(load_progress().is_current(100), is_interrupted);
+            assert!(!load_progress().is_current(99));
+        }
     }
 
     #[test]

@@ -62,8 +62,7 @@ workload under such faults failed no commit, and three cold restarts lost no lea
 
 `backup` syncs each copy before it writes `backup.json`, and `restore` refuses a backup without that file. The command writes nothing to the nodes' directories, so for them it is an ordinary crash.
 
-One case remains. Replicas that are paused between a write and its sync put an unacknowledged entry into their backups. If a majority does, and loses power before `resume`, the cluster can
-replace that entry while a restore keeps it. That would be a further remainder of [this bug](bug-restore-repeats-fencing-token.md).
+Reading it showed [one bug](bug-backup-keeps-unsynced-entry.md).
 
 ## Observations that were not repeated
 

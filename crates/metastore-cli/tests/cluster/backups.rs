@@ -365,3 +365,16 @@ fn backup_with_one_outdated_replica_serves_after_its_restore() {
     }
     assert_eq!(read_value(&cluster), "new");
 }
+
+#[test]
+fn backup_syncs_the_logs_that_it_has_copied_before_it_is_complete() {
+    let cluster = Cluster::start("single");
+    cluster.run_pavane(&["pause"]);
+    let path = get_backup_path(&cluster, "backup");
+    let root = cluster.get_directory().canonicalize().unwrap();
+    let pattern = format!("fsync {}/nodes/shard-0-0/*.wal", root.display());
+    let backup = run_until_call(&cluster, &["backup", &path], &pattern);
+    let is_complete = Path::new(&path).join("backup.json").exists();
+    expect_success(continue_command(backup));
+    assert!(!is_complete);
+}

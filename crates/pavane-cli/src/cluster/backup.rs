@@ -260,6 +260,8 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
     for (name, copy) in &copies {
         checksums.extend(copy.compute_checksums(&Path::new("nodes").join(name))?);
         copy.sync_files()?;
+        // A node may have stopped before a sync. After a power loss, its group could replace that entry.
+        copy.sync_source()?;
     }
     for name in INSTALLED_DIRECTORIES {
         let copy = DirectoryCopy::create(root.join(name), backup_path.join(name))?;

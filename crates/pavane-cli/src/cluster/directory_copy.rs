@@ -160,6 +160,21 @@ impl DirectoryCopy {
         Ok(())
     }
 
+    /// Makes the copied files of the source durable, unless its file system cannot write.
+    pub fn sync_source(&self) -> Result<()> {
+        use io::ErrorKind::{InvalidInput, ReadOnlyFilesystem};
+
+        for path in self.copied.keys().map(|name| self.source.join(name)) {
+            match allow_missing(File::open(&path).and_then(|file| file.sync_all())) {
+                Err(error) if !matches!(error.kind(), InvalidInput | ReadOnlyFilesystem) => {
+                    return Err(error).context(format!("cannot sync {}", path.display()));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Makes the copy and its directory entry durable.
     pub fn sync_files(&self) -> Result<()> {
         for name in list_files(&self.destination)?.keys() {

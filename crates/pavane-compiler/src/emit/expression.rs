@@ -74,20 +74,33 @@ impl PartEmitter<'_> {
         )
     }
 
-    /// Returns a closure over a reference to `replies` that tests whether one of `predicates` holds.
+    /// Returns a closure over a reference to `replies` that tests whether one of `predicates` holds,
+    /// after the statement that must precede it if it reads this name. The closure does not borrow `context`.
     pub(super) fn emit_predicates<'a>(
         &self,
         replies: &syn::Ident,
         predicates: impl Iterator<Item = &'a Code>,
-    ) -> Option<TokenStream> {
+    ) -> Option<(Option<TokenStream>, TokenStream)> {
+        let (own_name, mut declaration) = (self.part.name, None);
         let tests = predicates.map(|code| {
             let (expression, opaque) =
                 dereference_variables(&code.expression, std::slice::from_ref(replies));
             let copies = code!(#(let #opaque = ::core::clone::Clone::clone(#opaque);)*);
-            self.emit_with_members(code, copies, &expression)
+            let mut code = code.clone();
+            let own_member = code.names.contains(&own_name).then(|| {
+                let (ident, name) = (
+                    &self.procedure[own_name].ident,
+                    self.emit_fact(Fact::Name(own_name)),
+                );
+                declaration = Some(code!(let __own_member = #name.member;));
+                code!(#[allow(unused_variables)] let #ident = __own_member;)
+            });
+            code.names.retain(|&name| name != own_name);
+            self.emit_with_members(&code, code!(#own_member #copies), &expression)
         });
         let test = tests.reduce(|first, second| code!(#first || #second))?;
-        Some(code!(|#[allow(unused_variables)] #replies| #test))
+        let closure = code!(|#[allow(unused_variables)] #replies| #test);
+        Some((declaration, closure))
     }
 
     /// Returns the pattern of `state` that binds what `codes` use.

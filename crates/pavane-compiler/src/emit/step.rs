@@ -423,7 +423,7 @@ impl PartEmitter<'_> {
         let (is_complete, marks) = (self.emit_gather_test(action), self.emit_site_marks(action));
         let context = &self.context;
         let order_check = (self.emit_predicates(&replies, list_predicates(thresholds)))
-            .map(|predicate| code!(#context.check_reply_order(&#replies, #predicate);));
+            .map(|(declaration, predicate)| code!(#declaration #context.check_reply_order(&#replies, #predicate);));
         step.prologue = code! {@ty =>
             let #binding = { let mut __replies = #replies; __replies.add_reply(#sender __reply); __replies };
             if !#is_complete { #order_check #retry }
@@ -464,8 +464,10 @@ impl PartEmitter<'_> {
             }
         });
         let predicate = self.emit_predicates(&replies, list_predicates(thresholds));
-        let tests =
-            tests.chain(predicate.map(|predicate| code!(#replies.test_predicate(#predicate))));
+        let tests = tests.chain(predicate.map(|(declaration, predicate)| match declaration {
+            Some(declaration) => code!({ #declaration #replies.test_predicate(#predicate) }),
+            None => code!(#replies.test_predicate(#predicate)),
+        }));
         // No reply can follow that of the last member, so it ends the gather whatever it matches.
         code!((#replies.is_complete() #(|| #tests)*))
     }

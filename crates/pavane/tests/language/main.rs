@@ -33,6 +33,7 @@ mod logged_orders;
 mod logged_values;
 mod mailboxes;
 mod outside_code;
+mod own_names;
 mod redeployment;
 mod responders;
 mod results;

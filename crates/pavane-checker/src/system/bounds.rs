@@ -18,10 +18,11 @@ pub(crate) enum Bound {
     Nonces,
     MemberNames,
     JoinOperands,
+    SetupOutcomes,
 }
 
 impl Bound {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::TimingSamples,
         Self::CoupledSamples,
         Self::HintCombinations,
@@ -29,6 +30,7 @@ impl Bound {
         Self::Nonces,
         Self::MemberNames,
         Self::JoinOperands,
+        Self::SetupOutcomes,
     ];
 
     /// Returns the name, and the limit in a search without variants.
@@ -38,6 +40,7 @@ impl Bound {
             Self::CoupledSamples => ("independent timing values", 1),
             Self::HintCombinations => ("hint combinations", COMBINATION_LIMIT as u16),
             Self::Entries => ("archived entries", 0),
+            Self::SetupOutcomes => ("outcomes of a setup step", 1),
             Self::Nonces => ("nonce assignments", 1),
             Self::MemberNames => ("member names per kind", 1),
             Self::JoinOperands => ("verified join operands", TRIPLE_VALUE_LIMIT as u16),

@@ -6,6 +6,7 @@ use std::ops::Range;
 use pavane_core::{ActionKind, encode};
 
 use super::SystemMachine;
+use super::bounds::Bound;
 use super::encoding::{ClientRequest, Envelope, StateHeader};
 use super::old_disks::attach_setup_disks;
 use super::plan::{ProcedureKey, get_procedure_key};
@@ -132,9 +133,14 @@ impl SetupRun<'_> {
                 format!("{} (at {name}, before the search)", violation.message),
             )
         };
-        let index = outcomes
-            .iter()
-            .position(|outcome| outcome.excluded_placements & RANKED_PLACEMENT == 0);
+        let mut indices = (0..outcomes.len())
+            .filter(|&index| outcomes[index].excluded_placements & RANKED_PLACEMENT == 0);
+        let index = indices.next();
+        if indices.next().is_some() {
+            self.machine
+                .applied_bounds
+                .record_bound(Bound::SetupOutcomes);
+        }
         let outcome = outcomes.swap_remove(index.unwrap_or(0));
         outcome.violation.map(in_setup).map_or(Ok(()), Err)?;
         (self.machine).record_setup_disk(node, &outcome.state, &mut self.disks[node]);

@@ -5,7 +5,7 @@ use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
 
 use crate::assert_all_engines_fail;
-use crate::support::assert_passes;
+use crate::support::{assert_fails, assert_passes};
 
 choreography! {
     protocol Banks;
@@ -20,6 +20,10 @@ choreography! {
 
     on request withdraw() at bank: Bank {
         bank.{ self.balance -= i64::from(!self.is_closed); }
+    }
+
+    on request choose_fee(option_count: usize) at bank: Bank {
+        bank.{ self.balance -= context.choose(option_count) as i64; }
     }
 
     on request read_hints() at bank: Bank {
@@ -57,4 +61,38 @@ fn a_step_of_the_setup_reads_the_hints_of_a_cluster() {
             |left, right| left != right,
         );
     assert_passes(describe_system(), scenario);
+}
+
+fn create_fee_scenario(option_count: usize) -> Scenario {
+    Scenario::new("fee")
+        .add_nodes(nodes::bank(), 1)
+        .add_setup(Setup::request("bank", choose_fee::Request { option_count }))
+        .add_node_invariant("no debt", |node| {
+            node.get_role::<Bank>()
+                .is_some_and(|bank| bank.balance >= 0)
+        })
+}
+
+#[test]
+fn a_choice_in_the_setup_is_printed_as_a_bound() {
+    for option_count in [1, 2] {
+        let report =
+            assert_passes(describe_system(), create_fee_scenario(option_count)).to_string();
+        assert_eq!(
+            report.contains("outcomes of a setup step <= 1"),
+            option_count > 1,
+            "{report}"
+        );
+    }
+}
+
+/// An open bug: a search has one initial state.
+#[test]
+#[should_panic(expected = "fee: passed")]
+fn each_option_of_a_choice_in_the_setup_is_explored() {
+    assert_fails(
+        describe_system(),
+        create_fee_scenario(2),
+        ViolationKind::Invariant,
+    );
 }

@@ -130,6 +130,11 @@ impl Participant {
         }
     }
 
+    fn is_position_forgotten(&self, reply: Reply) -> bool {
+        matches!(reply, Reply::Appended { index, .. }
+            if index < self.source.get_covered_count() && self.source.find_position(index).is_none())
+    }
+
     fn try_commit(
         &mut self,
         commit: Commit,
@@ -146,6 +151,10 @@ impl Participant {
                 self.execute_commit(attempt.commit, content_hash, prepared, context)
                     .into(),
             ),
+            // In a further attempt, the coordinator could not rule out that this one has committed.
+            Some(Obstacle::Answered(receipt)) if self.is_position_forgotten(receipt.reply) => {
+                Some(Reply::Finished(Outcome::Expired).into())
+            }
             Some(Obstacle::Answered(receipt)) => Some(receipt),
             Some(Obstacle::Blocked(_) | Obstacle::Full) => None,
         }

@@ -152,6 +152,7 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_commit(3, &[], &[0])),
             )
             .limit_timeouts(1),
+        create_forgotten_position(),
         create_plain_store("conflict-in-real-time", 1, 1)
             .add_request("gateway", create_commit(1, &[], &[0]))
             .add_client(
@@ -424,4 +425,38 @@ fn allow_failover(scenario: Scenario) -> Scenario {
         .limit_restarts(1)
         .set_engine(Engine::Decoupled)
         .set_suite(Suite::Nightly)
+}
+
+/// The shard keeps the last outcome of an idle client, but has dropped its position.
+fn create_forgotten_position() -> Scenario {
+    let request = commit::Request {
+        client_id: "idle".into(),
+        ..create_commit(1, &[], &[0])
+    };
+    let scenario = create_plain_store("retry-without-position", 1, 2)
+        .set_parameter("outcome_window", 1)
+        .set_parameter("retained_bytes", 1)
+        .add_setup(Setup::request("gateway", request.clone()));
+    (2..6)
+        .fold(scenario, |scenario, number| {
+            scenario.add_setup(Setup::request("gateway", create_commit(number, &[], &[0])))
+        })
+        .add_request("gateway", request)
+        .allow_restarts("gateway", 1, &[Disk::Intact])
+        // A lost reply would justify `unknown`.
+        .allow_losses(0)
+        .add_monitor(
+            "a retry without a fault is not unknown",
+            |(): &mut (), observation: &Observation| match observation
+                .get_refusal::<commit::Request>()
+            {
+                Some((_, refusal))
+                    if crate::responses::convert_outcome(two_phase_commit::Outcome::Unknown)
+                        == Err(refusal.clone()) =>
+                {
+                    Err(refusal.message.clone())
+                }
+                _ => Ok(()),
+            },
+        )
 }

@@ -107,3 +107,26 @@ fn a_recorded_conflict_outlasts_the_outcomes_of_another_shard() {
     }
     assert_eq!(cluster.call(&request), Ok(CommitResponse::Conflict));
 }
+
+/// The shard still has the client's last outcome, but no node has its position.
+#[test]
+fn a_retry_whose_position_is_forgotten_is_refused_as_expired() {
+    let mut cluster = Cluster::start(0, &[("outcome_window", 8), ("retained_bytes", 1024)]);
+    let request = commit::Request {
+        client_id: "idle".into(),
+        ..create_put(1, &[("key", "1")])
+    };
+    cluster.call(&request).unwrap();
+    for request_id in 2..200 {
+        cluster
+            .call(&create_put(request_id, &[("key", "2")]))
+            .unwrap();
+    }
+    for gateway in GATEWAYS {
+        cluster.restart_node(gateway);
+    }
+    assert_eq!(
+        cluster.call(&request).unwrap_err().kind,
+        RefusalKind::Expired
+    );
+}

@@ -8,6 +8,9 @@ use two_phase_commit::{Coordinator, Key, Outcome};
 /// A renewal or a handoff is repeated after this fraction of the time to live. That leaves a renewal
 /// six attempts, which reach 32 coordinators.
 const HEDGE_DIVISOR: u32 = 10;
+/// A delayed grant is renewed within this fraction of the time to live. That exceeds the delay of a
+/// relay's round, so the previous cycle can still get its answer.
+const DELAYED_GRANT_DIVISOR: u32 = 20;
 
 /// A lease as its holder knows it. It may have expired: only a fenced write can tell.
 #[pavane::data]
@@ -67,6 +70,8 @@ pub struct Cycle {
     /// The attempts since the last cycle that had an answer.
     attempt_count: u32,
     is_answered: bool,
+    /// Whether [`Holder::add_delayed_grant`] has set the start of the next cycle.
+    pub has_delayed_grant: bool,
     /// The count of leases on each shard that has not confirmed.
     pending_counts: MemberMap<u64>,
 }
@@ -124,19 +129,36 @@ impl Holder {
         }
     }
 
-    /// Starts to renew `grant`, unless it holds that token or a later one.
-    pub fn add_grant(&mut self, grant: Grant, context: &mut Context) {
-        if self
-            .grants
+    fn is_new_grant(&self, grant: &Grant) -> bool {
+        self.grants
             .get(&grant.key)
             .is_none_or(|held| held.token < grant.token)
-        {
+    }
+
+    /// Starts to renew `grant`, unless it holds that token or a later one.
+    pub fn add_grant(&mut self, grant: Grant, context: &mut Context) {
+        if self.is_new_grant(&grant) {
             context.emit(&grant);
             if !self.cycles.contains_key(&grant.ttl_ms) {
                 self.schedule_cycle(grant.ttl_ms, context);
             }
             self.note_change(&grant.key);
             self.grants.insert(grant.key.clone(), grant);
+        }
+    }
+
+    /// Like [`Self::add_grant`], for a `grant` that may expire before the next regular cycle. The delayed
+    /// grants of one cycle share an early renewal, because each renewal lists every lease with their `ttl_ms`.
+    pub fn add_delayed_grant(&mut self, grant: Grant, context: &mut Context) {
+        if !self.is_new_grant(&grant) {
+            return;
+        }
+        let ttl_ms = grant.ttl_ms;
+        self.add_grant(grant, context);
+        let cycle = self.cycles.entry(ttl_ms).or_default();
+        if !std::mem::replace(&mut cycle.has_delayed_grant, true) {
+            let delay = Duration::from_millis(ttl_ms) / DELAYED_GRANT_DIVISOR;
+            self.renewal_timers.set(ttl_ms, delay, context);
         }
     }
 
@@ -192,6 +214,7 @@ impl Holder {
                 cycle.attempt_count
             },
             is_answered: false,
+            has_delayed_grant: false,
             pending_counts,
         };
         true

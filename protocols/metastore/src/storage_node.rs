@@ -345,7 +345,7 @@ impl Storage {
             self.add_policy(&key, policy) && Some(policy.generation) > generation
         });
         if let Some(grant) = grant {
-            self.holder.add_grant(grant, context);
+            self.holder.add_delayed_grant(grant, context);
         }
         if is_handoff && !self.policies.contains_key(&key) && !self.holder.grants.contains_key(&key)
         {

@@ -67,6 +67,14 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 .is_none_or(|gateway| gateway.assignment_bytes <= NAME_BYTES)
         }),
         create_handoff("unconfirmed-policy").limit_timeouts_in("pass_policy", 3),
+        create_handoff("delayed-grant")
+            .limit_timeouts_in("pass_policy", 1)
+            .limit_starts("renew_grant", 1)
+            .expect_node("a repeated grant schedules an early renewal", |node| {
+                node.get_role::<Storage>().is_some_and(|storage| {
+                    (storage.holder.cycles.values()).any(|cycle| cycle.has_delayed_grant)
+                })
+            }),
         create_handoff("assignment-during-handoff")
             .add_request("gateway", create_assignment(&NAMES[..1], Some(1000)))
             .limit_starts("rotate_lease", 2),

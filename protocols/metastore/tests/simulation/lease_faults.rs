@@ -1,6 +1,6 @@
 //! Leases beside a stale token, a dead gateway or one broken link.
 
-use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT, STORAGE_NODES};
 use metastore::{
     LeaseResponse, acquire_lease, assign_leases, get_holder_statistics, get_lease,
     release_assigned_leases, renew_lease,
@@ -117,4 +117,54 @@ fn a_shard_whose_history_is_not_compared_confirms_no_token() {
         token,
     });
     assert!(response.is_err(), "{response:?}");
+}
+
+/// Drops the messages between the storage nodes from the first handoff until a relay would take over.
+fn assert_no_loss_with_delayed_grant(ttl_ms: u64) {
+    /// The time after which a relay replaces a broken link.
+    const RELAY_DELAY: Duration = Duration::from_millis(1500);
+    let get_statistics =
+        |cluster: &mut Cluster| cluster.call(&get_holder_statistics::Request {}).unwrap();
+    // The recipient of the only lease has no renewal cycle. One of many leases joins a running cycle.
+    for (lease_count, seed) in [1, 100]
+        .into_iter()
+        .flat_map(|count| (0..6).map(move |seed| (count, seed)))
+    {
+        let mut cluster = Cluster::start(seed, &[]);
+        let request = assign_leases::Request {
+            names: Vec::from_iter((0..lease_count).map(|index| format!("disk{index}").into())),
+            ttl_ms,
+            handoff_interval_ms: Some(2000),
+            generation: None,
+        };
+        cluster.call(&request).unwrap();
+        cluster.broken_links = STORAGE_NODES
+            .iter()
+            .flat_map(|&sender| STORAGE_NODES.map(|receiver| (sender, receiver)))
+            .collect();
+        while get_statistics(&mut cluster).handoff_count == 0 {
+            assert!(cluster.now < Duration::from_secs(10), "no handoff began");
+        }
+        cluster.run_for(RELAY_DELAY);
+        cluster.broken_links.clear();
+        cluster.run_for(Duration::from_secs(4));
+        let statistics = get_statistics(&mut cluster);
+        assert_eq!(
+            (statistics.acquisition_count, statistics.loss_count),
+            (lease_count, 0),
+            "a handed-off lease expired with seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_lease_outlasts_a_broken_link_that_delays_its_grant() {
+    assert_no_loss_with_delayed_grant(3000);
+}
+
+/// A known issue: `pass_policy` repeats a grant once a second, whatever its `ttl_ms`.
+#[test]
+#[should_panic(expected = "a handed-off lease expired")]
+fn a_lease_of_two_seconds_outlasts_a_broken_link_that_delays_its_grant() {
+    assert_no_loss_with_delayed_grant(2000);
 }

@@ -7,7 +7,7 @@ a restore keeps it. Its version [would repeat](bug-restore-repeats-fencing-token
 
 **Cause.** `backup` read the page cache, and synced only its copies.
 
-**Fix.** It also syncs the files that it has copied, after the pause and before it writes `backup.json`.
+**Fix.** It also syncs the files that it has copied, after the pause and before it writes `backup.json`. A failed sync does not fail the backup, which a failing disk needs most.
 
 **Tests.** `backup_syncs_the_logs_that_it_has_copied_before_it_is_complete` in `crates/metastore-cli/tests/cluster/backups.rs` failed before.
 

@@ -216,6 +216,9 @@ fn copied_directories_of_another_machine_are_ignored() {
         machines.run_pavane("m1", "up --machine m1");
         machines.commit_keys(10);
     }
+    // `rsync` skips a file that is renamed during the copy.
+    fs::remove_dir_all(machines.get_path("m4/markers/shard-0-0.progress")).unwrap();
+    fs::remove_file(machines.get_path("m4/nodes/shard-0-0/000000000000.wal")).unwrap();
     machines.run_pavane("m4", "move shard-1-0 --to m4");
     machines.run_on_each(&["m1", "m2", "m3", "m4"], "down");
     for arguments in ["backup BACKUP", "restore BACKUP"] {

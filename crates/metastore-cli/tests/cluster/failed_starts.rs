@@ -54,13 +54,23 @@ fn progress_record_stays_empty_until_its_link_is_durable() {
 
 #[test]
 fn damaged_field_name_in_a_marker_stops_no_command() {
+    verify_damaged_marker("cluster_id", "cluster_if");
+}
+
+#[test]
+#[should_panic(expected = "version 5 is not supported")]
+fn damaged_version_in_a_marker_stops_no_command() {
+    verify_damaged_marker("\"version\":1", "\"version\":5");
+}
+
+fn verify_damaged_marker(original: &str, damaged: &str) {
     let cluster = Cluster::start("single");
     write_value(&cluster, "stored");
     cluster.run_pavane(&["down"]);
     let path = cluster.get_directory().join("markers/shard-0-1.json");
     let text = fs::read_to_string(&path).unwrap();
-    assert!(text.contains("cluster_id"));
-    fs::write(path, text.replace("cluster_id", "cluster_if")).unwrap();
+    assert!(text.contains(original));
+    fs::write(path, text.replace(original, damaged)).unwrap();
     let backup_path = cluster.get_directory().join("backup");
     cluster.run_pavane(&["backup", backup_path.to_str().unwrap()]);
     cluster.run_pavane(&["up"]);

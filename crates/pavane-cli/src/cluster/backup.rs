@@ -96,9 +96,7 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
         .collect();
     // A new machine may have received a copy of another machine's data directory.
     let is_copied = |node: &NodeEntry| {
-        !started_machines.is_empty()
-            && !started_machines.contains(&node.machine)
-            && directory.has_recorded_log(node, manifest.cluster_id)
+        !started_machines.is_empty() && !started_machines.contains(&node.machine)
     };
     let mut groups = Vec::new();
     for replicas in manifest.list_groups() {
@@ -261,7 +259,7 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
         checksums.extend(copy.compute_checksums(&Path::new("nodes").join(name))?);
         copy.sync_files()?;
         // A node may have stopped before a sync. After a power loss, its group could replace that entry.
-        copy.sync_source()?;
+        copy.sync_source();
     }
     for name in INSTALLED_DIRECTORIES {
         let copy = DirectoryCopy::create(root.join(name), backup_path.join(name))?;

@@ -160,19 +160,11 @@ impl DirectoryCopy {
         Ok(())
     }
 
-    /// Makes the copied files of the source durable, unless its file system cannot write.
-    pub fn sync_source(&self) -> Result<()> {
-        use io::ErrorKind::{InvalidInput, ReadOnlyFilesystem};
-
-        for path in self.copied.keys().map(|name| self.source.join(name)) {
-            match allow_missing(File::open(&path).and_then(|file| file.sync_all())) {
-                Err(error) if !matches!(error.kind(), InvalidInput | ReadOnlyFilesystem) => {
-                    return Err(error).context(format!("cannot sync {}", path.display()));
-                }
-                _ => {}
-            }
+    /// Makes the copied files of the source durable. A read-only or failing disk must not prevent its backup.
+    pub fn sync_source(&self) {
+        for name in self.copied.keys() {
+            _ = sync_path(&self.source.join(name));
         }
-        Ok(())
     }
 
     /// Makes the copy and its directory entry durable.

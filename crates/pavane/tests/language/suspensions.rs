@@ -61,6 +61,17 @@ choreography! {
     durable on request first_caller(divisor: u64) at gateway: Gateway { call divide_remotely(divisor) at gateway; }
     durable on request second_caller(divisor: u64) at gateway: Gateway { call divide_remotely(divisor) at gateway; }
 
+    durable procedure await_addend() at gateway: Gateway { wait gateway.(self.addend > 0); }
+
+    durable on request divide_beside_keyed_call() at gateway: Gateway {
+        par {
+            call await_addend() at gateway key (0_u8);
+            gateway.{ self.quotients.push(0); }
+        } and {
+            call divide_locally(0) at gateway;
+        }
+    }
+
     on request select_timer(index: u8) at gateway: Gateway { gateway.{ *self.timer_index = index; } }
 
     durable on timer call_periodically at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 1) limit (9) {
@@ -221,4 +232,17 @@ fn the_later_instances_of_a_timer_run_after_one_is_abandoned() {
 #[should_panic(expected = "the node has panicked again")]
 fn a_timer_does_not_repeat_the_panic_of_a_name_that_its_callee_binds() {
     RestartedNode::restart_after_panic(select_timer::Request { index: 3 });
+}
+
+/// An open bug. It is expected to fail: the return of a keyed instance does not test for a suspension.
+#[test]
+#[should_panic(expected = "the suspended instance has taken a step")]
+fn a_keyed_instance_does_not_return_into_a_suspended_caller() {
+    let mut node = RestartedNode::restart_after_panic(divide_beside_keyed_call::Request {});
+    assert!(node.get_gateway().quotients.is_empty());
+    node.run_request(set_addend::Request { addend: 1 });
+    assert!(
+        node.get_gateway().quotients.is_empty(),
+        "the suspended instance has taken a step"
+    );
 }

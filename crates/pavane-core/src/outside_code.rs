@@ -48,7 +48,7 @@ impl OutsideCode {
     }
 
     /// Like [`describe_edits`], for a new order of the fields or variants in `field_name`.
-    /// A derived `Ord` follows that order. It also covers widened integers, which wrap at other values.
+    /// A derived `Ord` follows that order. It also covers migrations, and widened integers, which wrap at other values.
     pub(crate) fn describe_reordering(
         &self,
         field_name: &str,

@@ -147,7 +147,7 @@ pub trait Durable: Value {
     }
 
     /// If the user's code has applied unverified changes to types whose fields or variants were
-    /// reordered, or whose integers were widened, returns the `from` and `to` of the attribute that accepts that.
+    /// reordered or migrated, or whose integers were widened, returns the `from` and `to` of the attribute that accepts that.
     #[doc(hidden)]
     fn get_replay_reordering(&self) -> Option<(u32, u32)> {
         None

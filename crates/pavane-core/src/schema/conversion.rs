@@ -55,7 +55,7 @@ pub struct Conversion {
     reordering_hashes: Option<(u32, u32)>,
 }
 
-/// Hashes the reorderings and widenings below a list of steps.
+/// Hashes the reorderings, widenings and migrations below a list of steps.
 struct ReorderingHasher<'a> {
     steps: &'a [Step],
     /// By step. It is `None` during the visit, which ends the recursion of a recursive type.
@@ -106,7 +106,9 @@ impl ReorderingHasher<'_> {
             Step::Variants(variants) => (variants.iter())
                 .map(|&(stored_tag, tag, step)| (tag.into(), stored_tag.into(), step))
                 .collect(),
-            &Step::Migrate(step, ..) | &Step::Rename(step, _) => return self.hash_step(step),
+            // A migration need not commute with the changes that were logged after the value.
+            &Step::Migrate(step, ..) => return Some(xxh3_64(&encode(&self.hash_step(step)))),
+            &Step::Rename(step, _) => return self.hash_step(step),
         };
         self.hashes.insert(index, None);
         let hash = self.hash_children(children);
@@ -159,7 +161,7 @@ impl Conversion {
         (self.roots.get(type_index)).is_none_or(|&root| matches!(self.steps[root], Step::Copy(_)))
     }
 
-    /// Returns the `from` and `to` of the `#[compatible_edit]` for reordered fields or variants and widened
+    /// Returns the `from` and `to` of the `#[compatible_edit]` for reordered fields or variants, migrations and widened
     /// integers, if there are any. `from` hashes those edits with their locations, and `to` the current type.
     /// Nodes whose stored types differ only by other edits thus need the same attribute.
     pub(crate) fn get_reordering_hashes(&self) -> Option<(u32, u32)> {

@@ -213,3 +213,42 @@ fn a_second_widening_is_refused_with_the_attribute_of_the_first() {
         "the attribute has accepted another widening"
     );
 }
+
+mod migrated {
+    use pavane::prelude::*;
+
+    #[pavane::data]
+    #[derive(PartialOrd, Ord)]
+    #[pavane(migrate_from = super::original::Kind)]
+    pub struct Kind {
+        is_repair: bool,
+    }
+
+    impl From<super::original::Kind> for Kind {
+        fn from(kind: super::original::Kind) -> Self {
+            let is_repair = kind == super::original::Kind::Repair;
+            Self { is_repair }
+        }
+    }
+
+    choreography! {
+        protocol Scheduling;
+        role Queue { durable jobs: Logged<super::Jobs<Kind>> }
+        node queue { Queue }
+
+        on request take() at a: Queue { a.{ self.jobs.apply_change(None); } }
+    }
+
+    pub fn count_repairs(logs: Vec<super::Log>) -> std::io::Result<usize> {
+        let mut cluster = super::Cluster::recover(describe_system(), nodes::queue(), logs)?;
+        let jobs = &cluster.nodes[0].get_role::<Queue>().unwrap().jobs;
+        Ok(jobs.0.iter().filter(|job| job.0.is_repair).count())
+    }
+}
+
+#[test]
+fn changes_are_not_replayed_on_a_migrated_value() {
+    assert_eq!(migrated::count_repairs(take_job(true)).unwrap(), 499);
+    let error = migrated::count_repairs(take_job(false)).expect_err("the build must refuse");
+    assert!(error.to_string().contains("types of Queue.jobs"), "{error}");
+}

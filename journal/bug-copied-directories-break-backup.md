@@ -6,8 +6,10 @@
 
 **Cause.** `list_stored_groups` took each unmoved node with a marker for a local one. A copy of running nodes is inconsistent. [An earlier fix](bug-copied-links-break-backup.md) covered only links.
 
-**Fix.** `backup` and `restore` do not verify the nodes of a machine without an original progress record, if another machine has one in that directory.
-The first version required a copied record. A second tester showed that `rsync` skips the record of a busy node, which renames it each second.
+**Fix.** `backup` and `restore` do not verify the nodes of a machine whose progress records are all copies, if another machine has original ones in that directory.
+
+**What remains.** A second tester showed that `rsync` skips the record of a busy node, which renames it each second. Accepting a missing record
+[let a backup omit a shard](bug-backup-skips-shared-machines.md), and was undone. `copied_directories_without_a_progress_record_are_ignored` is expected to fail.
 
 **Tests.** `copied_directories_of_another_machine_are_ignored` in `crates/metastore-cli/tests/cluster/combined_procedures.rs` fails without the fix.
 

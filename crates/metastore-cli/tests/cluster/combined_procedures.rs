@@ -203,6 +203,16 @@ fn backup_fails_on_an_outdated_directory_unless_its_loss_is_accepted() {
 
 #[test]
 fn copied_directories_of_another_machine_are_ignored() {
+    verify_copied_directories(true);
+}
+
+#[test]
+#[should_panic(expected = "the stored data of node `shard-0-0` is missing")]
+fn copied_directories_without_a_progress_record_are_ignored() {
+    verify_copied_directories(false);
+}
+
+fn verify_copied_directories(is_copy_complete: bool) {
     let machines = Machines::start("");
     expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
     machines.distribute_files("m4");
@@ -217,8 +227,10 @@ fn copied_directories_of_another_machine_are_ignored() {
         machines.commit_keys(10);
     }
     // `rsync` skips a file that is renamed during the copy.
-    fs::remove_dir_all(machines.get_path("m4/markers/shard-0-0.progress")).unwrap();
-    fs::remove_file(machines.get_path("m4/nodes/shard-0-0/000000000000.wal")).unwrap();
+    if !is_copy_complete {
+        fs::remove_dir_all(machines.get_path("m4/markers/shard-0-0.progress")).unwrap();
+        fs::remove_file(machines.get_path("m4/nodes/shard-0-0/000000000000.wal")).unwrap();
+    }
     machines.run_pavane("m4", "move shard-1-0 --to m4");
     machines.run_on_each(&["m1", "m2", "m3", "m4"], "down");
     for arguments in ["backup BACKUP", "restore BACKUP"] {
@@ -228,4 +240,36 @@ fn copied_directories_of_another_machine_are_ignored() {
         machines.run_pavane(name, &format!("up --machine {name}"));
     }
     machines.verify_keys();
+}
+
+#[test]
+fn backup_of_a_shared_directory_fails_without_the_logs_of_readdressed_machines() {
+    let machines = Machines::create();
+    let run_init = |shard_port: u16| {
+        let mut topology =
+            "group = [{ kind = 'shard', replicas = 3 }, { kind = 'sequencer', replicas = 3 }, \
+                            { kind = 'gateway' }]\n"
+                .to_owned();
+        for number in 1..=6 {
+            let (kinds, port) = match number {
+                ..=3 => ("'shard'", shard_port),
+                _ => ("'sequencer', 'gateway'", 7000),
+            };
+            topology += &format!(
+                "[[machine]]\nname = 'm{number}'\nhost = '127.0.61.{number}'\nkinds = [{kinds}]\nfirst_port = {port}\n"
+            );
+        }
+        expect_success(machines.run_init(&topology));
+    };
+    run_init(7000);
+    machines.run_pavane(OPERATOR, "up");
+    machines.commit_keys(10);
+    machines.run_pavane(OPERATOR, "down");
+    run_init(7100);
+    for index in 0..3 {
+        fs::remove_dir_all(machines.get_path(&format!("{OPERATOR}/nodes/shard-0-{index}")))
+            .unwrap();
+    }
+    let arguments = format!("backup {}", machines.get_path("backup").display());
+    machines.expect_refusal(OPERATOR, &arguments, "`shard-0-0` is missing");
 }

@@ -55,7 +55,7 @@ pub(crate) struct Machines {
 }
 
 impl Machines {
-    fn create() -> Self {
+    pub(crate) fn create() -> Self {
         Self {
             parent: Cluster::create_empty(),
             key_count: 0.into(),

@@ -96,7 +96,9 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
         .collect();
     // A new machine may have received a copy of another machine's data directory.
     let is_copied = |node: &NodeEntry| {
-        !started_machines.is_empty() && !started_machines.contains(&node.machine)
+        !started_machines.is_empty()
+            && !started_machines.contains(&node.machine)
+            && directory.has_recorded_log(node, manifest.cluster_id)
     };
     let mut groups = Vec::new();
     for replicas in manifest.list_groups() {

@@ -18,5 +18,5 @@ deadlines, so it shows only that the early renewal is scheduled.
 - A lease of 2 s expires before the repeated grant arrives: `a_lease_of_two_seconds_outlasts_a_broken_link_that_delays_its_grant` is expected to fail.
   A shorter timeout in `pass_policy` was not tried. It would also discard the late confirmations of a loaded node.
 - A link that drops only packets above 300 bytes expires leases of 3 s, before and after the fix. The cause is not established. Pings still
-  pass there, so the link is probably detected later.
+  pass there, so the link is probably detected later. It has no test: the simulation has no packets, pings or relays, so a test there would only assume that delay.
 - The grant of an acquisition whose outcome is delayed still waits for the regular cycle. That was not tested.

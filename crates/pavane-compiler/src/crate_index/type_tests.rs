@@ -40,6 +40,8 @@ const SOURCE: &str = "
     macro_rules! define_ordered { ($name:ident $body:tt) => { #[derive(PartialOrd)] enum $name { $body } } }
     define_ordered!(Season { Spring, Autumn });
     define_ordered!(Region { North(Zone), South });
+    macro_rules! define_scale { ($name:ident: $($variant:ident)<*) => { #[derive(PartialOrd)] enum $name { $($variant),* } } }
+    define_scale!(Severity: Minor < Major);
     #[derive(PartialOrd)] enum Zone { Inner, Outer }
     choreography! { role C { durable region: Cell<Region> } }
     choreography! { role A { durable volume: Cell<Volume>, durable volumes: Table<Tier, Volume> } }";
@@ -307,4 +309,41 @@ fn a_replay_reaches_a_logged_type_behind_an_alias_or_in_a_path_dependency() {
             }
         }
     }
+}
+
+/// An open bug. It is expected to fail: the order of a stored type counts only in a comparison.
+#[test]
+#[should_panic(expected = "no hash covers the order that `sort` reads")]
+fn a_sort_notices_the_reordering_of_a_stored_type() {
+    let code = "let mut tiers: Vec<Tier> = untyped; tiers.sort(); tiers[0] == Tier::Hot";
+    assert!(is_noticed(&code.replace("==", ">"), REORDERED_TIERS));
+    assert!(
+        is_noticed(code, REORDERED_TIERS),
+        "no hash covers the order that `sort` reads"
+    );
+}
+
+/// An open bug. It is expected to fail: the order of a stored type counts only in a comparison.
+#[test]
+#[should_panic(expected = "no hash covers the order that the iteration reads")]
+fn an_iteration_notices_the_reordering_of_a_stored_type() {
+    let code = "let tiers: BTreeSet<Tier> = untyped; tiers.into_iter().next() == Some(Tier::Hot)";
+    assert!(is_noticed(&code.replace("==", ">"), REORDERED_TIERS));
+    assert!(
+        is_noticed(code, REORDERED_TIERS),
+        "no hash covers the order that the iteration reads"
+    );
+}
+
+/// An open bug. It is expected to fail: the index does not expand macros.
+#[test]
+#[should_panic(expected = "no hash covers the order of `Severity`")]
+fn a_comparison_notices_the_reordering_of_a_type_that_a_macro_builds() {
+    let reordered_seasons = ("Spring, Autumn", "Autumn, Spring");
+    assert!(is_noticed("untyped > Season::Spring", reordered_seasons));
+    let reordered_severities = ("Minor < Major", "Major < Minor");
+    assert!(
+        is_noticed("untyped > Severity::Minor", reordered_severities),
+        "no hash covers the order of `Severity`"
+    );
 }

@@ -11,7 +11,7 @@ use crate::processes::expect_failure;
 use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success};
 
 /// Returns the directory of another build with the same behaviour.
-fn create_build(cluster: &Cluster, name: &str) -> String {
+pub(crate) fn create_build(cluster: &Cluster, name: &str) -> String {
     let directory = cluster.get_directory().join(name);
     copy_path(Path::new(&*EXECUTABLE_DIRECTORY), &directory);
     let mut file = File::options()
@@ -22,7 +22,7 @@ fn create_build(cluster: &Cluster, name: &str) -> String {
     directory.to_str().unwrap().to_owned()
 }
 
-fn is_installed(cluster: &Cluster, name: &str) -> bool {
+pub(crate) fn is_installed(cluster: &Cluster, name: &str) -> bool {
     let bytes = fs::read(cluster.get_directory().join("bin/shard")).unwrap();
     bytes.ends_with(name.as_bytes())
 }

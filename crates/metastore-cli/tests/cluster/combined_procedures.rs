@@ -9,7 +9,7 @@ const NAMES: [&str; 3] = ["m1", "m2", "m3"];
 
 impl Machines {
     /// `BACKUP` in `arguments` stands for each machine's own backup.
-    fn run_on_each(&self, names: &[&str], arguments: &str) {
+    pub(crate) fn run_on_each(&self, names: &[&str], arguments: &str) {
         for name in names {
             let path = self.get_path(&format!("backup-{name}"));
             self.run_pavane(name, &arguments.replace("BACKUP", path.to_str().unwrap()));

@@ -16,6 +16,7 @@ mod durability;
 mod executables;
 mod failed_starts;
 mod http;
+mod known_issues;
 mod leadership;
 mod leases;
 mod lost_history;

@@ -13,7 +13,7 @@ The [generations](bug-late-duplicate-releases-leases.md) were stored only there.
 | The sequencer or else every shard (chosen) | A reader needs the sequencer and any one shard |
 
 A new process of a storage node needs those two for its first acquisition anyway. After that, its own generation covers every acknowledged request, so a gateway
-that cannot read them uses that. If no such node runs and the sequencer is silent, the gateway adds 2^32 to the highest generation of all shards, and stores the sum there.
+that cannot read them uses that. If no such node runs and the sequencer is silent, the gateway adds 2^32 ([now 1,024](bug-restore-repeats-assignment-generation.md)) to the highest generation of all shards, and stores the sum there.
 That exceeds whatever only the sequencer has. `get_assignment_generation` also sends its number to the storage nodes, or a later request might not find it.
 
 The requests are still refused if the sequencer and a shard are both silent, or if all shards are and no running storage node has had a lease. Two

@@ -2,12 +2,15 @@
 //!
 //! A storage node has no disk to lose, and can be replaced at any time. So the sequencer stores them or, if it
 //! does not answer, every shard. The sequencer and any one shard together therefore have the highest.
+//!
+//! A shard's last generation is at least its version floor, so a restore or an accepted loss repeats none.
 
 use pavane::prelude::*;
 use two_phase_commit::Failures;
 
-/// Exceeds the generations that only the sequencer can have stored, each of which takes a request.
-const GENERATION_GAP: u64 = 1 << 32;
+/// The most by which a generation exceeds the highest one of the shards: some shard stores each multiple of it
+/// before the next generation is used. A request may skip so many, which must not overtake the next version floor.
+pub(crate) const GENERATION_GAP: u64 = 1024;
 
 /// The highest generations that a gateway may have sent to a storage node.
 #[pavane::data]
@@ -59,16 +62,16 @@ choreography! {
         let shards: [Shard] = coordinator.(context.list_members::<Shard>());
         let required_count: usize = coordinator.(if needs_all { shards.len() } else { 1 });
         coordinator.(minimum) -> shards.minimum: Generations when (self.grantor.participant.source.is_serving());
-        shards.(raise_generations(&mut self.generations, minimum)) -> coordinator.stored: join Generations
+        shards.(self.raise_generations(minimum)) -> coordinator.stored: join Generations
             until count(required_count) or timeout (self.reply_timeout);
         return coordinator.(stored.into_value());
     }
 
-    /// Makes one attempt to read the stored generations.
+    /// Makes one attempt to read the stored generations. A shard stores their last multiple of `GENERATION_GAP`.
     procedure read_generations(is_slow: bool) -> Option<Generations> at coordinator: Coordinator {
         let first: Option<Generations> = call raise_at_sequencer(Generations::default(), is_slow) at coordinator;
         if coordinator.(first.is_none()) { return coordinator.(None); }
-        let second: Option<Generations> = call raise_at_shards(Generations::default(), false) at coordinator;
+        let second: Option<Generations> = call raise_at_shards(compute_shard_minimum(first.unwrap_or_default()), false) at coordinator;
         return coordinator.(first.zip(second).map(|(first, second)| first.join(second)));
     }
 
@@ -89,7 +92,7 @@ choreography! {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
             let stored: Option<Generations> = call read_generations(failures.is_retry()) at coordinator;
-            if let Some(last) = coordinator.(stored.map(|stored| stored.last).or(known_bound)) {
+            if let Some(last) = coordinator.(stored.map(|stored| stored.last).or(known_bound.filter(can_exceed_without_shard))) {
                 return coordinator.(Some(last));
             }
             let highest: Option<Generations> = call raise_at_shards(Generations::default(), true) at coordinator;
@@ -115,6 +118,29 @@ choreography! {
         }
         return coordinator.(false);
     }
+}
+
+impl crate::Shard {
+    fn raise_generations(&mut self, minimum: Generations) -> Generations {
+        // The floor is durable in the shard's session.
+        raise_generations(&mut self.generations, minimum).join(Generations {
+            last: self.grantor.participant.source.get_version_floor(),
+            release: 0,
+        })
+    }
+}
+
+/// Returns what a shard must store before the generation after `stored.last` is used.
+fn compute_shard_minimum(stored: Generations) -> Generations {
+    Generations {
+        last: stored.last / GENERATION_GAP * GENERATION_GAP,
+        release: 0,
+    }
+}
+
+/// Whether the successor of `generation` needs the same [`compute_shard_minimum`] as `generation` did.
+fn can_exceed_without_shard(generation: &u64) -> bool {
+    !generation.is_multiple_of(GENERATION_GAP)
 }
 
 fn raise_generations(stored: &mut Cell<Generations>, minimum: Generations) -> Generations {

@@ -4,42 +4,10 @@
 
 use std::fs;
 
-use serde_json::json;
-
 use crate::backups::run_until_call;
 use crate::builds::{create_build, is_installed};
 use crate::placement::{Machines, copy_path, format_topology};
-use crate::support::{Cluster, call_gateway, expect_success, wait_until};
-
-#[test]
-#[should_panic(expected = "the restore repeated an assignment generation")]
-fn assignment_generation_increases_across_a_restore() {
-    let cluster = Cluster::start("small");
-    let call_procedure = |name| call_gateway(&cluster.list_gateways()[0], name, &json!({}));
-    let get_generation = || {
-        call_procedure("get_assignment_generation")
-            .as_u64()
-            .unwrap()
-    };
-    let backup_path = cluster.get_directory().join("backup");
-    let backup_path = backup_path.to_str().unwrap();
-    for arguments in [&["down"][..], &["backup", backup_path], &["up"]] {
-        cluster.run_pavane(arguments);
-    }
-    for _ in 0..5 {
-        call_procedure("release_assigned_leases");
-    }
-    let earlier_generation = get_generation();
-    for arguments in [&["down"][..], &["restore", backup_path], &["up"]] {
-        cluster.run_pavane(arguments);
-    }
-    let later_generation = get_generation();
-    drop(cluster);
-    assert!(
-        later_generation > earlier_generation,
-        "the restore repeated an assignment generation: {later_generation} follows {earlier_generation}"
-    );
-}
+use crate::support::{Cluster, expect_success, wait_until};
 
 #[test]
 #[should_panic(expected = "the repeated rollback installed the faulty build")]

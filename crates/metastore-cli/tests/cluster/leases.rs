@@ -1,4 +1,4 @@
-//! Leases of storage-node processes, under pauses, failovers and jumps of the wall clock.
+//! Leases of storage-node processes, under pauses, failovers, restores and jumps of the wall clock.
 
 use metastore::{compute_shard_index, get_lease_key};
 use serde_json::{Value, json};
@@ -62,4 +62,59 @@ fn paused_holder_is_fenced_while_clocks_jump_and_the_grantor_fails_over() {
     assert!(wait_for_token(short_name) > short_token);
     assert_eq!(write_fenced(3, short_name, short_token), "conflict");
     assert_eq!(get_token(long_name), Some(long_token));
+}
+
+/// Retries a release after `discard_history` has run on the stopped cluster with the path of an earlier backup.
+fn verify_release_across_loss(discard_history: impl FnOnce(&Cluster, &str)) {
+    let cluster = Cluster::start("small");
+    let call_procedure =
+        |name, request: Value| call_gateway(&cluster.list_gateways()[0], name, &request);
+    let get_generation = || {
+        call_procedure("get_assignment_generation", json!({}))
+            .as_u64()
+            .unwrap()
+    };
+    let backup_path = cluster.get_directory().join("backup");
+    let backup_path = backup_path.to_str().unwrap();
+    for arguments in [&["down"][..], &["backup", backup_path], &["up"]] {
+        cluster.run_pavane(arguments);
+    }
+    for _ in 0..5 {
+        call_procedure("release_assigned_leases", json!({}));
+    }
+    let earlier_generation = get_generation();
+    cluster.run_pavane(&["down"]);
+    discard_history(&cluster, backup_path);
+    cluster.run_pavane(&["up"]);
+    let later_generation = get_generation();
+    assert!(
+        (earlier_generation + 1..1 << 53).contains(&later_generation),
+        "generation {later_generation} follows {earlier_generation}"
+    );
+
+    let assignment = json!({"names": ["disk"], "ttl_ms": 3000, "handoff_interval_ms": 100});
+    call_procedure("assign_leases", assignment);
+    let release = json!({"generation": earlier_generation});
+    call_procedure("release_assigned_leases", release);
+    // A released lease would get at most one further token, from a running transfer.
+    let mut tokens = std::collections::BTreeSet::new();
+    wait_until(|| {
+        tokens.extend(call_procedure("get_lease", json!({"name": "disk"}))["token"].as_u64());
+        tokens.len() > 3
+    });
+}
+
+#[test]
+fn assignment_generation_increases_across_a_restore() {
+    verify_release_across_loss(|cluster, backup_path| {
+        cluster.run_pavane(&["restore", backup_path]);
+    });
+}
+
+#[test]
+fn assignment_generation_increases_across_an_accepted_loss() {
+    verify_release_across_loss(|cluster, _| {
+        std::fs::remove_dir_all(cluster.get_directory().join("nodes")).unwrap();
+        cluster.run_pavane(&["accept-loss"]);
+    });
 }

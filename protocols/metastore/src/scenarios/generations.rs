@@ -1,7 +1,8 @@
-//! Assignments and releases keep their order while the sequencer does not answer.
+//! Assignments and releases keep their order while the sequencer does not answer, and across a restore.
 
 use super::INTACT;
 use super::outages::create_nodes;
+use crate::generations::GENERATION_GAP;
 use crate::{
     Shard, Storage, assign_leases, get_assignment_generation, nodes, release_assigned_leases,
 };
@@ -82,7 +83,79 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 "the shards alone give a generation",
                 |_: &get_assignment_generation::Request, generation| *generation > 1,
             ),
+        create_release_across_restore(),
+        create_generations_beyond_gap(),
     ]
+}
+
+/// The store starts from a backup without generations. A release of the discarded history is retried.
+fn create_release_across_restore() -> Scenario {
+    const DISCARDED_GENERATION: u64 = 11;
+    let release = release_assigned_leases::Request {
+        generation: Some(DISCARDED_GENERATION),
+    };
+    create_holder("release-across-restore")
+        .set_parameter("trusts_disks", false)
+        .map_recoveries("sequencer", |_, recovery| {
+            vec![pavane::Recovery {
+                operator_time_ms: 1,
+                restore_time_ms: 1,
+                ..recovery
+            }]
+        })
+        .add_setup(Setup::settle())
+        .add_client(
+            Client::new()
+                .send("gateway", create_assignment(None))
+                .send_after::<assign_leases::Request, _>("gateway", move |response| {
+                    response.map(|_| release.clone())
+                }),
+        )
+        .limit_timeouts_in("raise_at_sequencer", 1)
+        .add_node_invariant("the earlier release removes no policy", |node| {
+            node.get_role::<Storage>().is_none_or(|storage| {
+                storage.release_generation == 0 || !storage.policies.is_empty()
+            })
+        })
+        .expect_node("the release arrives", |node| {
+            node.get_role::<Storage>()
+                .is_some_and(|storage| storage.release_generation == DISCARDED_GENERATION)
+        })
+}
+
+/// The setup uses `GENERATION_GAP` generations, which only the sequencer stores.
+fn create_generations_beyond_gap() -> Scenario {
+    const REQUEST: get_assignment_generation::Request = get_assignment_generation::Request {};
+    let scenario = create_holder("generations-beyond-gap")
+        .add_setup(Setup::request("gateway", create_assignment(None)));
+    (1..GENERATION_GAP)
+        .fold(scenario, |scenario, _| {
+            scenario.add_setup(Setup::request("gateway", REQUEST))
+        })
+        .add_client(
+            Client::new()
+                .send("gateway", REQUEST)
+                .send("gateway", REQUEST),
+        )
+        .limit_timeouts_in("raise_at_sequencer", 2)
+        .allow_restarts("storage", 1, INTACT)
+        .add_monitor(
+            "generations increase",
+            |previous: &mut u64, observation: &Observation| {
+                match observation.get_response::<get_assignment_generation::Request>() {
+                    Some((_, generation)) if generation <= *previous => {
+                        return Err(format!("generation {generation} follows {previous}"));
+                    }
+                    Some((_, generation)) => *previous = generation,
+                    None => {}
+                }
+                Ok(())
+            },
+        )
+        .expect_response(
+            "the shards alone exceed the second gap",
+            |_: &get_assignment_generation::Request, generation| *generation > 2 * GENERATION_GAP,
+        )
 }
 
 fn create_holder(name: &str) -> Scenario {

@@ -1,8 +1,8 @@
-//! Versions after a rollback that no node can detect.
+//! Versions and assignment generations after a restore, or a rollback that no node can detect.
 
 use crate::cluster::{Cluster, SEQUENCER};
 use crate::{create_put, find_key};
-use metastore::CommitResponse;
+use metastore::{CommitResponse, get_assignment_generation};
 use pavane_simulation::Records;
 use std::time::Duration;
 
@@ -15,13 +15,12 @@ fn copy_disks(cluster: &mut Cluster) -> Vec<Records> {
     machines.map(|machine| machine.copy_disk()).collect()
 }
 
-/// Restarts every node on `disks`, and returns the versions of a commit on one shard and of one on two.
-fn commit_after_restart(
+fn restart_on_disks(
     cluster: &mut Cluster,
     disks: &[Records],
     start_time_ms: u64,
     restore_time_ms: u64,
-) -> [u64; 2] {
+) {
     (0..disks.len()).for_each(|index| cluster.kill_node(index));
     cluster.messages.clear();
     let recovery = &mut cluster.machines[SEQUENCER].recovery;
@@ -32,6 +31,16 @@ fn commit_after_restart(
         cluster.start_node(index);
     }
     cluster.run_for(Duration::from_secs(1));
+}
+
+/// Restarts every node on `disks`, and returns the versions of a commit on one shard and of one on two.
+fn commit_after_restart(
+    cluster: &mut Cluster,
+    disks: &[Records],
+    start_time_ms: u64,
+    restore_time_ms: u64,
+) -> [u64; 2] {
+    restart_on_disks(cluster, disks, start_time_ms, restore_time_ms);
     let keys = [0, 1].map(|shard_index| find_key("key", shard_index));
     let pairs = keys.each_ref().map(|key| (key.as_str(), "value"));
     [1, 2].map(|key_count| {
@@ -103,4 +112,31 @@ fn versions_rise_at_a_second_restore_after_a_start_with_a_clock_that_was_ahead()
         )
     });
     assert!(earlier[1] < later[0], "versions repeat");
+}
+
+/// Each request without the sequencer skips generations, which the next floor must exceed.
+#[test]
+fn assignment_generations_rise_after_each_restore_and_rollback() {
+    for isolated_nodes in [vec![], vec![0], vec![SEQUENCER]] {
+        let mut cluster = Cluster::start(0, &[]);
+        let disks = copy_disks(&mut cluster);
+        let mut generations = Vec::new();
+        for minutes in [[1, 1], [2, 2], [3, 2]] {
+            let [start_time_ms, restore_time_ms] = minutes.map(|minute| NOW_MS + 60_000 * minute);
+            cluster.isolated_nodes.clear();
+            restart_on_disks(&mut cluster, &disks, start_time_ms, restore_time_ms);
+            cluster.isolated_nodes.clone_from(&isolated_nodes);
+            for _ in 0..3 {
+                generations.push(
+                    cluster
+                        .call(&get_assignment_generation::Request {})
+                        .unwrap(),
+                );
+            }
+        }
+        assert!(
+            generations.is_sorted_by(|left, right| left < right) && generations[8] < 1 << 53,
+            "isolated_nodes is {isolated_nodes:?}, generations are {generations:?}"
+        );
+    }
 }

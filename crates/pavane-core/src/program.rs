@@ -31,7 +31,7 @@ pub enum Wake<'a> {
     Condition,
     /// [`Frame::find_failed_scope`] returned this slot, and the children have been cancelled.
     ScopeFailed(u8),
-    /// A child frame finished.
+    /// A child frame finished. The frame continues without a test of its scopes.
     Returned {
         /// The value that was passed to [`Context::call`].
         branch: u8,

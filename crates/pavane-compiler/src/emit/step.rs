@@ -525,13 +525,16 @@ impl PartEmitter<'_> {
             RegionKind::Within { .. } => {
                 step.wake = code!(pavane_core::Wake::Timeout(#slot));
             }
-            // The condition is tested at every wake, so that no step runs after it has failed.
+            // No step starts after the condition has failed. A return continues a step, unless the node
+            // finds otherwise and passes `ScopeFailed`.
             RegionKind::Scope { condition, .. } => {
                 let holds = self.emit_borrowing_code(condition);
                 step.state = self.emit_borrowing_pattern(state, [condition]);
                 let has_failed =
                     code!(::core::matches!(wake, pavane_core::Wake::ScopeFailed(#slot)));
-                (step.wake, step.guard) = (code!(_), code!(@holds => if #has_failed || !#holds));
+                let is_return = code!(::core::matches!(wake, pavane_core::Wake::Returned { .. }));
+                step.wake = code!(_);
+                step.guard = code!(@holds => if !#is_return && (#has_failed || !#holds));
             }
         }
         let inner_regions = &self.part.vertices[state].regions

@@ -31,6 +31,8 @@ pub(super) struct Child {
     pub branch: u8,
     /// False for a keyed instance, which outlives its callers.
     pub is_owned: bool,
+    /// Whether its return begins a step of the caller, as that of a keyed instance does once it has blocked.
+    pub is_return_new_step: bool,
 }
 
 /// The state of an entry that most frames do not have.

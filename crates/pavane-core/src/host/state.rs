@@ -220,6 +220,7 @@ impl Host {
                     handle: find_handle(&id)?,
                     branch,
                     is_owned,
+                    is_return_new_step: !is_owned,
                 })
             };
             let parents = links.parents.iter().filter_map(find_handle).collect();

@@ -18,6 +18,11 @@ pub(super) enum Task {
     Continue(Handle),
     /// The start of a `par` block after another one, which may have made a `scope` around both fail.
     StartLaterBlock(Handle),
+    /// Follows the first step of the keyed instance `child`. If `parent` still waits for it, it has blocked.
+    BlockCaller {
+        parent: Handle,
+        child: Handle,
+    },
     /// `result` is `None` if the child was abandoned.
     Return {
         parent: Handle,
@@ -178,6 +183,7 @@ impl Host {
     fn run_task(&mut self, surroundings: &mut Surroundings, task: Task) -> io::Result<()> {
         let (Task::Continue(handle)
         | Task::StartLaterBlock(handle)
+        | Task::BlockCaller { parent: handle, .. }
         | Task::Return { parent: handle, .. }) = task;
         let Some(slot) = self.entries.resolve_handle(handle) else {
             return Ok(());
@@ -188,24 +194,41 @@ impl Host {
                 Some(caller) => return self.resume_frame(surroundings, caller, Wake::Condition),
                 None => Wake::Continue,
             },
+            Task::BlockCaller { child, .. } => {
+                for listed in &mut self.entries.slots[slot].children {
+                    listed.is_return_new_step |= listed.handle == *child;
+                }
+                return Ok(());
+            }
             Task::Return { child, result, .. } => {
                 let children = &mut self.entries.slots[slot].children;
                 let Some(index) = children.iter().position(|listed| listed.handle == *child) else {
                     return Ok(());
                 };
-                let Child {
-                    branch, is_owned, ..
-                } = children.remove(index);
-                // The step began in another instance, so no scope around the caller has been tested.
-                if !is_owned && let Some(caller) = self.find_failed_scope(surroundings, slot) {
-                    return self.resume_frame(surroundings, caller, Wake::Condition);
+                let child @ Child { branch, .. } = children.remove(index);
+                let wake = (result.as_deref())
+                    .map_or(Wake::Abandon, |payload| Wake::Returned { branch, payload });
+                if child.is_return_new_step {
+                    return self.resume_keyed_caller(surroundings, slot, wake);
                 }
-                result
-                    .as_deref()
-                    .map_or(Wake::Abandon, |payload| Wake::Returned { branch, payload })
+                wake
             }
         };
         self.resume_frame(surroundings, slot, wake)
+    }
+
+    /// The step began in another instance, so no scope around the caller at `slot` has been tested.
+    fn resume_keyed_caller(
+        &mut self,
+        surroundings: &mut Surroundings,
+        slot: usize,
+        wake: Wake,
+    ) -> io::Result<()> {
+        if let Some(caller) = self.find_failed_scope(surroundings, slot) {
+            return self.resume_frame(surroundings, caller, Wake::Condition);
+        }
+        let wake = self.cancel_interrupted_children(surroundings, slot, wake);
+        self.run_frame(surroundings, slot, wake)
     }
 
     #[inline]
@@ -215,7 +238,7 @@ impl Host {
         slot: usize,
         mut wake: Wake,
     ) -> io::Result<()> {
-        if !self.entries.slots[slot].children.is_empty() {
+        if !self.entries.slots[slot].children.is_empty() && !matches!(wake, Wake::Returned { .. }) {
             wake = self.cancel_interrupted_children(surroundings, slot, wake);
         }
         self.run_frame(surroundings, slot, wake)
@@ -366,19 +389,24 @@ impl Host {
                     child.add_lineage(&step.frame.create_child(&step.calls));
                     self.services.channels.windows.add_child(step.id, id);
                 }
-                self.link_child(slot, child_slot, branch, true);
+                self.link_child(slot, child_slot, branch, true, false);
                 self.queue_call(child_slot, *call_count);
                 *call_count += 1;
             }
             Effect::CallKeyed { part, frame, key } => {
-                let child_slot = self.entries.find_keyed_slot(&key).unwrap_or_else(|| {
+                let running_slot = self.entries.find_keyed_slot(&key);
+                let child_slot = running_slot.unwrap_or_else(|| {
                     let mut child = self.create_root_entry(part, frame, true);
                     child.get_extras().key = Some(key);
                     let child_slot = self.entries.insert(child);
+                    self.tasks.push_front(Task::BlockCaller {
+                        parent: self.entries.get_handle(slot),
+                        child: self.entries.get_handle(child_slot),
+                    });
                     self.queue_call(child_slot, 0);
                     child_slot
                 });
-                self.link_child(slot, child_slot, 0, false);
+                self.link_child(slot, child_slot, 0, false, running_slot.is_some());
                 self.store_frame(surroundings, child_slot);
             }
             Effect::Spawn { part, frame } => {
@@ -403,7 +431,14 @@ impl Host {
         }
     }
 
-    fn link_child(&mut self, slot: usize, child_slot: usize, branch: u8, is_owned: bool) {
+    fn link_child(
+        &mut self,
+        slot: usize,
+        child_slot: usize,
+        branch: u8,
+        is_owned: bool,
+        is_return_new_step: bool,
+    ) {
         let (parent, handle) = (
             self.entries.get_handle(slot),
             self.entries.get_handle(child_slot),
@@ -412,6 +447,7 @@ impl Host {
             handle,
             branch,
             is_owned,
+            is_return_new_step,
         });
         self.entries.slots[child_slot].parents.push(parent);
     }

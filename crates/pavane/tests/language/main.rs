@@ -39,6 +39,7 @@ mod responders;
 mod results;
 mod retransmission;
 mod scheduling;
+mod scoped_calls;
 mod statements;
 mod stored_keys;
 mod suspensions;

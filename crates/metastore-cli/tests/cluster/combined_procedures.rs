@@ -245,31 +245,44 @@ fn verify_copied_directories(is_copy_complete: bool) {
 #[test]
 fn backup_of_a_shared_directory_fails_without_the_logs_of_readdressed_machines() {
     let machines = Machines::create();
-    let run_init = |shard_port: u16| {
+    let run_init = |shard_setting: &str| {
         let mut topology =
             "group = [{ kind = 'shard', replicas = 3 }, { kind = 'sequencer', replicas = 3 }, \
                             { kind = 'gateway' }]\n"
                 .to_owned();
         for number in 1..=6 {
-            let (kinds, port) = match number {
-                ..=3 => ("'shard'", shard_port),
-                _ => ("'sequencer', 'gateway'", 7000),
+            let (kinds, setting) = match number {
+                ..=3 => ("'shard'", shard_setting),
+                _ => ("'sequencer', 'gateway'", ""),
             };
             topology += &format!(
-                "[[machine]]\nname = 'm{number}'\nhost = '127.0.61.{number}'\nkinds = [{kinds}]\nfirst_port = {port}\n"
+                "[[machine]]\nname = 'm{number}'\nhost = '127.0.0.{number}'\nkinds = [{kinds}]\n{setting}\n"
             );
         }
         expect_success(machines.run_init(&topology));
     };
-    run_init(7000);
+    let expect_refused_backup = |name| {
+        let arguments = format!("backup {}", machines.get_path(name).display());
+        machines.expect_refusal(OPERATOR, &arguments, "`shard-0-0` is missing");
+    };
+    run_init("");
     machines.run_pavane(OPERATOR, "up");
     machines.commit_keys(10);
+    let addresses = machines.get_fields("http_address");
     machines.run_pavane(OPERATOR, "down");
-    run_init(7100);
+    // The gateway's port is reserved for this cluster, and is free on the hosts of the shard.
+    let gateway_address = addresses["gateway-0"].as_str().unwrap();
+    let (_, port) = gateway_address.rsplit_once(':').unwrap();
+    run_init(&format!("first_port = {port}"));
     for index in 0..3 {
         fs::remove_dir_all(machines.get_path(&format!("{OPERATOR}/nodes/shard-0-{index}")))
             .unwrap();
     }
-    let arguments = format!("backup {}", machines.get_path("backup").display());
-    machines.expect_refusal(OPERATOR, &arguments, "`shard-0-0` is missing");
+    expect_refused_backup("backup-before-start");
+    // The start creates directories without a log, and writes no progress record.
+    for number in 1..=6 {
+        machines.run_pavane(OPERATOR, &format!("up --machine m{number}"));
+    }
+    machines.run_pavane(OPERATOR, "down");
+    expect_refused_backup("backup-after-start");
 }

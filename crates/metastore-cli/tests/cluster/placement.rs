@@ -198,6 +198,7 @@ impl Drop for Machines {
         for number in 1..=9 {
             _ = self.create_command(&format!("m{number}"), "down").output();
         }
+        _ = self.create_command(OPERATOR, "down").output();
     }
 }
 

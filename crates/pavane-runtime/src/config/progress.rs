@@ -58,6 +58,20 @@ struct ProgressRecord {
     end_offset: u64,
 }
 
+impl ProgressRecord {
+    /// Returns whether `node` has received a new address since this record, and has kept its directory.
+    /// In release 0.4.0, which wrote version 1, the manifest does not distinguish that from a move.
+    fn precedes_address_change(&self, node: &NodeEntry) -> bool {
+        let min_generation = node.min_data_generation.max(node.data_move_generation);
+        self.version > 1 && (min_generation..node.generation).contains(&self.generation)
+    }
+
+    /// Returns whether this record describes the directory of the current generation of `node`.
+    fn applies_to(&self, node: &NodeEntry) -> bool {
+        self.generation == node.generation || self.precedes_address_change(node)
+    }
+}
+
 /// Identifies the record at `path` and the symbolic link to it. `cp` overwrites a regular file in
 /// place, which keeps its id, but it replaces a link.
 fn read_record_id(path: &Path, version: u32) -> u64 {
@@ -380,14 +394,20 @@ impl ClusterDirectory {
     /// Returns whether `node` has synced a log here, which may be missing, and has not left it behind since.
     pub fn has_recorded_log(&self, node: &NodeEntry, cluster_id: ClusterId) -> bool {
         Progress::load(self, node, cluster_id).is_ok_and(|progress| {
-            (progress.record.iter()).any(|(_, record)| record.generation >= node.generation)
+            (progress.record.iter()).any(|(_, record)| {
+                record.generation >= node.generation || record.precedes_address_change(node)
+            })
         })
     }
 
-    /// Returns whether the current generation of `node` has written its record here, so that it is no copy.
+    /// Returns whether `node` has written its record here, so that it is no copy, and has not left it behind since.
     pub fn has_original_record(&self, node: &NodeEntry, cluster_id: ClusterId) -> bool {
-        Progress::load(self, node, cluster_id)
-            .is_ok_and(|progress| progress.hash_record().is_some())
+        Progress::load(self, node, cluster_id).is_ok_and(|progress| {
+            (progress.record.iter()).any(|(path, record)| {
+                record.applies_to(node)
+                    && record.record_file_id == read_record_id(path, record.version)
+            })
+        })
     }
 
     /// Returns whether the record of the stopped `node` shows that `log_path`, a copy of its directory, lacks
@@ -410,7 +430,7 @@ impl ClusterDirectory {
         !progress.lacks_lineage()
             && restore.is_none_or(|restore| restore.time_ms <= marker.restore_time_ms)
             && (progress.record.iter())
-                .any(|(_, record)| record.generation == node.generation && is_behind(record))
+                .any(|(_, record)| record.applies_to(node) && is_behind(record))
     }
 }
 
@@ -438,8 +458,46 @@ mod tests {
             .unwrap();
         assert!(directory.has_recorded_log(&node, manifest.cluster_id));
         // That release records no `min_data_generation`.
+        progress
+            .update_record(false, |record| record.version = 1)
+            .unwrap();
         node.generation += 1;
         assert!(!directory.has_recorded_log(&node, manifest.cluster_id));
+    }
+
+    #[test]
+    fn record_applies_after_a_change_of_address_but_not_after_a_move() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary.path());
+        let topology = Topology::parse("[[group]]\nkind = 'a'", "a.toml".as_ref());
+        let manifest = directory.apply_topology(&topology.unwrap()).unwrap();
+        let (original, cluster_id) = (&manifest.nodes[0], manifest.cluster_id);
+        let mut progress = Progress::load(&directory, original, cluster_id).unwrap();
+        progress
+            .begin_recording(100, RestoreTimes::default())
+            .unwrap();
+        progress.mark_outdated().unwrap();
+        let marker = StorageMarker {
+            cluster_id,
+            restore_time_ms: 0,
+            start_stamp: None,
+            has_voted: true,
+            max_start_time_ms: 0,
+        };
+        let [mut readdressed, mut moved, mut moved_with_data] = [(); 3].map(|()| original.clone());
+        readdressed.generation += 1;
+        moved.record_empty_start(original);
+        moved_with_data.record_data_move(original, false);
+        for (node, expected) in [
+            (readdressed, true),
+            (moved, false),
+            (moved_with_data, false),
+        ] {
+            let path = directory.get_node_directory(&node.name);
+            assert_eq!(directory.has_recorded_log(&node, cluster_id), expected);
+            assert_eq!(directory.has_original_record(&node, cluster_id), expected);
+            assert_eq!(directory.has_outdated_log(&node, &marker, &path), expected);
+        }
     }
 
     #[test]

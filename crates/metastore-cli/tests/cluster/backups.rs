@@ -378,3 +378,39 @@ fn backup_syncs_the_logs_that_it_has_copied_before_it_is_complete() {
     expect_success(continue_command(backup));
     assert!(!is_complete);
 }
+
+#[test]
+fn interrupted_restore_is_repeatable_with_a_stale_manifest() {
+    let cluster = Cluster::create_empty();
+    let get_path = |name| cluster.get_directory().join(name);
+    let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }]\n\
+                    machine = [{ name = 'a', host = '127.0.0.1' }, { name = 'b', host = '127.0.0.2' }]";
+    cluster.apply_topology(topology.parse().unwrap());
+    let stale_manifest = fs::read(get_path("cluster.json")).unwrap();
+    let source = cluster.list_nodes("machine", |node| node["kind"] == "gateway");
+    let destination = if source == ["a"] { "b" } else { "a" };
+    cluster.run_pavane(&["move", "gateway-0", "--to", destination]);
+    wait_until(|| {
+        let record = fs::read(get_path("nodes/shard-0-0/placement")).unwrap_or_default();
+        String::from_utf8_lossy(&record).contains("gateway-0")
+    });
+    cluster.run_pavane(&["down"]);
+    // A move that runs in another directory is recorded only in the directories of the nodes.
+    fs::write(get_path("cluster.json"), stale_manifest).unwrap();
+    let backup_path = get_path("backup");
+    let backup_path = backup_path.to_str().unwrap();
+    cluster.run_pavane(&["backup", backup_path]);
+
+    let arguments = ["restore", backup_path];
+    let mut restore = run_until_call(&cluster, &arguments, "rename */nodes/shard-0-0/restoring/*");
+    restore.kill().unwrap();
+    restore.wait().unwrap();
+    // On a machine with one node, no other directory has recorded the move.
+    for name in ["nodes/sequencer-0-0", "nodes/gateway-0"] {
+        fs::remove_dir_all(get_path(name)).unwrap();
+    }
+    cluster.run_pavane(&arguments);
+    cluster.run_pavane(&["up"]);
+    let machines = cluster.list_nodes("machine", |node| node["kind"] == "gateway");
+    assert_eq!(machines, [destination]);
+}

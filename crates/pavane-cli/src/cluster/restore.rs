@@ -240,6 +240,21 @@ fn stage_installed_directories(
     Ok(names)
 }
 
+/// Adds the placement of the backup's manifest `saved` to `cluster.json`, or creates that file. The directories that a restore
+/// replaces may hold the only record of a move, without which its repetition would refuse the backup.
+fn save_restored_placement(cluster: &Cluster, saved: &Manifest) -> Result<()> {
+    let directory = &cluster.directory;
+    if !directory.get_manifest_path().exists() {
+        return Ok(directory.save_manifest(&cluster.manifest)?);
+    }
+    // `cluster.manifest` may also have moves from after the backup, which the restore discards.
+    let mut stored = directory.load_manifest()?;
+    if (stored.merge_placement(&saved.get_placement())).is_ok_and(|indices| !indices.is_empty()) {
+        directory.save_manifest(&stored)?;
+    }
+    Ok(())
+}
+
 /// Lists the nodes that start in the directory of `cluster`, including those that have no file left in it.
 fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
     let Cluster {
@@ -327,7 +342,7 @@ impl OfflineArguments {
         let written_names = saved_manifest.bootstrapped_groups.clone();
         let cluster = Cluster {
             manifest: find_current_manifest(&directory, &saved_manifest, &index)?
-                .unwrap_or(saved_manifest),
+                .unwrap_or_else(|| saved_manifest.clone()),
             directory,
         };
 
@@ -346,9 +361,7 @@ impl OfflineArguments {
             fs::rename(staging.get_root().join(name), root.join(name))
                 .with_context(|| format!("cannot create {}", root.join(name).display()))?;
         }
-        if !cluster.directory.get_manifest_path().exists() {
-            cluster.directory.save_manifest(&cluster.manifest)?;
-        }
+        save_restored_placement(&cluster, &saved_manifest)?;
         let replaced_name = format!("{REPLACED_PREFIX}{time_ms}");
         let kept_path = root.join(&replaced_name);
         let mut linked_paths: Vec<PathBuf> = Vec::new();

@@ -8,7 +8,7 @@ use std::path::Path;
 use crate::backups::{continue_command, run_until_call};
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
 use crate::processes::expect_failure;
-use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success};
+use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success, wait_until};
 
 /// Returns the directory of another build with the same behaviour.
 pub(crate) fn create_build(cluster: &Cluster, name: &str) -> String {
@@ -53,6 +53,83 @@ fn rollback_installs_the_last_build_that_served_on_separately_started_machines()
     deploy_build("latest", &["m1"]);
     cluster.run_pavane(&["rollback"]);
     assert!(is_installed(&cluster, "working"));
+}
+
+fn is_previous_build(cluster: &Cluster, name: &str) -> bool {
+    let bytes = fs::read(cluster.get_directory().join("bin.previous/shard")).unwrap();
+    bytes.ends_with(name.as_bytes())
+}
+
+/// Lets the stopped `cluster` serve with the executables in `build`, and stops it again.
+fn roll_out_build(cluster: &Cluster, build: &str) {
+    cluster.run_pavane(&["init", "--executables", build]);
+    wait_until(|| {
+        cluster.run_pavane(&["up"]);
+        cluster.get_directory().join("bin/.deployed").exists()
+    });
+    cluster.run_pavane(&["down"]);
+}
+
+fn kill_before_call(cluster: &Cluster, arguments: &[&str], pattern: &str) {
+    let mut command = run_until_call(cluster, arguments, pattern);
+    command.kill().unwrap();
+    command.wait().unwrap();
+}
+
+/// The steps with which an installation replaces a build that has served.
+const INSTALLATION_CALLS: [&str; 4] = [
+    "rename */bin.new",
+    "rename */bin.previous",
+    "rename */bin",
+    "rename */bin.pending",
+];
+
+#[test]
+fn repetition_of_an_interrupted_rollback_installs_the_previous_build() {
+    let cluster = Cluster::start("single");
+    cluster.run_pavane(&["down"]);
+    let builds = ["working", "faulty"].map(|name| create_build(&cluster, name));
+    for pattern in INSTALLATION_CALLS {
+        for build in &builds {
+            roll_out_build(&cluster, build);
+        }
+        kill_before_call(&cluster, &["rollback"], pattern);
+        cluster.run_pavane(&["rollback"]);
+        assert!(is_installed(&cluster, "working"), "{pattern}");
+        assert!(is_previous_build(&cluster, "faulty"), "{pattern}");
+    }
+}
+
+#[test]
+fn second_rollback_reverts_the_first_only_after_a_start_and_keeps_both_builds() {
+    let cluster = Cluster::start("single");
+    cluster.run_pavane(&["down"]);
+    for name in ["working", "faulty"] {
+        roll_out_build(&cluster, &create_build(&cluster, name));
+    }
+    for _ in 0..2 {
+        cluster.run_pavane(&["rollback"]);
+        assert!(is_installed(&cluster, "working") && is_previous_build(&cluster, "faulty"));
+    }
+    cluster.run_pavane(&["start", "gateway-0"]);
+    cluster.run_pavane(&["rollback"]);
+    assert!(is_installed(&cluster, "faulty") && is_previous_build(&cluster, "working"));
+}
+
+#[test]
+fn next_command_completes_an_interrupted_deployment() {
+    let cluster = Cluster::start("single");
+    cluster.run_pavane(&["down"]);
+    let [first, second] = ["first", "second"].map(|name| create_build(&cluster, name));
+    let backup_path = cluster.get_directory().join("backup");
+    for arguments in [&["backup", backup_path.to_str().unwrap()][..], &["up"]] {
+        roll_out_build(&cluster, &first);
+        let init_arguments = ["init", "--executables", &second];
+        kill_before_call(&cluster, &init_arguments, "rename */bin.pending");
+        cluster.run_pavane(arguments);
+        assert!(is_installed(&cluster, "second") && is_previous_build(&cluster, "first"));
+    }
+    assert!(backup_path.join("bin/shard").exists());
 }
 
 #[test]

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, NodeEntry, StorageMarker};
 use serde::{Deserialize, Serialize};
 
+use super::build_directories::BuildDirectories;
 use super::directory_copy::{Checksums, DirectoryCopy};
 use super::signal::RunningNode;
 use super::status::{NodeReport, StatusClient};
@@ -195,6 +196,7 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
     let root = cluster.directory.get_root();
     let _lock = lock_directory(root)?;
     cluster.directory.verify_no_pending_restore()?;
+    BuildDirectories::new(root).complete_installation()?;
     let verify_other_nodes = || match find_other_running_node(cluster)? {
         Some(node) => bail!(
             "node `{}` runs outside {}. Copies from different times do not fit together, so pause or stop \

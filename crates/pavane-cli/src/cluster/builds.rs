@@ -10,15 +10,13 @@ use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{BuildDescription, StorageConflict};
 use rustix::io::Errno;
 
+use super::build_directories::{BuildDirectories, DEPLOYED_MARKER};
 use super::status::is_started_from_directory;
 use super::survey::Survey;
 use super::{Cluster, summarize_items};
-use crate::files::{lock_directory, read_bytes, save_file, sync_path};
+use crate::files::{lock_directory, read_bytes, save_file};
 use crate::legacy_build::verify_legacy_upgrade;
 use crate::output::print_line;
-
-/// The file beside the executables that holds their hashes once a rollout of them has completed.
-const DEPLOYED_MARKER: &str = ".deployed";
 
 /// The executables in one directory.
 pub struct Build {
@@ -174,9 +172,11 @@ impl Build {
     }
 
     /// Copies this build to `bin/`, and returns whether it differed. The caller locks the directory.
-    pub fn install(&self, cluster: &Cluster) -> Result<bool> {
-        let [current, previous, staged] =
-            ["bin", "bin.previous", "bin.new"].map(|name| cluster.directory.get_root().join(name));
+    pub fn install(&self, cluster: &Cluster, is_rollback: bool) -> Result<bool> {
+        let directories = BuildDirectories::new(cluster.directory.get_root());
+        let BuildDirectories {
+            current, staged, ..
+        } = &directories;
         let mut is_changed = false;
         for kind in &self.kinds {
             is_changed |=
@@ -185,6 +185,7 @@ impl Build {
         if !is_changed {
             return Ok(false);
         }
+        directories.remove_staged_files()?;
         for kind in &self.kinds {
             save_file(
                 &staged.join(kind),
@@ -194,23 +195,7 @@ impl Build {
         }
         // On several machines, the nodes may have begun to serve after `up` had returned.
         cluster.inspect_build().mark_if_served(cluster)?;
-        // A build whose rollout never completed does not displace one that has served.
-        let has_served = |directory: &Path| directory.join(DEPLOYED_MARKER).exists();
-        let keeps_previous = has_served(&previous) && !has_served(&current);
-        let replace_directory = || {
-            if current.exists() {
-                let discarded = if keeps_previous { &current } else { &previous };
-                if discarded.exists() {
-                    fs::remove_dir_all(discarded)?;
-                }
-                if !keeps_previous {
-                    fs::rename(&current, &previous)?;
-                }
-            }
-            fs::rename(&staged, &current)
-        };
-        replace_directory().with_context(|| format!("cannot replace {}", current.display()))?;
-        sync_path(cluster.directory.get_root())?;
+        directories.commit_installation(is_rollback)?;
         Ok(true)
     }
 }
@@ -219,12 +204,23 @@ impl Build {
 pub fn roll_back_build(mut cluster: Cluster) -> Result<()> {
     let root = cluster.directory.get_root().to_owned();
     let _lock = lock_directory(&root)?;
-    let previous = Build::inspect(&root.join("bin.previous"), cluster.list_kinds());
+    let directories = BuildDirectories::new(&root);
+    directories.complete_installation()?;
+    let previous = Build::inspect(&directories.previous, cluster.list_kinds());
     ensure!(
         previous.directory.exists(),
         "{} has no previous build",
         root.display()
     );
+    // A service manager starts nodes without `BuildDirectories::record_start`.
+    let has_served = |node: &NodeEntry| {
+        (cluster.directory).has_served(&node.name, &directories.current.join(&node.kind))
+    };
+    if directories.has_unstarted_rollback() && !cluster.manifest.nodes.iter().any(has_served) {
+        return print_line(
+            "The previous build is already installed; roll it out with `pavane cluster restart`, or `up` if the nodes are stopped",
+        );
+    }
     ensure!(
         !previous.descriptions.is_empty() || cluster.inspect_build().descriptions.is_empty(),
         "the build in {} is from an earlier release of Pavane, which cannot read this directory",
@@ -232,7 +228,7 @@ pub fn roll_back_build(mut cluster: Cluster) -> Result<()> {
     );
     let survey = Survey::run(&mut cluster)?;
     previous.verify_compatibility(&cluster, &survey)?;
-    previous.install(&cluster)?;
+    previous.install(&cluster, true)?;
     print_line(
         "Installed the previous build; roll it out with `pavane cluster restart`, or `up` if the nodes are stopped",
     )

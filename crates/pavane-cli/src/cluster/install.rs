@@ -7,6 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
 
+use super::build_directories::BuildDirectories;
 use super::builds::Build;
 use super::status::is_started_from_directory;
 use super::survey::Survey;
@@ -113,6 +114,7 @@ impl InstallArguments {
 
         create_private_directory(root)?;
         let _lock = lock_directory(root)?;
+        BuildDirectories::new(root).complete_installation()?;
         let mut previous = Cluster::find(&directory)?;
         let survey = previous.as_mut().map(survey_stored_cluster).transpose()?;
         let previous_manifest = previous.as_ref().map(|cluster| &cluster.manifest);
@@ -166,7 +168,7 @@ impl InstallArguments {
             manifest,
         };
         if source_directory.is_some() {
-            needs_restart |= build.install(&cluster)?;
+            needs_restart |= build.install(&cluster, false)?;
         }
         let is_running = |node| matches!(cluster.find_process(node), Ok(Some(_)));
         if needs_restart && cluster.manifest.nodes.iter().any(is_running) {

@@ -1,6 +1,7 @@
 //! `pavane cluster`: runs each node as a process of its own.
 
 mod backup;
+mod build_directories;
 mod builds;
 mod certificates;
 mod directory_copy;
@@ -383,6 +384,9 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
     owner::verify_user(&command)?;
     raise_file_limit()?;
     process::hide_inherited_descriptors().context("cannot inspect /proc/self/fd")?;
+    if let Some(DirectoryArgument { data_dir }) = owner::find_changed_directory(&command) {
+        build_directories::complete_interrupted_installation(data_dir)?;
+    }
     match command {
         ClusterCommand::Up {
             directory,

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use super::{ClusterCommand, DirectoryArgument};
 
 /// Returns the data directory of `command`, if that creates files in it or starts nodes.
-fn find_changed_directory(command: &ClusterCommand) -> Option<&DirectoryArgument> {
+pub fn find_changed_directory(command: &ClusterCommand) -> Option<&DirectoryArgument> {
     use ClusterCommand::*;
     match command {
         Up { directory, .. }

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::NodeEntry;
 use rustix::process::{Resource, getrlimit};
 
+use super::build_directories::BuildDirectories;
 use super::process::spawn_process;
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::survey::Survey;
@@ -176,6 +177,9 @@ pub fn spawn_nodes<'a>(cluster: &Cluster, nodes: &[&'a NodeEntry]) -> Result<Vec
                 stopped_nodes.push(*node);
             }
         }
+    }
+    if !stopped_nodes.is_empty() {
+        BuildDirectories::new(cluster.directory.get_root()).record_start()?;
     }
     stopped_nodes
         .into_iter()

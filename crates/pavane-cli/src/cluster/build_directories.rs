@@ -1,0 +1,121 @@
+//! Replaces `bin/` and `bin.previous/` so that the next command can complete an interrupted installation.
+//!
+//! The rename of `bin.new/` to `bin.pending/` commits an installation. Only `bin.new/` is ever incomplete.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+use crate::files::{lock_directory, save_file, sync_path};
+
+/// The file beside the executables that holds their hashes once a rollout of them has completed.
+pub const DEPLOYED_MARKER: &str = ".deployed";
+/// Exists beside executables that `rollback` has installed.
+const REINSTALLED_MARKER: &str = ".reinstalled";
+/// Exists beside [`REINSTALLED_MARKER`] until a command starts a node.
+const UNSTARTED_MARKER: &str = ".unstarted";
+
+/// The directories of executables in one data directory, which the caller locks.
+pub struct BuildDirectories {
+    root: PathBuf,
+    pub current: PathBuf,
+    pub previous: PathBuf,
+    /// Holds a build while it is written or deleted.
+    pub staged: PathBuf,
+    /// Holds a committed build until it replaces `current`.
+    pending: PathBuf,
+}
+
+impl BuildDirectories {
+    pub fn new(root: &Path) -> Self {
+        Self {
+            root: root.to_owned(),
+            current: root.join("bin"),
+            previous: root.join("bin.previous"),
+            staged: root.join("bin.new"),
+            pending: root.join("bin.pending"),
+        }
+    }
+
+    pub fn remove_staged_files(&self) -> Result<()> {
+        match fs::remove_dir_all(&self.staged) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot remove {}", self.staged.display())),
+        }
+    }
+
+    /// Installs the synced executables in `staged`.
+    pub fn commit_installation(&self, is_rollback: bool) -> Result<()> {
+        if is_rollback {
+            for name in [REINSTALLED_MARKER, UNSTARTED_MARKER] {
+                save_file(&self.staged.join(name), &[], 0o644)?;
+            }
+        }
+        fs::rename(&self.staged, &self.pending)
+            .with_context(|| format!("cannot create {}", self.pending.display()))?;
+        self.complete_installation()
+    }
+
+    /// Moves the committed build, if there is one, to `current`. It can be repeated after any step.
+    pub fn complete_installation(&self) -> Result<()> {
+        let Self {
+            root,
+            current,
+            previous,
+            staged,
+            pending,
+        } = self;
+        if !pending.exists() {
+            return Ok(());
+        }
+        sync_path(root)?;
+        // A build whose rollout never completed does not displace one that has served. One that an earlier
+        // rollback has installed may have served before, so a further rollback keeps it.
+        let has_served = |directory: &Path| directory.join(DEPLOYED_MARKER).exists();
+        let is_reinstalled = |directory: &Path| directory.join(REINSTALLED_MARKER).exists();
+        let reverts_rollback = is_reinstalled(current) && is_reinstalled(pending);
+        let keeps_previous = has_served(previous) && !has_served(current) && !reverts_rollback;
+        let replace_directory = || -> Result<()> {
+            if current.exists() {
+                self.remove_staged_files()?;
+                let discarded = if keeps_previous { current } else { previous };
+                if discarded.exists() {
+                    fs::rename(discarded, staged)?;
+                }
+                if !keeps_previous {
+                    fs::rename(current, previous)?;
+                }
+            }
+            Ok(fs::rename(pending, current)?)
+        };
+        replace_directory().with_context(|| format!("cannot replace {}", current.display()))?;
+        sync_path(root)?;
+        self.remove_staged_files()
+    }
+
+    /// Returns whether `rollback` has installed `current`, and no command has started a node since.
+    pub fn has_unstarted_rollback(&self) -> bool {
+        self.current.join(UNSTARTED_MARKER).exists()
+    }
+
+    /// Records that a node starts with the executables in `current`.
+    pub fn record_start(&self) -> Result<()> {
+        if !self.has_unstarted_rollback() {
+            return Ok(());
+        }
+        let path = self.current.join(UNSTARTED_MARKER);
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        sync_path(&self.current)
+    }
+}
+
+/// Completes a committed installation in `root`. It locks `root` only if there is one.
+pub fn complete_interrupted_installation(root: &Path) -> Result<()> {
+    let directories = BuildDirectories::new(root);
+    if !directories.pending.exists() {
+        return Ok(());
+    }
+    let _lock = lock_directory(root)?;
+    directories.complete_installation()
+}

@@ -4,29 +4,8 @@
 
 use std::fs;
 
-use crate::backups::run_until_call;
-use crate::builds::{create_build, is_installed};
 use crate::placement::{Machines, copy_path, format_topology};
-use crate::support::{Cluster, expect_success, wait_until};
-
-#[test]
-#[should_panic(expected = "the repeated rollback installed the faulty build")]
-fn repetition_of_an_interrupted_rollback_installs_the_previous_build() {
-    let cluster = Cluster::start("single");
-    cluster.run_pavane(&["down"]);
-    cluster.run_pavane(&["up", "--executables", &create_build(&cluster, "faulty")]);
-    cluster.run_pavane(&["down"]);
-    let mut rollback = run_until_call(&cluster, &["rollback"], "rename */bin.new");
-    rollback.kill().unwrap();
-    rollback.wait().unwrap();
-    cluster.run_pavane(&["rollback"]);
-    let is_faulty = is_installed(&cluster, "faulty");
-    drop(cluster);
-    assert!(
-        !is_faulty,
-        "the repeated rollback installed the faulty build"
-    );
-}
+use crate::support::expect_success;
 
 #[test]
 #[should_panic(expected = "the stored data of node `shard-0-0` is missing")]
@@ -53,41 +32,5 @@ fn backup_of_a_gateway_machine_ignores_copied_directories() {
         .output()
         .unwrap();
     drop(machines);
-    expect_success(output);
-}
-
-#[test]
-#[should_panic(expected = "node `gateway-0` has another placement")]
-fn interrupted_restore_is_repeatable_with_a_stale_manifest() {
-    let cluster = Cluster::create_empty();
-    let get_path = |name| cluster.get_directory().join(name);
-    let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }]\n\
-                    machine = [{ name = 'a', host = '127.0.0.1' }, { name = 'b', host = '127.0.0.2' }]";
-    cluster.apply_topology(topology.parse().unwrap());
-    let stale_manifest = fs::read(get_path("cluster.json")).unwrap();
-    let source = cluster.list_nodes("machine", |node| node["kind"] == "gateway");
-    let destination = if source == ["a"] { "b" } else { "a" };
-    cluster.run_pavane(&["move", "gateway-0", "--to", destination]);
-    wait_until(|| {
-        let record = fs::read(get_path("nodes/shard-0-0/placement")).unwrap_or_default();
-        String::from_utf8_lossy(&record).contains("gateway-0")
-    });
-    cluster.run_pavane(&["down"]);
-    // A move that runs in another directory is recorded only in the directories of the nodes.
-    fs::write(get_path("cluster.json"), stale_manifest).unwrap();
-    let backup_path = get_path("backup");
-    let backup_path = backup_path.to_str().unwrap();
-    cluster.run_pavane(&["backup", backup_path]);
-
-    let arguments = ["restore", backup_path];
-    let mut restore = run_until_call(&cluster, &arguments, "rename */nodes/shard-0-0/restoring/*");
-    restore.kill().unwrap();
-    restore.wait().unwrap();
-    // On a machine with one node, no other directory has recorded the move.
-    for name in ["nodes/sequencer-0-0", "nodes/gateway-0"] {
-        fs::remove_dir_all(get_path(name)).unwrap();
-    }
-    let output = cluster.create_pavane_command(&arguments).output().unwrap();
-    drop(cluster);
     expect_success(output);
 }

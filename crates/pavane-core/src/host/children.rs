@@ -43,30 +43,34 @@ impl Host {
 
     /// Clears the children of the frame at `slot`. A keyed one outlives it, and must forget this caller.
     fn unlink_children(&mut self, slot: usize) {
-        let entries = &mut self.entries;
-        for child in std::mem::take(&mut entries.slots[slot].children) {
-            let Some(slot) = entries
-                .resolve_handle(child.handle)
-                .filter(|_| !child.is_owned)
-            else {
+        for child in std::mem::take(&mut self.entries.slots[slot].children) {
+            let slot = self.entries.resolve_handle(child.handle);
+            let Some(slot) = slot.filter(|_| !child.is_owned) else {
                 continue;
             };
-            let entry = &mut entries.slots[slot];
+            let entry = &mut self.entries.slots[slot];
             entry.get_extras().unlinked_count += 1;
-            if entry.get_extras().unlinked_count * UNLINKED_DIVISOR < entry.parents.len() {
-                continue;
+            if entry.get_extras().unlinked_count * UNLINKED_DIVISOR >= entry.parents.len() {
+                self.remove_former_callers(slot);
             }
-            entry.get_extras().unlinked_count = 0;
-            let (mut parents, mut linked_slots) =
-                (std::mem::take(&mut entry.parents), BTreeSet::new());
-            parents.retain(|&mut parent| {
-                entries.resolve_handle(parent).is_some_and(|slot| {
-                    let mut children = entries.slots[slot].children.iter();
-                    children.any(|other| other.handle == child.handle) && linked_slots.insert(slot)
-                })
-            });
-            entries.slots[slot].parents = parents;
         }
+    }
+
+    /// Keeps only the last call of each frame that still waits for the keyed instance at `slot`.
+    pub(super) fn remove_former_callers(&mut self, slot: usize) {
+        let (handle, entries) = (self.entries.get_handle(slot), &mut self.entries);
+        let entry = &mut entries.slots[slot];
+        entry.get_extras().unlinked_count = 0;
+        let (mut parents, mut linked_slots) = (std::mem::take(&mut entry.parents), BTreeSet::new());
+        parents.reverse();
+        parents.retain(|&mut parent| {
+            entries.resolve_handle(parent).is_some_and(|slot| {
+                let mut children = entries.slots[slot].children.iter();
+                children.any(|child| child.handle == handle) && linked_slots.insert(slot)
+            })
+        });
+        parents.reverse();
+        entries.slots[slot].parents = parents;
     }
 
     /// Lists the frame at `slot` and the frames that it owns, outermost first.

@@ -61,7 +61,10 @@ pub(super) struct Entry {
     pub keepalive_time: Duration,
     /// The time of the last step, in whole seconds. Only status reports read it.
     pub step_time_seconds: u32,
-    /// The frames that called this one. Only a keyed instance has several.
+    /// Orders the role's durable frames at a `wait` or a keyed call by the time at which they blocked.
+    /// It is 0 for other frames, and in the checker.
+    pub wait_sequence: u64,
+    /// The frames that called this one, in that order. Only a keyed instance has several.
     pub parents: SmallVec<[Handle; 2]>,
     pub children: SmallVec<[Child; 1]>,
     pub extras: Option<Box<Extras>>,
@@ -95,6 +98,7 @@ impl Entry {
             abandon_deadline: Duration::MAX,
             keepalive_time: Duration::MAX,
             step_time_seconds: 0,
+            wait_sequence: 0,
             parents: SmallVec::new(),
             children: SmallVec::new(),
             extras: None,

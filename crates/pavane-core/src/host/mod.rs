@@ -106,6 +106,8 @@ pub(crate) struct Host {
     has_stepped: bool,
     /// Whether any frame has made a call inside a `scope`. Until then, no step inspects its callers.
     has_scoped_calls: bool,
+    /// An upper bound on the `wait_sequence` of all entries.
+    last_wait_sequence: u64,
     pub released: VecDeque<Output>,
     pub suspended: suspension::SuspendedFrames,
     settings: Settings,
@@ -182,6 +184,7 @@ impl Host {
             has_changes: false,
             has_stepped: false,
             has_scoped_calls: false,
+            last_wait_sequence: 0,
             released: VecDeque::new(),
             suspended: Default::default(),
             settings: environment.settings,
@@ -289,8 +292,9 @@ impl Host {
             .into_iter()
             .for_each(|slot| self.store_frame(surroundings, slot));
         // The conditions may read volatile fields that the `on start` procedures rebuild.
-        let slots = self.entries.slots.iter();
-        let handles = Vec::from_iter(slots.map(|(slot, _)| self.entries.get_handle(slot)));
+        let mut slots = Vec::from_iter(self.entries.slots.iter().map(|(slot, _)| slot));
+        slots.sort_by_key(|&slot| self.entries.slots[slot].wait_sequence);
+        let handles = Vec::from_iter(slots.iter().map(|&slot| self.entries.get_handle(slot)));
         self.start_triggers(surroundings);
         for handle in handles {
             if let Some(slot) = self.entries.resolve_handle(handle) {

@@ -6,12 +6,15 @@ use super::{Host, Surroundings};
 use crate::codec::create_error;
 use crate::{FrameId, Lineage, Message, PartId, PartInfo, Wait, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{io, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
 /// Version 1 lacks the lineage after the [`SavedEntry`]. Version 3 omits the mailbox, which has rows of
 /// its own, and the callers of a keyed instance, whose links name it. Version 4 has the deadlines of timeouts
-/// as uptimes, in place of their durations.
-const FRAME_FORMAT_VERSION: u8 = 4;
+/// as uptimes, in place of their durations. Version 5 ends with [`Entry::wait_sequence`].
+const FRAME_FORMAT_VERSION: u8 = 5;
+
+/// The version in which a frame without an [`Entry::wait_sequence`] is stored.
+const UNORDERED_FORMAT_VERSION: u8 = 4;
 
 /// The callers and callees of a frame, by id. Those that have ended are omitted.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -60,7 +63,8 @@ impl SavedEntry {
         }
     }
 
-    /// Like [`Self::new`], without the lists that grow while the frame waits.
+    /// Like [`Self::new`], without the lists that grow while the frame waits. The checker lists the
+    /// callers of a keyed instance, since an [`Entry::wait_sequence`] would distinguish equal states.
     fn new_stored(entries: &Entries, entry: &Entry, is_canonical: bool) -> Self {
         let frame = entry.frame.as_ref().map(|frame| {
             let mut bytes = Vec::new();
@@ -87,7 +91,7 @@ impl SavedEntry {
             wait: entry.wait,
             timeouts,
             mailbox: Vec::new(),
-            links: SavedLinks::new(entries, entry, entry.get_key().is_none()),
+            links: SavedLinks::new(entries, entry, is_canonical || entry.get_key().is_none()),
             key: entry.get_key().cloned(),
             token: entry.token,
             is_triggered,
@@ -115,7 +119,10 @@ impl Host {
                 saved.1 = self.uptime.save_deadline(timeout.deadline);
             }
             let (procedure, lineage) = (entry.part.procedure.name, entry.get_lineage());
-            let bytes = encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage));
+            let bytes = match entry.wait_sequence {
+                0 => encode(&(UNORDERED_FORMAT_VERSION, procedure, saved, lineage)),
+                sequence => encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage, sequence)),
+            };
             (self.stored_frames).insert(&self.entries, slot, bytes, is_canonical);
             self.collector.note_stored_frame(slot);
             self.record_procedure(entry.part);
@@ -141,12 +148,14 @@ impl Host {
         surroundings: &mut Surroundings,
     ) -> io::Result<Vec<usize>> {
         let (mut restored, mut outdated_slots) = (Vec::new(), Vec::new());
+        let mut caller_indices = BTreeMap::new();
         for bytes in self.stored_frames.list_frames() {
             let mut input = bytes.as_slice();
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
-            let (mut saved, lineage): (SavedEntry, _) = match version {
-                1 => (decode(input)?, Lineage::UNKNOWN),
-                2..=FRAME_FORMAT_VERSION => decode(input)?,
+            let ((mut saved, lineage), wait_sequence): ((SavedEntry, _), u64) = match version {
+                1 => ((decode(input)?, Lineage::UNKNOWN), 0),
+                2..=UNORDERED_FORMAT_VERSION => (decode(input)?, 0),
+                FRAME_FORMAT_VERSION => decode(input)?,
                 _ => {
                     return Err(create_error(format!(
                         "stored frame has format version {version}, expected at most {FRAME_FORMAT_VERSION}"
@@ -164,7 +173,8 @@ impl Host {
             }
             (saved.mailbox).extend(self.stored_frames.list_messages(saved.id)?);
             if saved.key.is_some() {
-                saved.links.parents.clear();
+                let calls = saved.links.parents.drain(..).map(|id| (saved.id, id));
+                caller_indices.extend(calls.zip(0..));
             }
             let has_durations = version < 4 && !saved.timeouts.is_empty();
             for (_, deadline_us) in saved.timeouts.iter_mut().filter(|_| !has_durations) {
@@ -176,6 +186,8 @@ impl Host {
                 ))
             })?;
             self.entries.slots[entry.0].add_lineage(&lineage);
+            self.entries.slots[entry.0].wait_sequence = wait_sequence;
+            self.last_wait_sequence = self.last_wait_sequence.max(wait_sequence);
             // The flag is not stored.
             self.entries.slots[entry.0].needs_tombstone = true;
             self.entries.add_pending_call(entry.0);
@@ -183,19 +195,50 @@ impl Host {
             restored.push(entry);
         }
         self.restore_links(&mut restored);
-        for (slot, _) in restored {
-            let (caller, children) = (
-                self.entries.get_handle(slot),
-                &self.entries.slots[slot].children,
-            );
-            let keyed = children.iter().filter(|child| !child.is_owned);
-            for slot in
-                Vec::from_iter(keyed.filter_map(|child| self.entries.resolve_handle(child.handle)))
-            {
-                self.entries.slots[slot].parents.push(caller);
+        let is_checked = surroundings.environment.is_checked();
+        for slot in self.link_keyed_callers(&caller_indices) {
+            if self.entries.slots[slot].wait_sequence == 0 && !is_checked {
+                self.assign_wait_sequence(slot);
+                outdated_slots.push(slot);
             }
         }
         Ok(outdated_slots)
+    }
+
+    /// Adds the loaded callers to their keyed instances in the order in which they joined, and returns
+    /// their slots. `caller_indices` has the index of each in the list that its instance stored, if any.
+    fn link_keyed_callers(
+        &mut self,
+        caller_indices: &BTreeMap<(FrameId, FrameId), usize>,
+    ) -> Vec<usize> {
+        let (entries, mut links) = (&mut self.entries, Vec::new());
+        for (slot, entry) in entries.slots.iter() {
+            let keyed = entry.children.iter().filter(|child| !child.is_owned);
+            for keyed_slot in keyed.filter_map(|child| entries.resolve_handle(child.handle)) {
+                let index = caller_indices.get(&(entries.slots[keyed_slot].id, entry.id));
+                links.push(((entry.wait_sequence, index), slot, keyed_slot));
+            }
+        }
+        links.sort_unstable();
+        for &(_, slot, keyed_slot) in &links {
+            let caller = entries.get_handle(slot);
+            entries.slots[keyed_slot].parents.push(caller);
+        }
+        links.into_iter().map(|(_, slot, _)| slot).collect()
+    }
+
+    /// Sets [`Entry::wait_sequence`] of the frame at `slot`, which has just blocked.
+    #[inline]
+    pub(super) fn assign_wait_sequence(&mut self, slot: usize) {
+        let entry = &mut self.entries.slots[slot];
+        if !entry.id.is_durable() {
+            return;
+        }
+        entry.wait_sequence = 0;
+        if entry.wait == Wait::Condition || entry.children.iter().any(|child| !child.is_owned) {
+            self.last_wait_sequence += 1;
+            entry.wait_sequence = self.last_wait_sequence;
+        }
     }
 
     /// Encodes what `entry` references apart from its stored frame.

@@ -321,6 +321,7 @@ impl Host {
                 self.entries.slots[slot].verify_frame();
             } else {
                 self.send_keepalives_if_due(surroundings, slot);
+                self.assign_wait_sequence(slot);
             }
             self.block_frame(surroundings, slot);
             self.store_frame(surroundings, slot);
@@ -472,6 +473,9 @@ impl Host {
         if self.entries.slots[slot].id.is_durable() {
             self.transfer_window(slot);
             self.record_procedure(self.entries.slots[slot].part);
+            if self.entries.slots[slot].get_key().is_some() {
+                self.remove_former_callers(slot);
+            }
         }
         let (child, entry) = (self.entries.get_handle(slot), &self.entries.slots[slot]);
         self.services.waiters.remove(entry.registration, slot);

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Stdio;
+use std::sync::atomic::Ordering;
 
 use serde_json::Value;
 
@@ -193,6 +194,17 @@ fn lost_manifest_is_not_restored_from_a_node_that_has_left() {
 
 /// Replaces m3 with m4, and restores an earlier backup on `names`, whose nodes stay stopped.
 fn discard_replacement(names: [&'static str; 3]) -> Machines {
+    discard_change(names, |machines| {
+        let topology = format_topology(&[1, 2, 3, 4]);
+        expect_success(machines.run_init(&topology));
+        machines.distribute_files("m4");
+        machines.run_pavane("m4", "replace m3 --to m4");
+        expect_success(machines.run_init(&topology));
+    })
+}
+
+/// Runs `change_placement`, and restores an earlier backup on `names`. Their nodes and those of m4 stay stopped.
+fn discard_change(names: [&'static str; 3], change_placement: impl FnOnce(&Machines)) -> Machines {
     let machines = Machines::start("");
     let get_backup_path = |name| machines.get_path(&format!("backup-{name}"));
     for name in names {
@@ -202,11 +214,7 @@ fn discard_replacement(names: [&'static str; 3]) -> Machines {
         machines.run_pavane(name, &format!("backup {}", get_backup_path(name).display()));
     }
     machines.start_machines(&names);
-    let topology = format_topology(&[1, 2, 3, 4]);
-    expect_success(machines.run_init(&topology));
-    machines.distribute_files("m4");
-    machines.run_pavane("m4", "replace m3 --to m4");
-    expect_success(machines.run_init(&topology));
+    change_placement(&machines);
 
     for name in ["m4", "m1", "m2", "m3"] {
         machines.run_pavane(name, "down");
@@ -264,6 +272,55 @@ fn moves_that_a_restore_has_discarded_are_not_repeated() {
     .unwrap();
     machines.run_pavane(OPERATOR, "status --wait");
     machines.verify_keys();
+}
+
+/// Runs `move_replicas`, which moves those of m3 to the directory of m4, before and after a restore.
+fn verify_repeated_move(move_replicas: impl Fn(&Machines)) {
+    let names = ["m1", "m2", "m3"];
+    let machines = discard_change(names, |machines| {
+        move_replicas(machines);
+        machines.run_pavane(OPERATOR, "status --wait");
+        machines.commit_keys(20);
+    });
+    machines.key_count.fetch_sub(20, Ordering::Relaxed);
+    fs::copy(
+        machines.get_path("m1/cluster.json"),
+        machines.get_path("operator/cluster.json"),
+    )
+    .unwrap();
+    machines.start_machines(&names);
+    machines.commit_keys(10);
+
+    move_replicas(&machines);
+    machines.run_pavane(OPERATOR, "status --wait");
+    machines.run_pavane("m2", "kill shard-0-1 shard-1-1 sequencer-0-1");
+    machines.commit_keys(20);
+    machines.verify_keys();
+}
+
+#[test]
+fn replacement_that_is_repeated_after_a_restore_ignores_the_discarded_logs() {
+    verify_repeated_move(|machines| {
+        // The addresses must repeat, as on any host but loopback. The cluster's ports are free on that of m4.
+        let address = machines.run_pavane(OPERATOR, "address shard-0-0");
+        let port = address.trim().rsplit_once(':').unwrap().1;
+        let topology = format_topology(&[1, 2, 3, 4]) + &format!("first_port = {port}");
+        expect_success(machines.run_init(&topology));
+        machines.run_pavane(OPERATOR, "replace m3 --to m4 --no-start");
+        machines.start_machines(&["m4"]);
+    });
+}
+
+#[test]
+fn host_change_that_is_repeated_after_a_restore_ignores_the_discarded_logs() {
+    verify_repeated_move(|machines| {
+        machines.run_pavane("m3", "down");
+        let topology = format_topology(&[1, 2, 3]).replace("127.0.0.3", "127.0.0.4");
+        // It is refused until the groups that m3 has led have new leaders.
+        wait_until(|| machines.run_init(&topology).status.success());
+        machines.distribute_files("m4");
+        machines.run_pavane("m4", "up --machine m3");
+    });
 }
 
 #[test]

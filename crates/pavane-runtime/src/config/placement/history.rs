@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 
+use crate::config::disk_history::get_unix_time_ms;
 use crate::config::{ClusterDirectory, ClusterId, FormerAddress, Manifest, NodeEntry};
 use crate::placement::PlacementRecord;
 
@@ -25,9 +26,12 @@ impl NodeEntry {
     }
 
     /// Records that the node starts without the data of `previous`, which outdates all its directories.
+    ///
+    /// The generation includes the time, so it exceeds that of the same move in a history that a restore has
+    /// discarded. Other manifests need not compute it again: they get it from the running majority of the group.
     pub fn record_empty_start(&mut self, previous: &Self) {
-        self.generation = previous.generation;
-        self.advance_generation(MOVE_INCREMENT);
+        self.generation =
+            previous.generation + MOVE_INCREMENT * GENERATION_STRIDE + get_unix_time_ms();
         self.min_data_generation = self.generation;
     }
 

@@ -11,9 +11,9 @@ nodes, ended the nodes of both machines. They logged that their directories coul
 `status` reports it, and `up`, `init` and `restart` refuse too: such a move is always made known to a majority. Refusing those for any unknown change was rejected, since
 addresses may change while the cluster is down. Raising all generations at a restore was rejected, since each machine restores on its own and all must agree.
 
-**What remains.** While no node runs, nothing contradicts such a file. Nor is it checked when `start` or a service manager starts a node from it.
-A restored node cannot refuse every placement that it does not know, since it may have missed a move from before the backup or after the restore. Generations
-carry no time, and equal ones reveal two concurrent moves, so they cannot become times. `start_does_not_repeat_a_move_that_a_restore_has_discarded` is expected to fail.
+**What remains.** While no node runs, nothing contradicts such a file. Nor is it checked when a service manager starts a node from it; [`start` checks it](bug-start-skips-build-comparison.md).
+A restored node cannot refuse every placement that it does not know, since it may have missed a move from before the backup or after the restore. A generation
+does not show when its move was made. `start_does_not_repeat_a_move_that_a_restore_has_discarded` is expected to fail.
 
 **Test.** `moves_that_a_restore_has_discarded_are_not_repeated` in `crates/metastore-cli/tests/cluster/stale_manifests.rs`.
 

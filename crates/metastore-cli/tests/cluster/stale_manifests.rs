@@ -262,7 +262,7 @@ fn moves_that_a_restore_has_discarded_are_not_repeated() {
         expect_refused_growth();
     }
     machines.run_pavane("m1", "status --wait");
-    for arguments in ["replace m3 --to m4", "up --machine m4"] {
+    for arguments in ["replace m3 --to m4", "up --machine m4", "start shard-0-2"] {
         machines.expect_refusal("m4", arguments, expected);
     }
     fs::copy(

@@ -138,7 +138,7 @@ impl InstallArguments {
                 manifest.tls == previous.manifest.tls || !survey.has_process(previous),
                 "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
             );
-            relocation::record_new_hosts(previous, &mut manifest, &build, self.data_moved);
+            relocation::record_new_hosts(previous, survey, &mut manifest, &build, self.data_moved);
             relocation::apply_new_addresses(previous, survey, &manifest, &build)?;
         }
 

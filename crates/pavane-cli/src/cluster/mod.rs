@@ -459,12 +459,7 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             signal::resume_nodes(&nodes.directory.open_cluster()?, nodes.names)
         }
         ClusterCommand::Start { nodes, timeout } => nodes.apply_action(|cluster, nodes| {
-            // A survey waits for unreachable nodes, so the start of a deployed build goes without.
-            let build = cluster.inspect_build();
-            build.mark_if_served(cluster)?;
-            if !build.is_deployed() {
-                build.verify_compatibility(cluster, &Survey::run(&mut cluster.clone())?)?;
-            }
+            start::verify_deployment(cluster, nodes)?;
             start::start_nodes(
                 cluster,
                 nodes,

@@ -38,20 +38,35 @@ pub struct MoveArguments {
     timeout: TimeoutArgument,
 }
 
-fn has_stored_data(build: &Build, kind: &str) -> bool {
-    build
-        .descriptions
-        .get(kind)
-        .is_none_or(|description| description.has_durable_state)
+/// Lists the descriptions of `kind` by `build` and by the running nodes. `build` has none if its executable is
+/// missing or for another platform.
+fn list_descriptions<'a>(
+    build: &'a Build,
+    survey: &'a Survey,
+    kind: &str,
+) -> Vec<&'a BuildDescription> {
+    let running = survey.builds.iter().map(|(running, _)| running);
+    (running.filter(|running| running.kind == kind))
+        .chain(build.descriptions.get(kind))
+        .collect()
 }
 
-/// Returns whether a node of `replicas` that starts empty gets its data from the others.
-fn can_copy_data(build: &Build, replicas: &[NodeReport]) -> bool {
-    let description = build.descriptions.get(&replicas[0].kind);
+fn has_stored_data(build: &Build, survey: &Survey, kind: &str) -> bool {
+    let descriptions = list_descriptions(build, survey, kind);
+    descriptions.is_empty()
+        || descriptions
+            .iter()
+            .any(|description| description.has_durable_state)
+}
+
+/// Returns whether a node of `replicas` that starts empty is known to get its data from the others.
+fn can_copy_data(build: &Build, survey: &Survey, replicas: &[NodeReport]) -> bool {
+    let descriptions = list_descriptions(build, survey, &replicas[0].kind);
     replicas.len() > 1
-        && description.is_none_or(|description| {
-            description.is_replicated && !description.has_unreplicated_data
-        })
+        && !descriptions.is_empty()
+        && descriptions
+            .iter()
+            .all(|description| description.is_replicated && !description.has_unreplicated_data)
 }
 
 /// Returns whether the directory here has not started since the last move of the data of `old`, and is on its
@@ -66,6 +81,7 @@ fn is_corrected_data_move(cluster: &Cluster, old: &NodeEntry, new: &NodeEntry) -
 /// Records in `manifest` whether each node with another host than in `previous` has its data there.
 pub fn record_new_hosts(
     previous: &Cluster,
+    survey: &Survey,
     manifest: &mut Manifest,
     build: &Build,
     is_data_moved: bool,
@@ -74,12 +90,12 @@ pub fn record_new_hosts(
     for (old, new) in previous.manifest.nodes.iter().zip(&mut manifest.nodes) {
         let is_other_host =
             old.get_host() != new.get_host() || old.machine.is_some() != new.machine.is_some();
-        if !is_other_host || !has_stored_data(build, &new.kind) {
+        if !is_other_host || !has_stored_data(build, survey, &new.kind) {
             continue;
         }
         if is_data_moved {
             // A node of an unknown build may store nothing, and would then refuse to serve.
-            if new.group.is_some() || build.descriptions.contains_key(&new.kind) {
+            if new.group.is_some() || !list_descriptions(build, survey, &new.kind).is_empty() {
                 new.record_data_move(old, is_corrected_data_move(previous, old, new));
             }
         } else if !previous.directory.has_current_directory(old, cluster_id) || !new.is_local() {
@@ -95,6 +111,7 @@ fn verify_new_addresses(
     reports: &[NodeReport],
     manifest: &Manifest,
     build: &Build,
+    survey: &Survey,
 ) -> Result<()> {
     let (mut changed_names, mut empty_names) = (BTreeSet::new(), BTreeSet::new());
     for (old, new) in previous.nodes.iter().zip(&manifest.nodes) {
@@ -110,7 +127,8 @@ fn verify_new_addresses(
         let is_empty = |replica: &NodeReport| empty_names.contains(&replica.name);
         if let Some(replica) = replicas.iter().find(|replica| is_empty(replica)) {
             ensure!(
-                can_copy_data(build, replicas) && verify_majorities(replicas, is_empty).is_ok(),
+                can_copy_data(build, survey, replicas)
+                    && verify_majorities(replicas, is_empty).is_ok(),
                 "the topology gives node `{0}` another host, and no voting majority can supply its data there; \
                  pass --data-moved if that host has the current nodes/{0}. If the cluster has never run, delete its directory instead",
                 replica.name
@@ -153,7 +171,7 @@ pub fn apply_new_addresses(
         |locks| {
             let nodes = Vec::from_iter(&previous.manifest.nodes);
             let reports = StatusClient::new(previous)?.query_nodes(&nodes)?;
-            verify_new_addresses(&previous.manifest, &reports, manifest, build)?;
+            verify_new_addresses(&previous.manifest, &reports, manifest, build, survey)?;
             super::certificates::cover_new_hosts(previous, manifest, build)?;
             // A build that cannot run beside the added nodes learns of them when it is replaced.
             let accepts_nodes = |running: &BuildDescription| {
@@ -227,7 +245,7 @@ impl MoveArguments {
                 "`{name}` and another replica of its group are named; move one at a time"
             );
             ensure!(
-                !has_stored_data(&build, kind) || can_copy_data(&build, replicas),
+                !has_stored_data(&build, survey, kind) || can_copy_data(&build, survey, replicas),
                 "node `{name}` has the only copy of its data; stop it, move nodes/{name} to the new host, \
                  change its machine's `host`, and run `pavane cluster init --data-moved`"
             );

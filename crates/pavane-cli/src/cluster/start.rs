@@ -86,6 +86,34 @@ pub fn verify_implicit_machines(cluster: &Cluster, nodes: &[&NodeEntry]) -> Resu
     Ok(())
 }
 
+/// Verifies that `nodes` can join the running nodes with this directory's build and placement.
+pub fn verify_deployment(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    let build = cluster.inspect_build();
+    build.mark_if_served(cluster)?;
+    if build.is_deployed() && !StatusClient::new(cluster)?.has_other_deployment(&build, nodes)? {
+        return Ok(());
+    }
+    let survey = Survey::run(&mut cluster.clone())?;
+    survey.verify_no_discarded_move()?;
+    if !build.is_deployed() {
+        return build.verify_compatibility(cluster, &survey);
+    }
+    // During a rollout, a build that has served here need not open the data of the upgraded nodes.
+    let mut reasons = survey.list_incompatibilities(cluster, build.descriptions.values())?;
+    if (survey.reports.iter()).any(NodeReport::has_other_wire_version) {
+        reasons.insert("the wire version differs".to_owned());
+    }
+    // A cluster that is mixed already needs starts to become uniform.
+    ensure!(
+        reasons.is_empty() || !survey.incompatibilities.is_empty(),
+        "the build in {}/bin is incompatible with the running nodes, so no node was started:\n  {}\n\
+         First install their build with `pavane cluster init`",
+        cluster.directory.get_root().display(),
+        summarize_items(reasons.into_iter(), "\n  ")
+    );
+    Ok(())
+}
+
 fn verify_port(cluster: &Cluster, node: &NodeEntry) -> Result<()> {
     let NodeEntry { name, address, .. } = node;
     match TcpListener::bind(address) {

@@ -1,6 +1,7 @@
 //! Queries the nodes, and explains why a node or group does not serve.
 
 mod broken_links;
+mod deployment_hashes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;

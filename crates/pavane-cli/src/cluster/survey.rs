@@ -25,6 +25,8 @@ pub struct Survey {
     conflicts: Vec<String>,
     /// Describes a new address in the manifest of which no running node knows.
     unknown_move: Option<String>,
+    /// The same, if [`is_discarded_move`] holds for it.
+    discarded_move: Option<String>,
     /// The reason for which `builds` lacks a build that runs.
     description_error: Option<String>,
 }
@@ -166,8 +168,9 @@ impl Survey {
             let unknown_move = moves.first().map(|(node, _)| describe_unknown_move(node));
             let discarded_move = (moves.iter())
                 .find(|(node, generation)| is_discarded_move(node, *generation, &reports))
-                .filter(|_| description_error.is_none());
-            conflicts.extend(discarded_move.map(|(node, _)| describe_unknown_move(node)));
+                .filter(|_| description_error.is_none())
+                .map(|(node, _)| describe_unknown_move(node));
+            conflicts.extend(discarded_move.clone());
             for (node, description) in descriptions {
                 if let Err(cause) = manifest.merge_placement(&description.placement) {
                     conflicts.push(format!(
@@ -195,6 +198,7 @@ impl Survey {
                     incompatibilities: BTreeSet::new(),
                     conflicts,
                     unknown_move,
+                    discarded_move,
                     description_error,
                 };
                 let builds = survey.builds.iter().map(|(build, _)| build);
@@ -263,6 +267,14 @@ impl Survey {
             Some(message) => bail!(
                 "{message}. If the change was made while the cluster was down, start that node first"
             ),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if a node that starts from this directory would repeat a move that a restore has discarded.
+    pub fn verify_no_discarded_move(&self) -> Result<()> {
+        match &self.discarded_move {
+            Some(message) => bail!("{message}"),
             None => Ok(()),
         }
     }

@@ -5,6 +5,7 @@ mod cluster;
 mod examples;
 mod mutation_results;
 mod resumption;
+mod running_builds;
 mod stored_results;
 mod stored_types;
 mod suspension;

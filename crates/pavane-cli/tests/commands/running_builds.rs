@@ -1,0 +1,123 @@
+//! Commands in a directory whose `bin/` does not have the build of the running nodes.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::{Output, Project, assert_contains, run_command};
+
+#[track_caller]
+fn run_cluster(project: &Project, arguments: &str, expected_exit_code: i32) -> Output {
+    project.run_pavane(
+        &format!("cluster {arguments} --data-dir data"),
+        expected_exit_code,
+    )
+}
+
+#[test]
+fn only_copy_of_data_is_not_moved_without_a_local_description() {
+    let project = Project::create("undescribed");
+    let topology = "group = [{ kind = 'primary' }, { kind = 'backup', replicas = 3 }]\n\
+                    machine = [{ name = 'a', host = '127.0.0.1', kinds = ['primary'] }, \
+                    { name = 'b', host = '127.0.0.2', kinds = ['backup'] }, \
+                    { name = 'c', host = '127.0.0.3', kinds = ['backup'] }, \
+                    { name = 'd', host = '127.0.0.4', kinds = ['backup'] }, \
+                    { name = 'e', host = '127.0.0.5', kinds = ['backup'] }]";
+    fs::write(project.directory.join("machines.toml"), topology).unwrap();
+    run_cluster(&project, "up --topology machines.toml", 0);
+    project.call_node("primary-0", "write", &json!({ "value": 7 }));
+    let address = project.get_address("backup-0-0");
+
+    fs::rename(
+        project.directory.join("data/bin"),
+        project.directory.join("removed"),
+    )
+    .unwrap();
+    for arguments in [
+        "move backup-0-0 --to e --no-start",
+        "replace b --to e --no-start",
+    ] {
+        assert_contains(
+            &run_cluster(&project, arguments, 2).stderr,
+            "the only copy of its data",
+        );
+    }
+
+    // The directory of an operator has no node directories.
+    run_cluster(&project, "kill backup-0-0", 0);
+    fs::remove_dir_all(project.directory.join("data/nodes/backup-0-0")).unwrap();
+    project.replace_text("machines.toml", "127.0.0.2", "127.0.0.6");
+    // These fail to start like executables for another dynamic loader.
+    let script =
+        "mkdir foreign; echo '#!/missing' | tee foreign/primary foreign/backup; chmod +x foreign/*";
+    run_command(
+        Command::new("sh")
+            .args(["-ec", script])
+            .current_dir(&project.directory),
+        0,
+    );
+    let output = run_cluster(
+        &project,
+        "init --topology machines.toml --executables foreign",
+        2,
+    );
+    assert_contains(&output.stderr, "pass --data-moved");
+    assert_eq!(project.get_address("backup-0-0"), address);
+}
+
+#[test]
+fn start_compares_a_deployed_build_with_the_running_ones() {
+    const UP: &str = "up --topology topologies/local.toml";
+
+    let project = Project::create("missed-deployment");
+    // The directory then has a build that has served there, like that of a machine which has missed a deployment.
+    let exchange_builds = || {
+        for (source, destination) in [
+            ("bin", "exchanged"),
+            ("bin.previous", "bin"),
+            ("exchanged", "bin.previous"),
+        ] {
+            let directory = project.directory.join("data");
+            fs::rename(directory.join(source), directory.join(destination)).unwrap();
+        }
+    };
+    run_cluster(&project, UP, 0);
+
+    // During a rollout, the old build only has to open the data of its own nodes.
+    project.replace_text(
+        "src/lib.rs",
+        "durable last_version",
+        "durable added: Cell<u64>, durable last_version",
+    );
+    for arguments in [
+        "init --topology topologies/local.toml",
+        "restart primary-0",
+        "kill backup-1",
+    ] {
+        run_cluster(&project, arguments, 0);
+    }
+    exchange_builds();
+    run_cluster(&project, "start backup-1", 0);
+    run_cluster(&project, "down", 0);
+    exchange_builds();
+
+    project.replace_text(
+        "src/lib.rs",
+        "primary.(update) -> backups.update: Versioned",
+        "primary.((update, 0)) -> backups.update: (Versioned, u8)",
+    );
+    project.replace_text(
+        "src/lib.rs",
+        "self.stored, update)",
+        "self.stored, update.0)",
+    );
+    run_cluster(&project, UP, 0);
+    run_cluster(&project, "kill backup-0 backup-1", 0);
+    exchange_builds();
+    assert_contains(
+        &run_cluster(&project, "start backup-1", 2).stderr,
+        "procedure `Register::write` differs",
+    );
+    assert_eq!(project.get_node("backup-1")["state"], "stopped");
+}

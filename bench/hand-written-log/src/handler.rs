@@ -104,6 +104,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     file: file!(),
     fingerprint: 0,
     schema: SchemaHash::new(|_| ()),
+    result_schema: SchemaHash::new(|_| ()),
     is_durable: false,
     roles: &[],
     region_sites: &[],

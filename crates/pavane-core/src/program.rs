@@ -192,6 +192,8 @@ pub struct ProcedureInfo {
     pub fingerprint: u64,
     /// A hash of the structure of the types that its messages and frames hold.
     pub schema: SchemaHash,
+    /// A hash of the structure of the type that it returns to a `call`.
+    pub result_schema: SchemaHash,
     /// The functions and constants that read its variables, if it can be durable.
     pub outside_code: OutsideCode,
     /// Whether instances that a trigger or `spawn` starts are durable.

@@ -2,7 +2,7 @@
 
 use super::naming::{ItemNames, PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
 use super::outside_code::OutsideCodeEmitter;
-use super::schema::emit_schema_hash;
+use super::schema::{emit_result_schema_hash, emit_schema_hash};
 use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
@@ -206,6 +206,7 @@ pub(super) struct ProcedureEmitter<'a> {
     pub can_hold_removed_timeout: bool,
     pub protocol: &'a Ident,
     schema: TokenStream,
+    result_schema: TokenStream,
     outside_code: TokenStream,
 }
 
@@ -220,6 +221,9 @@ impl<'a> ProcedureEmitter<'a> {
     ) -> Self {
         // The schema covers the user's spelling of each type.
         let schema = emit_schema_hash(list_encoded_types(projection));
+        let header = &projection.procedure.header;
+        let is_callable = matches!(header.trigger, Trigger::Call);
+        let result_schema = emit_result_schema_hash(header.result.as_ref().filter(|_| is_callable));
         // It reads the types of variables as the user spelled them.
         let outside_code =
             outside_code.emit_for_procedure(&projection.procedure, projection.fingerprint);
@@ -243,6 +247,7 @@ impl<'a> ProcedureEmitter<'a> {
             can_hold_removed_timeout: can_hold_removed_timeout(procedure),
             protocol,
             schema,
+            result_schema,
             outside_code,
         }
     }
@@ -289,6 +294,7 @@ impl<'a> ProcedureEmitter<'a> {
         );
         let is_never_shed = procedure.has_attribute("never_shed");
         let has_only_plain_receives = procedure.has_only_plain_receives();
+        let result_schema = &self.result_schema;
         let (schema, has_several_names) = (&self.schema, procedure.names.len() > 1);
         let callees = procedure
             .actions
@@ -327,6 +333,7 @@ impl<'a> ProcedureEmitter<'a> {
                 file: ::core::file!(),
                 fingerprint: #fingerprint,
                 schema: #schema,
+                result_schema: #result_schema,
                 outside_code: #outside_code,
                 is_durable: #is_durable,
                 is_recurring: #is_recurring,

@@ -339,6 +339,12 @@ pub(super) fn emit_schema_hash<'a>(types: impl Iterator<Item = &'a Type>) -> Tok
     code!(::pavane::__private::SchemaHash::new(#closure))
 }
 
+/// Like [`emit_schema_hash`], for the result type of a call. It rejects no type.
+pub(super) fn emit_result_schema_hash(ty: Option<&Type>) -> TokenStream {
+    let closure = emit_closure(ty.map(emit_stored_type).unwrap_or_default());
+    code!(::pavane::__private::SchemaHash::new(#closure))
+}
+
 /// Lists the options of the `borsh` attributes that change the encoding.
 fn list_borsh_options(attributes: &[Attribute]) -> Vec<String> {
     let attributes = attributes.iter();

@@ -1,5 +1,6 @@
 //! The table of a role's frames, with what the node keeps beside each.
 
+use super::pending_returns::PendingReturn;
 use super::{awaited_groups::AwaitedGroups, mailbox::Mailbox, waiters::Registration};
 use crate::Slots;
 use crate::{Frame, FrameId, Lineage, Message, PartInfo, Readiness, Wait};
@@ -43,6 +44,7 @@ pub(super) struct Extras {
     pub lineage: Lineage,
     /// The number of [`Entry::parents`] that no longer wait for this keyed instance.
     pub unlinked_count: usize,
+    pub pending_return: Option<Box<PendingReturn>>,
     /// The outermost caller, while the entry counts in [`Entries::count_pending_calls`].
     pending_root: Option<FrameId>,
 }
@@ -192,6 +194,7 @@ impl Entry {
             && self.timeouts.is_empty()
             && matches!(self.registration, Registration::None)
             && self.find_ready_message().is_none()
+            && self.get_pending_return().is_none()
     }
 
     pub fn get_deadline(&self) -> Duration {

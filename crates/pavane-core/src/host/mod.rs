@@ -15,6 +15,7 @@ mod later_calls;
 mod leader_change;
 mod mailbox;
 mod outputs;
+mod pending_returns;
 mod responders;
 mod retransmission;
 mod schedule;

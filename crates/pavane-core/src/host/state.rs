@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 /// Version 1 lacks the lineage after the [`SavedEntry`]. Version 3 omits the mailbox, which has rows of
 /// its own, and the callers of a keyed instance, whose links name it. Version 4 has the deadlines of timeouts
-/// as uptimes, in place of their durations. Version 5 ends with [`Entry::wait_sequence`].
+/// as uptimes, in place of their durations. Version 5 ends with [`Entry::wait_sequence`] and the pending return.
 const FRAME_FORMAT_VERSION: u8 = 5;
 
 /// The version in which a frame without an [`Entry::wait_sequence`] is stored.
@@ -119,9 +119,9 @@ impl Host {
                 saved.1 = self.uptime.save_deadline(timeout.deadline);
             }
             let (procedure, lineage) = (entry.part.procedure.name, entry.get_lineage());
-            let bytes = match entry.wait_sequence {
-                0 => encode(&(UNORDERED_FORMAT_VERSION, procedure, saved, lineage)),
-                sequence => encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage, sequence)),
+            let bytes = match (entry.wait_sequence, entry.get_pending_return()) {
+                (0, None) => encode(&(UNORDERED_FORMAT_VERSION, procedure, saved, lineage)),
+                suffix => encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage, suffix)),
             };
             (self.stored_frames).insert(&self.entries, slot, bytes, is_canonical);
             self.collector.note_stored_frame(slot);
@@ -152,16 +152,17 @@ impl Host {
         for bytes in self.stored_frames.list_frames() {
             let mut input = bytes.as_slice();
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
-            let ((mut saved, lineage), wait_sequence): ((SavedEntry, _), u64) = match version {
-                1 => ((decode(input)?, Lineage::UNKNOWN), 0),
-                2..=UNORDERED_FORMAT_VERSION => (decode(input)?, 0),
-                FRAME_FORMAT_VERSION => decode(input)?,
-                _ => {
-                    return Err(create_error(format!(
-                        "stored frame has format version {version}, expected at most {FRAME_FORMAT_VERSION}"
-                    )));
-                }
-            };
+            let ((mut saved, lineage), wait_sequence, pending_return): ((SavedEntry, _), u64, _) =
+                match version {
+                    1 => ((decode(input)?, Lineage::UNKNOWN), 0, None),
+                    2..=UNORDERED_FORMAT_VERSION => (decode(input)?, 0, None),
+                    FRAME_FORMAT_VERSION => decode(input)?,
+                    _ => {
+                        return Err(create_error(format!(
+                            "stored frame has format version {version}, expected at most {FRAME_FORMAT_VERSION}"
+                        )));
+                    }
+                };
             // A graceful stop does not wait for tombstones, so they may belong to another version.
             if saved.wait == Wait::Done && self.find_part(saved.part).is_none() {
                 // A later leader may have the procedure, and get a late message for the frame.
@@ -188,6 +189,10 @@ impl Host {
             self.entries.slots[entry.0].add_lineage(&lineage);
             self.entries.slots[entry.0].wait_sequence = wait_sequence;
             self.last_wait_sequence = self.last_wait_sequence.max(wait_sequence);
+            if let Some(pending) = pending_return {
+                self.verify_pending_return(&procedure, &pending)?;
+                self.entries.slots[entry.0].get_extras().pending_return = Some(Box::new(pending));
+            }
             // The flag is not stored.
             self.entries.slots[entry.0].needs_tombstone = true;
             self.entries.add_pending_call(entry.0);

@@ -27,6 +27,7 @@ pub(super) enum Task {
     Return {
         parent: Handle,
         child: Handle,
+        child_part: &'static PartInfo,
         result: Option<Bytes>,
     },
 }
@@ -200,7 +201,12 @@ impl Host {
                 }
                 return Ok(());
             }
-            Task::Return { child, result, .. } => {
+            Task::Return {
+                child,
+                child_part,
+                result,
+                ..
+            } => {
                 let children = &mut self.entries.slots[slot].children;
                 let Some(index) = children.iter().position(|listed| listed.handle == *child) else {
                     return Ok(());
@@ -209,6 +215,15 @@ impl Host {
                 let wake = (result.as_deref())
                     .map_or(Wake::Abandon, |payload| Wake::Returned { branch, payload });
                 if child.is_return_new_step {
+                    if self.pause_if_suspended(slot) {
+                        self.store_pending_return(
+                            surroundings,
+                            slot,
+                            child_part,
+                            result.as_deref(),
+                        );
+                        return Ok(());
+                    }
                     return self.resume_keyed_caller(surroundings, slot, wake);
                 }
                 wake
@@ -238,6 +253,13 @@ impl Host {
         slot: usize,
         mut wake: Wake,
     ) -> io::Result<()> {
+        // A timeout or an abandonment cancels the call, and drops its result.
+        if let Some(extras) = &mut self.entries.slots[slot].extras
+            && let Some(pending) = extras.pending_return.take()
+            && matches!(wake, Wake::Condition)
+        {
+            return self.deliver_pending_return(surroundings, slot, &pending);
+        }
         if !self.entries.slots[slot].children.is_empty() && !matches!(wake, Wake::Returned { .. }) {
             wake = self.cancel_interrupted_children(surroundings, slot, wake);
         }
@@ -507,12 +529,14 @@ impl Host {
                     self.tasks.push_front(Task::Return {
                         parent,
                         child,
+                        child_part: entry.part,
                         result: result.clone(),
                     });
                 }
                 self.tasks.push_front(Task::Return {
                     parent: *first,
                     child,
+                    child_part: entry.part,
                     result,
                 });
             }
@@ -575,6 +599,9 @@ impl Host {
         let Some(frame) = &entry.frame else {
             return Condition::Never;
         };
+        if entry.get_pending_return().is_some() {
+            return Condition::Ready;
+        }
         let is_attributed = self.begin_attribution(slot);
         let context = surroundings.create_context(&mut self.services, entry.part, entry.id);
         let condition = frame.get_condition(self.role.get_role(entry.part), &context);

@@ -1,9 +1,11 @@
 //! Production nodes with a clock, disks and a network that a test controls.
 
-use pavane::__private::{Membership, Message, Mode, Node, NodeConfig, Output, Parameters};
+use pavane::__private::{
+    Membership, Message, Mode, Node, NodeConfig, Output, Parameters, Suspensions,
+};
 use pavane::bytes::Bytes;
 use pavane::{Call, NodeKind, Refusal, System};
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, rc::Rc, sync::Arc, time::Duration};
 
 /// The default `abandon_timeout`.
 pub const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
@@ -36,6 +38,16 @@ impl Cluster {
         logs: Vec<Log>,
         parameters: Parameters,
     ) -> io::Result<Self> {
+        Self::recover_with_suspensions(system, kind, logs, parameters, None)
+    }
+
+    pub fn recover_with_suspensions(
+        system: System,
+        kind: NodeKind,
+        logs: Vec<Log>,
+        parameters: Parameters,
+        suspensions: Option<&Rc<Suspensions>>,
+    ) -> io::Result<Self> {
         let parameters = Arc::new(parameters);
         let membership = Membership::new(&system, &[(kind.name, logs.len())]).unwrap();
         let start_node = |(node_index, log): (usize, &Log)| {
@@ -48,6 +60,9 @@ impl Cluster {
                 volatile_fields: Vec::new(),
             };
             let mut node = Node::new(&kind, config);
+            if let Some(suspensions) = suspensions {
+                node.set_suspensions(suspensions);
+            }
             for (offset, record) in log {
                 node.recover(*offset, record)?;
             }

@@ -34,6 +34,7 @@ mod logged_values;
 mod mailboxes;
 mod outside_code;
 mod own_names;
+mod pending_returns;
 mod recovered_order;
 mod redeployment;
 mod responders;

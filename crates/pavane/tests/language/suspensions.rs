@@ -234,9 +234,7 @@ fn a_timer_does_not_repeat_the_panic_of_a_name_that_its_callee_binds() {
     RestartedNode::restart_after_panic(select_timer::Request { index: 3 });
 }
 
-/// An open bug. It is expected to fail: the return of a keyed instance does not test for a suspension.
 #[test]
-#[should_panic(expected = "the suspended instance has taken a step")]
 fn a_keyed_instance_does_not_return_into_a_suspended_caller() {
     let mut node = RestartedNode::restart_after_panic(divide_beside_keyed_call::Request {});
     assert!(node.get_gateway().quotients.is_empty());
@@ -245,4 +243,7 @@ fn a_keyed_instance_does_not_return_into_a_suspended_caller() {
         node.get_gateway().quotients.is_empty(),
         "the suspended instance has taken a step"
     );
+    node.retry_after_repair();
+    assert_eq!(*node.get_gateway().quotients, [0, 100]);
+    assert_eq!(node.cluster.count_frames(), [0]);
 }

@@ -1,0 +1,80 @@
+//! The result of a keyed instance that has ended while one of its callers was suspended.
+//!
+//! That caller stores the result, and is ready to continue with it once its suspension ends.
+
+use super::entry::Entry;
+use super::{Host, Surroundings};
+use crate::codec::create_error;
+use crate::{PartId, PartInfo, Wake};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct PendingReturn {
+    callee: PartId,
+    /// The hash of the type of `result`. No part id includes it.
+    result_schema: u64,
+    /// `None` if the keyed instance was abandoned.
+    result: Option<Vec<u8>>,
+}
+
+impl Entry {
+    #[inline]
+    pub fn get_pending_return(&self) -> Option<&PendingReturn> {
+        self.extras.as_ref()?.pending_return.as_deref()
+    }
+}
+
+impl Host {
+    /// Stores the `result` of `callee` with its suspended caller at `slot`.
+    #[cold]
+    pub(super) fn store_pending_return(
+        &mut self,
+        surroundings: &mut Surroundings,
+        slot: usize,
+        callee: &PartInfo,
+        result: Option<&[u8]>,
+    ) {
+        self.entries.slots[slot].get_extras().pending_return = Some(Box::new(PendingReturn {
+            callee: callee.id,
+            result_schema: callee.procedure.result_schema.get(),
+            result: result.map(<[u8]>::to_vec),
+        }));
+        self.watch_condition(surroundings, slot);
+        self.store_frame(surroundings, slot);
+    }
+
+    /// Resumes the frame at `slot` with `pending`. The scopes of its callers have been tested.
+    #[cold]
+    pub(super) fn deliver_pending_return(
+        &mut self,
+        surroundings: &mut Surroundings,
+        slot: usize,
+        pending: &PendingReturn,
+    ) -> io::Result<()> {
+        let wake = (pending.result.as_deref()).map_or(Wake::Abandon, |payload| Wake::Returned {
+            branch: 0,
+            payload,
+        });
+        let wake = self.cancel_interrupted_children(surroundings, slot, wake);
+        self.run_frame(surroundings, slot, wake)
+    }
+
+    /// Fails if this build would decode `pending`, which a frame of `procedure` has stored, as another type.
+    pub(super) fn verify_pending_return(
+        &self,
+        procedure: &str,
+        pending: &PendingReturn,
+    ) -> io::Result<()> {
+        let has_same_type = self.get_program().parts.iter().any(|part| {
+            part.id.has_same_procedure(pending.callee)
+                && part.procedure.result_schema.get() == pending.result_schema
+        });
+        if has_same_type {
+            return Ok(());
+        }
+        Err(create_error(format!(
+            "cannot resume a stored instance of procedure `{procedure}`: the result type of its finished keyed call has changed; start the previous build, and end the suspension with `pavane cluster resolve`"
+        )))
+    }
+}

@@ -114,6 +114,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
         items: &[],
         constants: &[],
         compatible_edits: &[],
+        callees: &[],
     },
     is_recurring: false,
     is_never_shed: false,

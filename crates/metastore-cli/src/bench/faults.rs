@@ -69,6 +69,8 @@ pub struct FaultSchedule {
     directory: ClusterDirectory,
     config: ClientConfig,
     nodes: Vec<NodeEntry>,
+    /// The names of the nodes that were stopped or paused before the run.
+    inactive_nodes: Vec<String>,
     faults: Vec<(Fault, Vec<Selection>)>,
 }
 
@@ -88,6 +90,12 @@ impl FaultSchedule {
             );
             nodes = directory.load_manifest()?.nodes;
         }
+        let mut inactive_nodes = Vec::new();
+        if (faults.iter())
+            .any(|fault| matches!(fault.action, FaultAction::Kill | FaultAction::Pause))
+        {
+            inactive_nodes = list_inactive_nodes(&directory)?;
+        }
         let faults = faults.iter().map(|fault| {
             let patterns = fault.nodes.split(',');
             let selections = patterns
@@ -99,6 +107,7 @@ impl FaultSchedule {
         });
         Ok(Self {
             faults: faults.collect::<Result<_>>()?,
+            inactive_nodes,
             directory,
             config: config.clone(),
             nodes,
@@ -153,7 +162,12 @@ impl FaultSchedule {
         records: &[FaultRecord],
     ) -> Vec<&'a NodeEntry> {
         let candidates = selection.candidates.iter();
+        let has_external_fault = |name: &String| {
+            self.inactive_nodes.contains(name)
+                && !records.iter().any(|record| record.nodes.contains(name))
+        };
         let mut nodes: Vec<_> = candidates
+            .filter(|node| action == FaultAction::Wipe || !has_external_fault(&node.name))
             .filter(|node| is_applicable(action, &node.name, records))
             .collect();
         if selection.is_leader.is_some() {
@@ -222,17 +236,8 @@ impl FaultSchedule {
     }
 
     fn run_command(&self, action: FaultAction, nodes: &[&NodeEntry]) -> Result<()> {
-        let sibling = std::env::current_exe()?.with_file_name("pavane");
-        let mut command = Command::new(if sibling.exists() {
-            sibling
-        } else {
-            "pavane".into()
-        });
-        command
-            .args(["cluster", action.get_name()])
-            .args(nodes.iter().map(|node| &node.name))
-            .arg("--data-dir")
-            .arg(self.directory.get_root());
+        let mut command = create_cluster_command(action.get_name(), &self.directory)?;
+        command.args(nodes.iter().map(|node| &node.name));
         let output = tokio::task::block_in_place(|| command.output())
             .with_context(|| format!("cannot run {command:?}"))?;
         ensure!(
@@ -242,6 +247,48 @@ impl FaultSchedule {
         );
         Ok(())
     }
+}
+
+fn create_cluster_command(name: &str, directory: &ClusterDirectory) -> Result<Command> {
+    let sibling = std::env::current_exe()?.with_file_name("pavane");
+    let mut command = Command::new(if sibling.exists() {
+        sibling
+    } else {
+        "pavane".into()
+    });
+    command
+        .args(["cluster", name, "--data-dir"])
+        .arg(directory.get_root());
+    Ok(command)
+}
+
+fn list_inactive_nodes(directory: &ClusterDirectory) -> Result<Vec<String>> {
+    #[derive(Deserialize)]
+    struct ClusterStatus {
+        nodes: Vec<NodeReport>,
+    }
+    #[derive(Deserialize)]
+    struct NodeReport {
+        name: String,
+        state: String,
+    }
+
+    let mut command = create_cluster_command("status", directory)?;
+    let output =
+        (command.arg("--json").output()).with_context(|| format!("cannot run {command:?}"))?;
+    let status: ClusterStatus = serde_json::from_slice(&output.stdout).with_context(|| {
+        format!(
+            "{command:?} failed: {}",
+            String::from_utf8_lossy(&output.stderr)
+        )
+    })?;
+    let is_inactive = |node: &NodeReport| matches!(node.state.as_str(), "stopped" | "paused");
+    Ok(status
+        .nodes
+        .into_iter()
+        .filter(is_inactive)
+        .map(|node| node.name)
+        .collect())
 }
 
 /// Deletes the files in `path`, but not `path`, which may be a mount point or a link to another disk.

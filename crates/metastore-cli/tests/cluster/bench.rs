@@ -469,3 +469,19 @@ fn keys_of_an_earlier_run_are_no_violation() {
         ));
     }
 }
+
+#[test]
+fn schedule_does_not_undo_the_faults_of_an_operator() {
+    let cluster = Cluster::start("small");
+    cluster.run_pavane(&["kill", "shard-0-2"]);
+    cluster.run_pavane(&["pause", "sequencer-0-2"]);
+    let workload_path = get_protocol_path("workloads/put.toml");
+    let arguments = "--rate 50 --duration 2 --fault 0:kill:shard-0-2,shard-1-2 --fault 0:pause:sequencer-*-2 \
+                     --fault 1:start:* --fault 1:resume:*";
+    let report = wait_for_report(spawn_bench(&cluster, &workload_path, arguments));
+    let faults = report["faults"].as_array().unwrap();
+    assert_eq!(
+        Value::from_iter(faults.iter().map(|fault| fault["nodes"].clone())),
+        json!([["shard-1-2"], [], ["shard-1-2"], []])
+    );
+}

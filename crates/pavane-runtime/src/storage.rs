@@ -257,6 +257,11 @@ impl Storage {
         self.history.record_stop();
     }
 
+    /// See [`DiskHistory::has_stored_data`].
+    pub fn has_stored_data(&self) -> bool {
+        self.history.has_stored_data()
+    }
+
     /// See [`DiskHistory::is_incomplete`].
     pub fn is_incomplete(&self) -> bool {
         self.history.is_incomplete()

@@ -381,13 +381,16 @@ impl OfflineArguments {
             // Without a data history all generations are valid, and release 0.4.0 reads only a marker of 0.
             let has_data_history = node.min_data_generation.max(node.data_move_generation) > 0;
             // A backup of release 0.3.0, which has no checksums, does not list the nodes that have written.
-            let is_unwritten =
-                is_added || !index.checksums.is_empty() && !written_names.contains(name);
+            let is_unwritten = is_added
+                || !index.checksums.is_empty()
+                    && !written_names.contains(name)
+                    && !written_names.contains(node.get_group_name())
+                    && !backup.has_lost_empty_log(name);
             let marker = RestoreMarker {
                 time_ms,
                 accepts_loss: false,
                 generation: generation.filter(|_| has_data_history).unwrap_or(0),
-                is_unwritten: is_unwritten && node.group.is_none(),
+                is_unwritten,
             };
             cluster.directory.save_restore_marker(name, marker)?;
         }

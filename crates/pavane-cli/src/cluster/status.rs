@@ -66,6 +66,9 @@ pub struct NodeReport {
     /// The hashes of the build and of the placement, if the node has answered.
     #[serde(skip)]
     pub deployment_hashes: Option<[String; 2]>,
+    /// See [`NodeStatus::has_stored_data`].
+    #[serde(skip)]
+    pub has_stored_data: bool,
     /// Whether a process answered, and either side refused the other's certificate.
     #[serde(skip)]
     has_tls_error: bool,
@@ -105,6 +108,7 @@ impl NodeReport {
             gauges: BTreeMap::new(),
             broken_links: Vec::new(),
             deployment_hashes: None,
+            has_stored_data: false,
             has_tls_error: false,
             is_absent: false,
             is_startable: false,
@@ -132,6 +136,7 @@ impl NodeReport {
         self.gauges = status.gauges;
         self.broken_links = status.broken_links;
         self.has_durable_work = Some(status.has_durable_work);
+        self.has_stored_data = status.has_stored_data;
         self.stuck_instances = status.stuck_instances;
         self.suspended_instances = status.suspended_instances;
     }

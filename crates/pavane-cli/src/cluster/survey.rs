@@ -192,6 +192,10 @@ impl Survey {
                     .filter(|report| report.is_leader.is_some() && report.is_voting == Some(true));
                 (cluster.manifest.bootstrapped_groups)
                     .extend(voters.filter_map(|report| report.group.clone()));
+                let unreplicated_nodes = (reports.iter())
+                    .filter(|report| report.is_leader.is_none() && report.has_stored_data);
+                (cluster.manifest.bootstrapped_groups)
+                    .extend(unreplicated_nodes.map(|report| report.name.clone()));
                 let mut survey = Self {
                     reports,
                     builds,

@@ -11,6 +11,7 @@ mod stored_types;
 mod suspension;
 mod table_order;
 mod tutorial;
+mod unreplicated_nodes;
 mod verdicts;
 mod workspace;
 

@@ -21,17 +21,16 @@ impl NodeEntry {
 }
 
 impl Manifest {
-    /// Returns whether `node` cannot be on its first start. The deadline covers the copies of the
-    /// manifest that were made before that start.
-    pub(super) fn is_bootstrapped(&self, node: &NodeEntry, is_replicated: bool) -> bool {
+    /// Returns whether `node`, which has a replicated role, cannot be on its first start. The deadline
+    /// covers the copies of the manifest that were made before that start.
+    pub(super) fn is_bootstrapped(&self, node: &NodeEntry) -> bool {
         let is_expired = |deadline_ms| get_unix_time_ms() > deadline_ms;
         // A replica is moved without its data only while other replicas have stored data.
         let is_moved_replica =
             |other: &NodeEntry| node.is_same_group(other) && other.min_data_generation > 0;
         self.bootstrapped_groups.contains(node.get_group_name())
             || node.data_move_generation > 0
-            || is_replicated
-                && node.group.is_some()
+            || node.group.is_some()
                 && (self.bootstrap_deadline_ms.is_none_or(is_expired)
                     || self.nodes.iter().any(is_moved_replica))
     }
@@ -74,7 +73,7 @@ mod tests {
         let topology = Topology::parse(text, "a.toml".as_ref()).unwrap();
         let list_results = |previous: &Manifest| {
             let updated = Manifest::resolve_topology(&topology, Some(previous)).unwrap();
-            [previous, &updated].map(|manifest| manifest.is_bootstrapped(&manifest.nodes[0], true))
+            [previous, &updated].map(|manifest| manifest.is_bootstrapped(&manifest.nodes[0]))
         };
         let mut manifest = Manifest::resolve_topology(&topology, None).unwrap();
         assert_eq!(list_results(&manifest), [false; 2]);

@@ -9,6 +9,7 @@ use std::time::SystemTime;
 use pavane_core::Recovery;
 use serde::{Deserialize, Serialize};
 
+use super::empty_log::EmptyLogEvidence;
 use super::former_address::Announcer;
 use super::markers;
 use super::progress::{Progress, RestoreTimes};
@@ -17,7 +18,7 @@ use super::{
 };
 
 /// Each start rewrites this file. A copy of it has another change time.
-const START_FILE: &str = "start";
+pub(super) const START_FILE: &str = "start";
 /// Exists from a replica's start with an empty or outdated log until it votes.
 const INCOMPLETE_FILE: &str = "incomplete";
 const LOST_LOG_FILE: &str = "lost-log.json";
@@ -41,6 +42,7 @@ pub(crate) struct DiskHistory {
     saved_marker: Option<StorageMarker>,
     /// Whether an empty log is a lost one.
     expects_data: bool,
+    empty_log: Option<EmptyLogEvidence>,
     accepts_loss: bool,
     is_copy: bool,
     is_incomplete: bool,
@@ -50,7 +52,7 @@ pub(crate) struct DiskHistory {
     restore_times: RestoreTimes,
     /// Whether this is the first start after `restore` or `accept-loss`.
     is_restored: bool,
-    /// Whether the manifest lists the node's group as bootstrapped.
+    /// Whether the manifest lists the node, or its group if it has a replicated role, as bootstrapped.
     is_bootstrap_recorded: bool,
     /// Whether this restored replica has yet to vote. Until then, the directory that the restore has
     /// replaced remains the current one, and the restore applies to each start.
@@ -100,12 +102,14 @@ pub(super) fn get_unix_time_ms() -> u64 {
 }
 
 impl DiskHistory {
+    /// `empty_log` is given if `node` has durable state, and no replicated role.
     pub fn load(
         directory: &ClusterDirectory,
         node: &NodeEntry,
         manifest: &Manifest,
         is_replicated: bool,
         has_unreplicated_data: bool,
+        empty_log: Option<EmptyLogEvidence>,
     ) -> Result<Self, ConfigError> {
         let cluster_id = manifest.cluster_id;
         directory.verify_owner(&node.name, cluster_id)?;
@@ -114,22 +118,26 @@ impl DiskHistory {
             Ok(marker.filter(|marker| marker.cluster_id == cluster_id))
         };
         let saved_marker = load_marker(&node.name)?;
-        let mut expects_data =
-            saved_marker.is_some() || manifest.is_bootstrapped(node, is_replicated);
+        let mut expects_data = saved_marker.is_some()
+            || is_replicated && manifest.is_bootstrapped(node)
+            || empty_log.as_ref().is_some_and(|log| log.expects_data);
         // A disk or a backup that was exchanged between machines has the markers of other replicas.
         for replica in manifest
             .nodes
             .iter()
-            .filter(|other| node.is_same_group(other))
+            .filter(|other| is_replicated && node.is_same_group(other))
         {
             expects_data = expects_data
                 || load_marker(&replica.name)?.is_some_and(|marker| marker.has_voted)
                 || directory.load_restore_marker(&replica.name)?.is_some();
         }
 
-        let restore = directory
-            .load_restore_marker(&node.name)?
-            .unwrap_or_default();
+        let restore = directory.load_restore_marker(&node.name)?;
+        // A manifest of release 0.4.0 lists no node of a group without a log.
+        expects_data |= empty_log.is_some()
+            && node.group.is_some()
+            && restore.is_some_and(|restore| !restore.accepts_loss && !restore.is_unwritten);
+        let restore = restore.unwrap_or_default();
         let last_restore_time_ms = saved_marker.map_or(0, |marker| marker.restore_time_ms);
         let mut progress = Progress::load(directory, node, cluster_id)?;
         let mut restore_times = progress.get_restore_times();
@@ -146,7 +154,8 @@ impl DiskHistory {
         if !is_copy && !is_restored {
             progress.ignore_record_before_restore(restore.time_ms);
         }
-        expects_data &= !(is_restored && restore.is_unwritten);
+        let is_replica = is_replicated && node.group.is_some();
+        expects_data &= !(is_restored && restore.is_unwritten && !is_replica);
         // Without a readable file, the replica only counts as a lost disk.
         let lost_log_end = markers::load_marker::<LostLog>(&node_directory.join(LOST_LOG_FILE))
             .unwrap_or_default()
@@ -167,6 +176,7 @@ impl DiskHistory {
             lost_log_end,
             saved_marker,
             expects_data,
+            empty_log,
             accepts_loss,
             is_copy,
             is_incomplete: node_directory.join(INCOMPLETE_FILE).exists(),
@@ -203,6 +213,9 @@ impl DiskHistory {
             true => self.expects_data,
             false => !self.is_restored && !self.progress.is_current(end_offset),
         };
+        if let Some(empty_log) = self.empty_log.as_ref().filter(|_| is_log_empty) {
+            empty_log.record_start(has_lost_disk && !self.accepts_loss)?;
+        }
         // An acceptance keeps its time, by which a protocol recognizes one that it has used.
         let mut restore_time_ms = self.marker.restore_time_ms;
         if (has_lost_disk || self.is_copy) && !self.accepts_loss {
@@ -226,6 +239,9 @@ impl DiskHistory {
         }
         if !is_log_empty {
             self.mark_stored()?;
+            if self.empty_log.is_some() {
+                self.record_bootstrap();
+            }
         }
         if (is_log_empty || has_lost_disk) && self.node.group.is_some() {
             write_file_atomically(&self.get_path(INCOMPLETE_FILE), &[], 0o600)?;
@@ -261,6 +277,12 @@ impl DiskHistory {
     /// See [`pavane_core::NodeKind::has_unreplicated_data`].
     pub fn has_unreplicated_data(&self) -> bool {
         self.has_unreplicated_data
+    }
+
+    /// Returns whether the node has durable state, and a synced record in its log.
+    pub fn has_stored_data(&self) -> bool {
+        (self.is_replicated || self.empty_log.is_some())
+            && (self.marker.start_stamp.is_some() || self.is_restore_pending)
     }
 
     /// Returns whether a log that ends at `end_offset` has every entry that this replica has acknowledged.
@@ -299,7 +321,7 @@ impl DiskHistory {
         if !is_joining && !self.progress.is_recording() {
             self.begin_recording(end_offset)?;
         }
-        if self.node.group.is_none() && !self.is_replicated {
+        if self.empty_log.is_some() {
             self.record_bootstrap();
         }
         self.progress.record_offset(end_offset)?;
@@ -323,7 +345,10 @@ impl DiskHistory {
             return;
         }
         let (directory, cluster_id) = (self.directory.clone(), self.marker.cluster_id);
-        let names = [self.node.get_group_name().clone()].into();
+        let names = match self.is_replicated {
+            true => [self.node.get_group_name().clone()].into(),
+            false => [self.node.name.clone()].into(),
+        };
         std::thread::spawn(move || {
             if let Err(error) = directory.record_bootstrap(cluster_id, &names) {
                 tracing::warn!(%error, "cannot record the bootstrap in the manifest");
@@ -398,7 +423,8 @@ mod tests {
         let temporary = tempfile::tempdir().unwrap();
         let (directory, manifest) = create_cluster(temporary.path());
         let node = &manifest.nodes[0];
-        let load_history = || DiskHistory::load(&directory, node, &manifest, true, false).unwrap();
+        let load_history =
+            || DiskHistory::load(&directory, node, &manifest, true, false, None).unwrap();
         let future_ms = 2 * get_unix_time_ms();
         let mut history = load_history();
         history.marker.max_start_time_ms = future_ms;
@@ -422,7 +448,7 @@ mod tests {
         let temporary = tempfile::tempdir().unwrap();
         let (directory, manifest) = create_cluster(temporary.path());
         let load_history = |manifest: &Manifest| {
-            DiskHistory::load(&directory, &manifest.nodes[0], manifest, true, false).unwrap()
+            DiskHistory::load(&directory, &manifest.nodes[0], manifest, true, false, None).unwrap()
         };
         let run_node = |start_offset, is_joining| {
             let mut history = load_history(&manifest);
@@ -453,7 +479,8 @@ mod tests {
         let [copy_path, current_path] = ["copy", "current"].map(|name| temporary.path().join(name));
         // Returns whether the disk is lost. Such a replica appends without voting.
         let run_node = |start_offset, end_offset| {
-            let mut history = DiskHistory::load(&directory, node, &manifest, true, false).unwrap();
+            let mut history =
+                DiskHistory::load(&directory, node, &manifest, true, false, None).unwrap();
             let has_lost_disk = history.record_start(start_offset).unwrap().has_lost_disk;
             history.record_sync(end_offset, has_lost_disk).unwrap();
             has_lost_disk
@@ -484,7 +511,7 @@ mod tests {
             let (directory, manifest) = create_cluster(temporary.path());
             let node = &manifest.nodes[0];
             let load_history =
-                || DiskHistory::load(&directory, node, &manifest, true, false).unwrap();
+                || DiskHistory::load(&directory, node, &manifest, true, false, None).unwrap();
             let mut history = load_history();
             history.record_start(0).unwrap();
             history.record_sync(200, false).unwrap();
@@ -529,7 +556,8 @@ mod tests {
         run_script("mkdir disk; mkfs.ext4 -q image 8M; mount -o loop image disk");
         let (directory, manifest) = create_cluster(&temporary.path().join("disk/data"));
         run_script("mkdir -p disk/data/nodes/a-0-0; echo copied > disk/data/nodes/a-0-0/segment");
-        let history = DiskHistory::load(&directory, &manifest.nodes[0], &manifest, true, false);
+        let history =
+            DiskHistory::load(&directory, &manifest.nodes[0], &manifest, true, false, None);
         history.unwrap().record_start(100).unwrap();
         let segment = run_script(
             "cp image crashed; umount disk; mount -o loop crashed disk; cat disk/data/nodes/a-0-0/segment || true; umount disk",

@@ -77,6 +77,9 @@ pub struct NodeEntry {
     /// The addresses that the node had before each such move.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_addresses: Vec<FormerAddress>,
+    /// Replaces [`Manifest::bootstrap_deadline_ms`] for a node that was added after the cluster's creation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bootstrap_deadline_ms: Option<u64>,
 }
 
 fn is_zero(value: &u64) -> bool {
@@ -125,12 +128,12 @@ pub struct Manifest {
     /// The machines, including those without a node.
     #[serde(default)]
     pub machines: Vec<MachineSpec>,
-    /// The replica groups that have elected a leader, and the unreplicated nodes that have stored data.
-    /// An empty directory of one is a lost disk. Nodes and commands add to their own copy of the set.
+    /// The replica groups that have elected a leader, and the nodes without a replicated role that have stored
+    /// data. An empty directory of one is a lost disk. Nodes and commands add to their own copy of the set.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub bootstrapped_groups: BTreeSet<String>,
-    /// The Unix time after which every replica group counts as bootstrapped. A cluster of release 0.3.0 or
-    /// earlier has none, and always counts as bootstrapped.
+    /// The Unix time after which every replica group counts as bootstrapped, and every other durable node as
+    /// started. A cluster of release 0.3.0 or earlier has none, and its groups always count as bootstrapped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bootstrap_deadline_ms: Option<u64>,
     /// The nodes. Those of one group are adjacent. Stored data refers to nodes by index, so the list

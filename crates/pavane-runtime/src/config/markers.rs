@@ -162,13 +162,14 @@ impl ClusterDirectory {
         }
     }
 
-    /// Returns whether the node called `name` was restored to the time before its first write, and has not written since.
+    /// Returns whether the node called `name` was restored to the time before its first write, or has started
+    /// empty after `accept-loss`, and has not written since.
     pub fn is_restored_unwritten(&self, name: &str, marker: Option<&StorageMarker>) -> bool {
         self.load_restore_marker(name)
             .ok()
             .flatten()
             .is_some_and(|restore| {
-                restore.is_unwritten
+                (restore.is_unwritten || restore.accepts_loss && self.has_unwritten_log(name))
                     && marker.is_none_or(|marker| restore.time_ms > marker.restore_time_ms)
             })
     }

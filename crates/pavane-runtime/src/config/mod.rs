@@ -3,6 +3,7 @@
 mod bootstrap;
 mod directory;
 mod disk_history;
+mod empty_log;
 mod file_id;
 mod former_address;
 mod legacy_directory;
@@ -22,6 +23,7 @@ use std::path::{Path, PathBuf};
 pub use directory::ClusterDirectory;
 pub(crate) use directory::write_file_atomically;
 pub(crate) use disk_history::DiskHistory;
+pub(crate) use empty_log::EmptyLogEvidence;
 pub use former_address::FormerAddress;
 pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
 pub use markers::{RestoreMarker, StorageMarker};

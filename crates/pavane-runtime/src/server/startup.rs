@@ -10,7 +10,9 @@ use pavane_wal::Identity;
 use super::deployment::{Deployment, create_membership};
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
-use crate::config::{ClusterDirectory, ConfigError, DiskHistory, Manifest, is_loopback_host};
+use crate::config::{
+    ClusterDirectory, ConfigError, DiskHistory, EmptyLogEvidence, Manifest, is_loopback_host,
+};
 use crate::network::{Connections, Peers, Share, resolve_addresses};
 use crate::repair::Repair;
 use crate::storage::{Storage, recover_node};
@@ -60,6 +62,8 @@ impl Server {
             &manifest,
             group.kind.is_replicated(),
             deployment.build.has_unreplicated_data,
+            (deployment.build.has_durable_state && !group.kind.is_replicated())
+                .then(|| EmptyLogEvidence::load(directory, &entry, &manifest)),
         )?;
         let suspension_file = SuspensionFile::load(&path)?;
         let sharing_count = (manifest.nodes.iter())

@@ -76,6 +76,7 @@ impl Server {
                 .collect(),
             frame_count: self.node.count_frames(),
             has_durable_work: self.node.has_durable_work(),
+            has_stored_data: self.storage.has_stored_data(),
             stuck_instances: self.list_stuck_instances(),
             suspended_instances: self.suspension_file.suspensions.list_instances(),
             broken_links: (self.peers.list_broken_links())

@@ -1,0 +1,175 @@
+//! Whether the empty log of a durable node without a replicated role counts as lost.
+
+use serde_json::json;
+
+use crate::*;
+
+const LOST_DATA: &str = "its stored data is lost";
+/// A single node, and one in a group without a log.
+const NAMES: [&str; 2] = ["account-0", "branch-0-0"];
+const INIT_ARGUMENTS: &str = "init --topology topology.toml --executables executables";
+const TOPOLOGY: &str = "group = [{ kind = 'account', count = 1 }, { kind = 'branch', replicas = 2 }, { kind = 'relay', replicas = 1 }]\n\
+                        machine = [{ name = 'a', host = '127.78.1.1' }, { name = 'b', host = '127.78.1.2' }]";
+
+impl Project {
+    fn create_ledgers(name: &str) -> Self {
+        let project = Self::create(name);
+        let source = include_str!("../fixtures/ledgers.rs");
+        fs::write(project.directory.join("src/lib.rs"), source).unwrap();
+        fs::write(project.directory.join("topology.toml"), TOPOLOGY).unwrap();
+        project.run_pavane("build --output-dir executables", 0);
+        project.run_cluster_commands(&[INIT_ARGUMENTS, "up"]);
+        project
+    }
+
+    #[track_caller]
+    fn run_cluster_commands(&self, commands: &[&str]) {
+        for arguments in commands {
+            self.run_pavane(&format!("cluster {arguments} --data-dir data"), 0);
+        }
+    }
+
+    #[track_caller]
+    fn run_shell(&self, script: &str) {
+        let mut command = Command::new("sh");
+        let command = command.args(["-ec", script]);
+        run_command(command.current_dir(&self.directory), 0);
+    }
+
+    /// Returns the number of writes that the node called `name` has stored, including this one.
+    fn increment_counter(&self, name: &str) -> Value {
+        let procedure = format!("increment_{}", name.split_once('-').unwrap().0);
+        self.call_node(name, &procedure, &json!({}))
+    }
+
+    /// Starts and stops these nodes twice, since a refused start leaves files in an empty directory.
+    #[track_caller]
+    fn assert_lost_nodes(&self, expected_names: &[&str]) {
+        for _ in 0..2 {
+            for name in expected_names {
+                self.run_cluster_commands(&[&format!("start {name}")]);
+                assert_contains(&self.get_node(name)["problem"].to_string(), LOST_DATA);
+            }
+            self.run_cluster_commands(&["down"]);
+        }
+    }
+
+    fn expire_deadlines(&self) {
+        let path = self.directory.join("data/cluster.json");
+        let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        manifest["bootstrap_deadline_ms"] = json!(1);
+        let nodes = manifest["nodes"].as_array_mut().unwrap().iter_mut();
+        for deadline_ms in nodes.filter_map(|node| node.get_mut("bootstrap_deadline_ms")) {
+            *deadline_ms = json!(1);
+        }
+        fs::write(path, manifest.to_string()).unwrap();
+    }
+}
+
+#[test]
+fn reimaged_node_refuses_with_any_manifest_from_after_its_first_write() {
+    let project = Project::create_ledgers("reimaged");
+    project.run_shell("mkdir admin; cp data/cluster.json admin");
+    for name in NAMES {
+        assert_eq!(project.increment_counter(name), 1);
+    }
+    project.run_pavane("cluster status --wait --data-dir admin", 0);
+    project.run_cluster_commands(&["down"]);
+    project.run_shell("mv data old; mkdir data; cp -r old/bin admin/cluster.json data");
+    project.assert_lost_nodes(&NAMES);
+    // The data of another node of its group does not show that this one had any.
+    project.run_cluster_commands(&["start branch-0-1"]);
+    assert_eq!(project.get_node("branch-0-1")["state"], "serving");
+
+    project.run_cluster_commands(&["down"]);
+    project.run_shell("rm -r data; mv old data");
+    project.run_cluster_commands(&["up"]);
+    for name in NAMES {
+        assert_eq!(project.increment_counter(name), 2);
+    }
+}
+
+#[test]
+fn reimaged_node_refuses_with_the_initial_manifest_after_its_deadline() {
+    let project = Project::create_ledgers("deadlines");
+    project.run_cluster_commands(&["down"]);
+    project.expire_deadlines();
+    // Release 0.4.0 does not write this file.
+    project.run_shell("rm -f data/nodes/account-0/empty-log.json");
+    project.replace_text("topology.toml", "count = 1", "count = 2");
+    project.run_cluster_commands(&[INIT_ARGUMENTS, "up", "down", "up"]);
+    project.run_shell("cp data/cluster.json .");
+    let names = [NAMES[0], NAMES[1], "account-1"];
+    for name in names {
+        assert_eq!(project.increment_counter(name), 1);
+    }
+    project.run_cluster_commands(&["down"]);
+    project.run_shell("rm -r data/nodes data/markers; cp cluster.json data");
+    project.expire_deadlines();
+    project.assert_lost_nodes(&names);
+
+    // Neither a backup nor its restore may turn the lost directories into new ones.
+    let mut backup = create_command(&project.directory, "cluster backup lost --data-dir data");
+    if backup.output().unwrap().status.success() {
+        project.run_cluster_commands(&["restore lost"]);
+        project.assert_lost_nodes(&names);
+    }
+    project.run_cluster_commands(&["accept-loss", "up", "down", "up"]);
+}
+
+#[test]
+fn unwritten_node_serves_after_a_data_move_only_with_its_directory() {
+    let project = Project::create_ledgers("moved_unwritten");
+    project.run_cluster_commands(&["down"]);
+    project.replace_text("topology.toml", "127.78.1.", "127.78.2.");
+    let data_move = format!("{INIT_ARGUMENTS} --data-moved");
+    project.run_cluster_commands(&[&data_move]);
+    project.run_shell("mv data/nodes unwritten");
+    project.assert_lost_nodes(&NAMES);
+    project.run_shell("cp -r unwritten/. data/nodes");
+    project.run_cluster_commands(&["up", "down", "up"]);
+    project.run_shell("cp data/cluster.json .");
+    for name in NAMES {
+        assert_eq!(project.increment_counter(name), 1);
+    }
+
+    // Only their generation shows that the directories on the first host are outdated.
+    project.run_cluster_commands(&["down"]);
+    project
+        .run_shell("rm -r data/nodes data/markers; mv unwritten data/nodes; cp cluster.json data");
+    project.replace_text("topology.toml", "127.78.2.", "127.78.1.");
+    project.run_cluster_commands(&[&data_move]);
+    project.assert_lost_nodes(&NAMES);
+}
+
+#[test]
+fn backup_of_an_empty_log_that_is_not_lost_restores() {
+    let project = Project::create_ledgers("restored_unwritten");
+    assert_eq!(project.increment_counter("branch-0-1"), 1);
+    for backup_name in ["unwritten", "accepted"] {
+        project.run_cluster_commands(&[&format!("backup {backup_name}")]);
+        for _ in 0..2 {
+            let restore = format!("restore {backup_name}");
+            project.run_cluster_commands(&["down", &restore, "up", "down", "up"]);
+            for name in NAMES {
+                assert_eq!(project.increment_counter(name), 1);
+            }
+        }
+        project.run_cluster_commands(&["down"]);
+        project.run_shell("rm -r data/nodes/account-0 data/nodes/branch-0-0");
+        project.assert_lost_nodes(&NAMES);
+        project.run_cluster_commands(&["accept-loss", "up"]);
+    }
+    assert_eq!(project.increment_counter("branch-0-1"), 2);
+}
+
+#[test]
+#[should_panic(expected = "expected \"its stored data is lost\" in:\nnull")]
+fn reimaged_node_refuses_with_the_initial_manifest_before_its_deadline() {
+    let project = Project::create_ledgers("before_deadline");
+    project.run_shell("cp data/cluster.json .");
+    assert_eq!(project.increment_counter("account-0"), 1);
+    project.run_cluster_commands(&["down"]);
+    project.run_shell("rm -r data/nodes data/markers; cp cluster.json data");
+    project.assert_lost_nodes(&["account-0"]);
+}

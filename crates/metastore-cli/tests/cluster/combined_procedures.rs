@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
-use crate::support::{call_gateway, expect_success, wait_until};
+use crate::support::{EXECUTABLE_DIRECTORY, call_gateway, expect_success, wait_until};
 
 const NAMES: [&str; 3] = ["m1", "m2", "m3"];
 
@@ -285,4 +285,31 @@ fn backup_of_a_shared_directory_fails_without_the_logs_of_readdressed_machines()
     }
     machines.run_pavane(OPERATOR, "down");
     expect_refused_backup("backup-after-start");
+}
+
+#[test]
+fn backup_after_a_data_move_fails_without_a_moved_directory() {
+    let machines = Machines::start("");
+    machines.run_on_each(&NAMES, "down");
+    let topology_path = machines.get_path("moved.toml");
+    let topology = format_topology(&[1, 2, 3]).replace("127.0.0.1", "127.0.0.7");
+    fs::write(&topology_path, topology).unwrap();
+    machines.distribute_files("m1");
+    let mut command = machines.create_command("m1", "init --data-moved");
+    command.args(["--executables", &EXECUTABLE_DIRECTORY, "--topology"]);
+    expect_success(command.arg(topology_path).output().unwrap());
+    let [path, unmounted_path] =
+        ["m1/nodes/shard-0-0", "unmounted"].map(|path| machines.get_path(path));
+    fs::rename(&path, &unmounted_path).unwrap();
+    fs::create_dir(&path).unwrap();
+    let expect_refused_backup = |name| {
+        let arguments = format!("backup {}", machines.get_path(name).display());
+        machines.expect_refusal("m1", &arguments, "`shard-0-0` is missing");
+    };
+    expect_refused_backup("with-markers");
+    // A new host receives `nodes/` without `markers/`.
+    fs::remove_dir_all(machines.get_path("m1/markers")).unwrap();
+    expect_refused_backup("without-markers");
+    fs::rename(unmounted_path, path).unwrap();
+    machines.run_on_each(&["m1"], "backup BACKUP");
 }

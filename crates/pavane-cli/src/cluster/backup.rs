@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::build_directories::BuildDirectories;
 use super::directory_copy::{Checksums, DirectoryCopy};
 use super::signal::RunningNode;
-use super::status::{NodeReport, StatusClient};
+use super::status::{NodeReport, StatusClient, is_started_from_directory};
 use super::{Cluster, signal};
 use crate::files::{create_private_directory, lock_directory, read_bytes, save_file};
 use crate::output::{format_count, print_line};
@@ -83,6 +83,31 @@ pub fn has_copied_link(cluster: &Cluster, node: &NodeEntry) -> bool {
     !machines.is_empty() && !machines.contains(&node.machine)
 }
 
+/// Lists the machines of other hosts whose files are here only as part of a copy of their data directory.
+///
+/// `pavane cluster` writes a pid file only where the node's address is local, so a node behind a translated
+/// address has none. A machine whose address is down for now has an original progress record.
+fn list_copied_remote_machines(cluster: &Cluster) -> Result<BTreeSet<&Option<String>>> {
+    let nodes = &cluster.manifest.nodes;
+    let mut machines = BTreeSet::new();
+    if nodes
+        .iter()
+        .any(|node| is_started_from_directory(cluster, node))
+    {
+        let remote_nodes =
+            (nodes.iter()).filter(|node| cluster.get_pid_path(node).exists() && !node.is_local());
+        machines.extend(remote_nodes.map(|node| &node.machine));
+    }
+    for node in nodes {
+        if machines.contains(&node.machine)
+            && (cluster.directory).has_written_record(node, cluster.manifest.cluster_id)?
+        {
+            machines.remove(&node.machine);
+        }
+    }
+    Ok(machines)
+}
+
 /// Lists the replicas of each group that have stored data in the directory of `cluster`, even if it is now
 /// missing, and that have not moved away since.
 pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, StorageMarker)>>> {
@@ -101,6 +126,7 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
             && !started_machines.contains(&node.machine)
             && directory.has_recorded_log(node, manifest.cluster_id)
     };
+    let remote_machines = list_copied_remote_machines(cluster)?;
     let mut groups = Vec::new();
     for replicas in manifest.list_groups() {
         let mut group = Vec::new();
@@ -112,6 +138,7 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
                     || directory.has_recorded_log(node, manifest.cluster_id)
             })
             .filter(|node| !has_copied_link(cluster, node) && !is_copied(node))
+            .filter(|node| !remote_machines.contains(&node.machine))
         {
             group.extend(
                 directory
@@ -122,6 +149,72 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
         groups.extend((!group.is_empty()).then_some(group));
     }
     Ok(groups)
+}
+
+/// Fails if a node has found that it lacks data of which it had the only copy. A restore would trust its directory.
+fn verify_no_reported_loss(cluster: &Cluster) -> Result<()> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    for node in &manifest.nodes {
+        let is_lost = directory.has_reported_data_loss(&node.name)
+            && !manifest.get_settings(&node.kind).allow_lost_disk
+            && (directory.has_current_directory(node, manifest.cluster_id)
+                || directory.has_recorded_log(node, manifest.cluster_id));
+        ensure!(!is_lost, describe_missing_data(cluster, node));
+    }
+    Ok(())
+}
+
+/// Fails if `backup` lacks the log of a node that `init --data-moved` has moved here, and that has not
+/// stored data since. Its directory arrives without `markers/`, so [`list_stored_groups`] omits it.
+fn verify_moved_data(cluster: &Cluster, backup: &ClusterDirectory) -> Result<()> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    // Several machines may share this host and have a directory each.
+    let machines: BTreeSet<_> = (manifest.nodes.iter())
+        .filter(|node| node.data_move_generation > node.min_data_generation)
+        .filter(|node| {
+            let generation = directory.load_last_generation(&node.name, manifest.cluster_id);
+            directory.get_node_directory(&node.name).exists()
+                && generation.is_none_or(|generation| generation >= node.min_data_generation)
+        })
+        .map(|node| &node.machine)
+        .collect();
+    for node in (manifest.nodes.iter()).filter(|node| machines.contains(&node.machine)) {
+        let has_written = |name| manifest.bootstrapped_groups.contains(name);
+        let expects_log = node.data_move_generation > node.min_data_generation
+            && (has_written(&node.name) || has_written(node.get_group_name()))
+            && !manifest.get_settings(&node.kind).allow_lost_disk
+            && directory.load_storage_marker(&node.name)?.is_none()
+            && directory.load_restore_marker(&node.name)?.is_none()
+            && node.is_local();
+        ensure!(
+            !expects_log
+                || pavane_wal::Directory::has_all_segments(&backup.get_node_directory(&node.name)),
+            describe_missing_data(cluster, node)
+        );
+    }
+    Ok(())
+}
+
+fn describe_missing_data(cluster: &Cluster, node: &NodeEntry) -> String {
+    let name = &node.name;
+    let mut message = format!(
+        "the stored data of node `{name}` is missing from {}, or outdated. Put its current directory back, \
+         start it if its group can supply the data, or run `pavane cluster accept-loss` and start the cluster",
+        cluster.directory.get_node_directory(name).display()
+    );
+    if let Some(machine) = &node.machine {
+        message += &format!(
+            ". Only if machine `{machine}` runs from another data directory, of which this one has received a copy, \
+             delete nodes/{name} and markers/{name}.* here instead"
+        );
+    }
+    message
 }
 
 /// Fails if `backup` lacks the complete logs of all replicas of a group that have stored data here, or of a
@@ -150,14 +243,17 @@ fn verify_stored_data<'a>(
             && (may_be_empty || !backup.has_lost_log(&node.name, marker, is_recorded))
     };
     for replicas in list_stored_groups(cluster)? {
-        let name = &replicas[0].0.name;
-        let lost_names: Vec<_> = (replicas.iter().filter(|replica| !has_log(replica)))
-            .map(|(node, _)| format!("`{}`", node.name))
-            .collect();
+        let mut lost_names = Vec::new();
+        for (node, _) in replicas.iter().filter(|replica| !has_log(replica)) {
+            // The manifest lists a node by its own name if no other one has its data.
+            let has_only_copy = manifest.bootstrapped_groups.contains(&node.name)
+                && !manifest.get_settings(&node.kind).allow_lost_disk;
+            ensure!(!has_only_copy, describe_missing_data(cluster, node));
+            lost_names.push(format!("`{}`", node.name));
+        }
         ensure!(
             lost_names.len() < replicas.len(),
-            "the stored data of node `{name}` is missing from {}, or outdated",
-            cluster.directory.get_node_directory(name).display()
+            describe_missing_data(cluster, replicas[0].0)
         );
         let group_size = (cluster.manifest.nodes.iter())
             .filter(|node| node.is_same_group(replicas[0].0))
@@ -251,6 +347,8 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
             .try_for_each(DirectoryCopy::verify_unchanged)
     })?;
     let pause_duration = pause_start.elapsed();
+    verify_no_reported_loss(cluster)?;
+    verify_moved_data(cluster, &backup)?;
     // A restore would trust such a log, and its group would take it for the backup of another time.
     for name in verify_stored_data(cluster, &backup, &running)? {
         if copies.remove(name).is_some() {
@@ -311,4 +409,55 @@ pub fn load_index(backup_path: &Path) -> Result<BackupIndex> {
         index.version
     );
     Ok(index)
+}
+
+#[cfg(test)]
+mod tests {
+    use pavane_runtime::config::{Manifest, Topology};
+
+    use super::*;
+
+    #[test]
+    fn copied_markers_of_another_host_expect_no_data_once_a_local_node_has_started() {
+        let text = "group = [{ kind = 'shard' }, { kind = 'gateway' }]\n\
+                    machine = [{ name = 'a', host = '127.0.0.2', kinds = ['shard'] }, \
+                               { name = 'b', host = '127.0.0.1', kinds = ['gateway'] }]";
+        let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
+        for (shard_address, pid_indices, expected_count) in [
+            ("192.0.2.1:1", &[0, 1][..], 0),
+            // The shard has a translated address.
+            ("192.0.2.1:1", &[1], 1),
+            // No other machine uses the directory.
+            ("192.0.2.1:1", &[0], 1),
+            // Both machines may share the directory.
+            ("127.0.0.2:1", &[0, 1], 1),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut cluster = Cluster {
+                directory: ClusterDirectory::new(directory.path()),
+                manifest: Manifest::resolve_topology(&topology, None).unwrap(),
+            };
+            cluster.manifest.nodes[0].address = shard_address.to_owned();
+            let marker = StorageMarker {
+                cluster_id: cluster.manifest.cluster_id,
+                restore_time_ms: 0,
+                start_stamp: None,
+                has_voted: true,
+                max_start_time_ms: 0,
+            };
+            let nodes = &cluster.manifest.nodes;
+            (cluster
+                .directory
+                .save_storage_marker(&nodes[0].name, marker))
+            .unwrap();
+            for &index in pid_indices {
+                save_file(&cluster.get_pid_path(&nodes[index]), &[], 0o600).unwrap();
+            }
+            let group_count = list_stored_groups(&cluster).unwrap().len();
+            assert_eq!(
+                group_count, expected_count,
+                "{shard_address} {pid_indices:?}"
+            );
+        }
+    }
 }

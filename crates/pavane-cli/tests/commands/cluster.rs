@@ -350,3 +350,35 @@ fn backup_from_before_the_first_write_of_a_node_restores() {
         "its stored data is lost",
     );
 }
+
+#[test]
+fn backup_fails_while_a_node_refuses_its_outdated_directory() {
+    let project = create_project("outdated");
+    let run_cluster_command = |arguments: &str, expected_exit_code| {
+        project.run_pavane(
+            &format!("cluster {arguments} --data-dir data"),
+            expected_exit_code,
+        )
+    };
+    project.run_pavane(UP_ARGUMENTS, 0);
+    assert_eq!(project.call_primary("write", json!({ "value": 7 })), 1);
+    run_cluster_command("backup old", 0);
+    assert_eq!(project.call_primary("write", json!({ "value": 8 })), 2);
+    run_cluster_command("down", 0);
+    let [path, old_path] =
+        ["data", "old"].map(|name| project.directory.join(name).join("nodes/primary-0"));
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(old_path, path).unwrap();
+    run_cluster_command("start primary-0", 0);
+    let stderr = run_cluster_command("backup refused", 2).stderr;
+    assert_contains(&stderr, "the stored data of node `primary-0` is missing");
+    for arguments in [
+        "down",
+        "accept-loss",
+        "backup accepted",
+        "up",
+        "backup serving",
+    ] {
+        run_cluster_command(arguments, 0);
+    }
+}

@@ -228,6 +228,9 @@ impl DiskHistory {
         if !has_lost_disk && !self.is_restore_pending && (!is_log_empty || self.is_replicated) {
             self.begin_recording(end_offset)?;
         }
+        // `backup` cannot ask a paused node for its status.
+        let is_data_lost = has_lost_disk && self.has_unreplicated_data && !self.accepts_loss;
+        (self.directory).record_data_loss(&self.node.name, is_data_lost)?;
         // A later start could take the directory for current: one without a lineage by the placement
         // record of this start, and that of a replica by the entries that it copies without voting.
         let needs_mark = match self.progress.lacks_lineage() {

@@ -186,7 +186,30 @@ impl ClusterDirectory {
             1
         };
         save_marker(&self.get_latest_restore_path(name), version, marker)?;
-        save_marker(&self.get_restore_marker_path(name), version, marker)
+        save_marker(&self.get_restore_marker_path(name), version, marker)?;
+        self.record_data_loss(name, false)
+    }
+
+    fn get_data_loss_path(&self, name: &str) -> PathBuf {
+        self.get_node_directory(name).join("data-lost")
+    }
+
+    /// Durably sets the result of [`Self::has_reported_data_loss`].
+    pub(super) fn record_data_loss(&self, name: &str, is_lost: bool) -> Result<(), ConfigError> {
+        let path = self.get_data_loss_path(name);
+        match (is_lost, path.exists()) {
+            (true, false) => write_file_atomically(&path, &[], 0o600),
+            (false, true) => fs::remove_file(&path)
+                .and_then(|()| File::open(self.get_node_directory(name))?.sync_all())
+                .map_err(|error| ConfigError::from_io(&path, error)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the last start of the node called `name` in its directory found its unreplicated
+    /// data lost, and no operator has restored the directory or accepted the loss since.
+    pub fn has_reported_data_loss(&self, name: &str) -> bool {
+        self.get_data_loss_path(name).exists()
     }
 }
 

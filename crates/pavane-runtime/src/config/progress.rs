@@ -62,8 +62,10 @@ impl ProgressRecord {
     /// Returns whether `node` has received a new address since this record, and has kept its directory.
     /// In release 0.4.0, which wrote version 1, the manifest does not distinguish that from a move.
     fn precedes_address_change(&self, node: &NodeEntry) -> bool {
-        let min_generation = node.min_data_generation.max(node.data_move_generation);
-        self.version > 1 && (min_generation..node.generation).contains(&self.generation)
+        self.version > 1
+            && (node.min_data_generation..node.generation).contains(&self.generation)
+            // After `init --data-moved`, the directory belongs to the machine that has the new host.
+            && (self.generation >= node.data_move_generation || node.is_local())
     }
 
     /// Returns whether this record describes the directory of the current generation of `node`.
@@ -410,6 +412,17 @@ impl ClusterDirectory {
         })
     }
 
+    /// Returns whether any generation of `node` has written its record here.
+    pub fn has_written_record(
+        &self,
+        node: &NodeEntry,
+        cluster_id: ClusterId,
+    ) -> Result<bool, ConfigError> {
+        let progress = Progress::load(self, node, cluster_id)?;
+        Ok((progress.record.iter())
+            .any(|(path, record)| record.record_file_id == read_record_id(path, record.version)))
+    }
+
     /// Returns whether the record of the stopped `node` shows that `log_path`, a copy of its directory, lacks
     /// something that it has synced.
     pub fn has_outdated_log(
@@ -488,10 +501,13 @@ mod tests {
         readdressed.generation += 1;
         moved.record_empty_start(original);
         moved_with_data.record_data_move(original, false);
+        let mut moved_away = moved_with_data.clone();
+        moved_away.address = "192.0.2.1:1".to_owned();
         for (node, expected) in [
             (readdressed, true),
             (moved, false),
-            (moved_with_data, false),
+            (moved_with_data, true),
+            (moved_away, false),
         ] {
             let path = directory.get_node_directory(&node.name);
             assert_eq!(directory.has_recorded_log(&node, cluster_id), expected);

@@ -1,13 +1,15 @@
 //! The installation of executables, and the checks before it.
 
 use std::fs::{self, File, Permissions};
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Stdio;
 
 use crate::backups::{continue_command, run_until_call};
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
-use crate::processes::expect_failure;
+use crate::processes::{assert_failure, expect_failure};
 use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success, wait_until};
 
 /// Returns the directory of another build with the same behaviour.
@@ -130,6 +132,44 @@ fn next_command_completes_an_interrupted_deployment() {
         assert!(is_installed(&cluster, "second") && is_previous_build(&cluster, "first"));
     }
     assert!(backup_path.join("bin/shard").exists());
+}
+
+#[test]
+fn start_of_a_node_with_another_wire_version_names_the_remedy() {
+    let cluster = Cluster::start("single");
+    let addresses = cluster.list_gateways();
+    let mut stream = TcpStream::connect(&addresses[0]).unwrap();
+    stream.write_all(b"\xF0PVN\x01").unwrap();
+    let mut rejection = Vec::new();
+    stream.read_to_end(&mut rejection).unwrap();
+
+    // The process of the node only sleeps, and this test rejects the connections to its address.
+    let path = cluster.get_directory().join("bin/gateway");
+    fs::rename(&path, path.with_extension("original")).unwrap();
+    let script = "#!/bin/sh\n[ $1 = --data-dir ] && touch started && exec sleep 600\nexec \"$0.original\" \"$@\"\n";
+    fs::write(&path, script).unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o755)).unwrap();
+    cluster.run_pavane(&["down"]);
+    let mut command = cluster.create_pavane_command(&["start", "gateway-1"]);
+    let start = command.stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(|| cluster.get_directory().join("started").exists());
+    let listener = TcpListener::bind(&addresses[1]).unwrap();
+    let server = std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut preamble = [0; 5];
+            _ = stream.read_exact(&mut preamble);
+            if &preamble == b"close" {
+                break;
+            }
+            _ = stream.write_all(&rejection);
+            _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    let output = start.wait_with_output().unwrap();
+    let mut stream = TcpStream::connect(&addresses[1]).unwrap();
+    stream.write_all(b"close").unwrap();
+    server.join().unwrap();
+    assert_failure(output, "Use the `pavane` of the release");
 }
 
 #[test]

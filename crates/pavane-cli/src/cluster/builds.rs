@@ -157,7 +157,7 @@ impl Build {
         if survey.incompatibilities.is_empty() {
             reasons.extend(survey.list_incompatibilities(cluster, self.descriptions.values())?);
             if (survey.reports.iter()).any(|report| report.has_other_wire_version()) {
-                reasons.insert("the wire version differs".to_owned());
+                reasons.insert("the wire version differs from this command's; to keep the running release, use its `pavane`".to_owned());
             }
         }
         ensure!(

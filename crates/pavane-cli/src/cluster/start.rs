@@ -260,6 +260,20 @@ pub fn wait_for_nodes(
         started
             .iter_mut()
             .try_for_each(|node| node.verify_running(cluster))?;
+        for report in reports
+            .iter()
+            .filter(|report| report.has_other_wire_version())
+        {
+            ensure!(
+                started
+                    .iter()
+                    .all(|StartedNode { node, .. }| node.name != report.name),
+                "node `{}` has another wire version than this command, and is left running. Use the `pavane` of the release \
+                 that built {}/bin, or run `pavane cluster down` and install this release's build with `pavane cluster init`",
+                report.name,
+                cluster.directory.get_root().display()
+            );
+        }
         Ok(reports)
     })
 }

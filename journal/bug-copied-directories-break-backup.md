@@ -9,7 +9,8 @@
 **Fix.** `backup` and `restore` do not verify the nodes of a machine whose progress records are all copies, if another machine has original ones in that directory.
 
 **What remains.** A second tester showed that `rsync` skips the record of a busy node, which renames it each second. Accepting a missing record
-[let a backup omit a shard](bug-backup-skips-shared-machines.md), and was undone. `copied_directories_without_a_progress_record_are_ignored` is expected to fail.
+[let a backup omit a shard](bug-backup-skips-shared-machines.md), and was undone. A copy from another host is [now recognized by its address](bug-copy-on-gateway-machine-breaks-backup.md).
+On one host the backup is refused with the remedy, and `copied_directories_without_a_progress_record_are_ignored` is expected to fail.
 
 **Tests.** `copied_directories_of_another_machine_are_ignored` in `crates/metastore-cli/tests/cluster/combined_procedures.rs` fails without the fix.
 

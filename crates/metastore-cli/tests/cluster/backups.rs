@@ -414,3 +414,19 @@ fn interrupted_restore_is_repeatable_with_a_stale_manifest() {
     let machines = cluster.list_nodes("machine", |node| node["kind"] == "gateway");
     assert_eq!(machines, [destination]);
 }
+
+#[test]
+fn backup_fails_while_a_shard_without_replicas_refuses_its_empty_directory() {
+    let topology = "group = [{ kind = 'shard' }, { kind = 'sequencer' }, { kind = 'gateway' }]";
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    write_value(&cluster, "acknowledged");
+    cluster.run_pavane(&["down"]);
+    fs::remove_dir_all(cluster.get_directory().join("nodes/shard-0")).unwrap();
+    cluster.run_pavane(&["start", "shard-0"]);
+    let path = get_backup_path(&cluster, "refused");
+    expect_failure(&cluster, &["backup", &path], "`shard-0` is missing");
+    let path = get_backup_path(&cluster, "accepted");
+    for arguments in [&["down"][..], &["accept-loss"], &["up"], &["backup", &path]] {
+        cluster.run_pavane(arguments);
+    }
+}

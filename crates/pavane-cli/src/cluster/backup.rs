@@ -135,6 +135,8 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
             .filter(|node| {
                 node.generation == 0
                     || machines.contains(&node.machine)
+                    // No record shows a new port that preceded the first start after an upgrade from 0.4.0.
+                    || machines.is_empty() && node.min_data_generation == 0 && node.is_local()
                     || directory.has_recorded_log(node, manifest.cluster_id)
             })
             .filter(|node| !has_copied_link(cluster, node) && !is_copied(node))
@@ -417,12 +419,55 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn copied_markers_of_another_host_expect_no_data_once_a_local_node_has_started() {
+    /// Returns a shard and a gateway on two machines. `root` has only the shard's storage marker.
+    fn create_cluster(root: &Path) -> Cluster {
         let text = "group = [{ kind = 'shard' }, { kind = 'gateway' }]\n\
                     machine = [{ name = 'a', host = '127.0.0.2', kinds = ['shard'] }, \
                                { name = 'b', host = '127.0.0.1', kinds = ['gateway'] }]";
         let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
+        let cluster = Cluster {
+            directory: ClusterDirectory::new(root),
+            manifest: Manifest::resolve_topology(&topology, None).unwrap(),
+        };
+        let marker = StorageMarker {
+            cluster_id: cluster.manifest.cluster_id,
+            restore_time_ms: 0,
+            start_stamp: None,
+            has_voted: true,
+            max_start_time_ms: 0,
+        };
+        let name = &cluster.manifest.nodes[0].name;
+        cluster.directory.save_storage_marker(name, marker).unwrap();
+        cluster
+    }
+
+    /// The shard has no progress record of this release.
+    fn verify_readdressed_shard(is_directory_shared: bool) {
+        let directory = tempfile::tempdir().unwrap();
+        let mut cluster = create_cluster(directory.path());
+        cluster.manifest.nodes[0].generation += 1;
+        if is_directory_shared {
+            fs::create_dir_all(cluster.directory.get_node_directory("gateway-0")).unwrap();
+        }
+        assert!(
+            !list_stored_groups(&cluster).unwrap().is_empty(),
+            "the shard is not verified"
+        );
+    }
+
+    #[test]
+    fn readdressed_node_of_an_earlier_release_is_verified() {
+        verify_readdressed_shard(false);
+    }
+
+    #[test]
+    #[should_panic(expected = "the shard is not verified")]
+    fn readdressed_node_of_an_earlier_release_is_verified_in_a_shared_directory() {
+        verify_readdressed_shard(true);
+    }
+
+    #[test]
+    fn copied_markers_of_another_host_expect_no_data_once_a_local_node_has_started() {
         for (shard_address, pid_indices, expected_count) in [
             ("192.0.2.1:1", &[0, 1][..], 0),
             // The shard has a translated address.
@@ -433,23 +478,9 @@ mod tests {
             ("127.0.0.2:1", &[0, 1], 1),
         ] {
             let directory = tempfile::tempdir().unwrap();
-            let mut cluster = Cluster {
-                directory: ClusterDirectory::new(directory.path()),
-                manifest: Manifest::resolve_topology(&topology, None).unwrap(),
-            };
+            let mut cluster = create_cluster(directory.path());
             cluster.manifest.nodes[0].address = shard_address.to_owned();
-            let marker = StorageMarker {
-                cluster_id: cluster.manifest.cluster_id,
-                restore_time_ms: 0,
-                start_stamp: None,
-                has_voted: true,
-                max_start_time_ms: 0,
-            };
             let nodes = &cluster.manifest.nodes;
-            (cluster
-                .directory
-                .save_storage_marker(&nodes[0].name, marker))
-            .unwrap();
             for &index in pid_indices {
                 save_file(&cluster.get_pid_path(&nodes[index]), &[], 0o600).unwrap();
             }

@@ -229,7 +229,9 @@ impl DiskHistory {
             self.begin_recording(end_offset)?;
         }
         // `backup` cannot ask a paused node for its status.
-        let is_data_lost = has_lost_disk && self.has_unreplicated_data && !self.accepts_loss;
+        let has_only_copy =
+            self.has_unreplicated_data || self.is_replicated && self.node.group.is_none();
+        let is_data_lost = has_lost_disk && has_only_copy && !self.accepts_loss;
         (self.directory).record_data_loss(&self.node.name, is_data_lost)?;
         // A later start could take the directory for current: one without a lineage by the placement
         // record of this start, and that of a replica by the entries that it copies without voting.

@@ -206,7 +206,7 @@ impl ClusterDirectory {
         }
     }
 
-    /// Returns whether the last start of the node called `name` in its directory found its unreplicated
+    /// Returns whether the last start of the node called `name` in its directory found the only copy of its
     /// data lost, and no operator has restored the directory or accepted the loss since.
     pub fn has_reported_data_loss(&self, name: &str) -> bool {
         self.get_data_loss_path(name).exists()

@@ -9,7 +9,7 @@ could be deleted, and the successor served without data.
 
 **Fix.** It also uses the descriptions of the running nodes. All descriptions of the kind must show that the data is replicated, or that there is none, and at least one must exist.
 
-**Siblings.** `init` with a new `host` had the same check, and has the same fix. `init --data-moved` now also records the move of a single node that only a running node describes.
+**Siblings.** `init` with a new `host` had the same check, and has the same fix. `init --data-moved` had [a similar bug](bug-data-move-without-description-serves-empty.md).
 
 **Test.** `only_copy_of_data_is_not_moved_without_a_local_description` in `crates/pavane-cli/tests/commands/running_builds.rs` failed before the fix.
 

@@ -36,6 +36,30 @@ pub fn is_refused(conflict: &StorageConflict, manifest: &Manifest, kind: &str) -
             .get_or("Node", "drop_unknown_fields", false)
 }
 
+/// Returns a topology with the groups and parameters of `manifest`.
+fn format_topology(manifest: &Manifest) -> Result<String> {
+    let mut tables = Vec::new();
+    for kind in BTreeSet::from_iter(manifest.nodes.iter().map(|node| &node.kind)) {
+        let groups = Vec::from_iter(
+            manifest
+                .list_groups()
+                .filter(|nodes| nodes[0].kind == *kind),
+        );
+        let mut parameters = manifest.parameters.clone();
+        parameters.extend(
+            manifest
+                .parameters_by_kind
+                .get(kind)
+                .cloned()
+                .unwrap_or_default(),
+        );
+        tables.push(serde_json::json!({
+            "kind": kind, "count": groups.len(), "replicas": groups[0].len(), "parameters": parameters,
+        }));
+    }
+    Ok(toml::to_string(&BTreeMap::from([("group", tables)]))?)
+}
+
 impl Build {
     pub fn inspect(directory: &Path, kinds: BTreeSet<String>) -> Self {
         let (mut descriptions, mut start_error) = (BTreeMap::new(), None);
@@ -123,12 +147,38 @@ impl Build {
         serde_json::from_slice(&output.stdout).with_context(|| format!("{command:?} failed"))
     }
 
+    /// Fails if nodes of this build would refuse the kinds or parameters of `cluster` at their start.
+    fn verify_topology(&self, cluster: &Cluster) -> Result<()> {
+        let Some(kind) = self.descriptions.keys().next() else {
+            return Ok(());
+        };
+        let file = tempfile::NamedTempFile::new()?;
+        fs::write(&file, format_topology(&cluster.manifest)?)?;
+        let mut command = Command::new(self.directory.join(kind));
+        let output = command.arg("--check-topology").arg(file.path()).output()?;
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        // The prefix is a line of the temporary file.
+        let cause = stderr.split_once(": ").map_or(&*stderr, |(_, cause)| cause);
+        ensure!(
+            output.status.code() != Some(1),
+            "the build in {} cannot start with the stored topology, so nothing was changed: {}\n\
+             First run `pavane cluster init --topology FILE --executables {}/bin` with a topology that fits both builds",
+            self.directory.display(),
+            cause.trim_end(),
+            cluster.directory.get_root().display()
+        );
+        Ok(())
+    }
+
     /// Fails unless nodes of this build, with the parameters of `cluster`, can replace the running ones
     /// one at a time.
     pub fn verify_compatibility(&self, cluster: &Cluster, survey: &Survey) -> Result<()> {
         self.verify_executables()?;
         survey.verify_descriptions()?;
         let installed = cluster.inspect_build();
+        if self.directory != installed.directory {
+            self.verify_topology(cluster)?;
+        }
         for kind in self.descriptions.keys() {
             let old_path = installed.directory.join(kind);
             if old_path.exists() && !installed.descriptions.contains_key(kind) {

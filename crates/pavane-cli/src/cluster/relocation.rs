@@ -94,10 +94,7 @@ pub fn record_new_hosts(
             continue;
         }
         if is_data_moved {
-            // A node of an unknown build may store nothing, and would then refuse to serve.
-            if new.group.is_some() || !list_descriptions(build, survey, &new.kind).is_empty() {
-                new.record_data_move(old, is_corrected_data_move(previous, old, new));
-            }
+            new.record_data_move(old, is_corrected_data_move(previous, old, new));
         } else if !previous.directory.has_current_directory(old, cluster_id) || !new.is_local() {
             new.record_empty_start(old);
         }

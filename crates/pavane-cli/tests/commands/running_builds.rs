@@ -15,6 +15,18 @@ fn run_cluster(project: &Project, arguments: &str, expected_exit_code: i32) -> O
     )
 }
 
+/// Creates `foreign/`, whose files fail to start like executables for another dynamic loader.
+fn create_foreign_executables(project: &Project) {
+    let script =
+        "mkdir foreign; echo '#!/missing' | tee foreign/primary foreign/backup; chmod +x foreign/*";
+    run_command(
+        Command::new("sh")
+            .args(["-ec", script])
+            .current_dir(&project.directory),
+        0,
+    );
+}
+
 #[test]
 fn only_copy_of_data_is_not_moved_without_a_local_description() {
     let project = Project::create("undescribed");
@@ -48,15 +60,7 @@ fn only_copy_of_data_is_not_moved_without_a_local_description() {
     run_cluster(&project, "kill backup-0-0", 0);
     fs::remove_dir_all(project.directory.join("data/nodes/backup-0-0")).unwrap();
     project.replace_text("machines.toml", "127.0.0.2", "127.0.0.6");
-    // These fail to start like executables for another dynamic loader.
-    let script =
-        "mkdir foreign; echo '#!/missing' | tee foreign/primary foreign/backup; chmod +x foreign/*";
-    run_command(
-        Command::new("sh")
-            .args(["-ec", script])
-            .current_dir(&project.directory),
-        0,
-    );
+    create_foreign_executables(&project);
     let output = run_cluster(
         &project,
         "init --topology machines.toml --executables foreign",
@@ -120,4 +124,86 @@ fn start_compares_a_deployed_build_with_the_running_ones() {
         "procedure `Register::write` differs",
     );
     assert_eq!(project.get_node("backup-1")["state"], "stopped");
+}
+
+#[test]
+fn data_move_is_recorded_without_any_description() {
+    let project = Project::create("undescribed-move");
+    project.replace_text(
+        "src/lib.rs",
+        "durable stored: Cell<Versioned>",
+        "stored: Cell<Versioned>",
+    );
+    let topology = "group = [{ kind = 'primary' }, { kind = 'backup' }]\n\
+                    machine = [{ name = 'a', host = '127.0.0.1' }]";
+    let get_path = |path: &str| project.directory.join(path);
+    fs::write(get_path("machines.toml"), topology).unwrap();
+    run_cluster(&project, "init --topology machines.toml", 0);
+    let initial_manifest = fs::read(get_path("data/cluster.json")).unwrap();
+    run_cluster(&project, "up", 0);
+    project.call_node("primary-0", "write", &json!({ "value": 7 }));
+    run_cluster(&project, "down", 0);
+
+    // The new host gets the operator's manifest, and no node directory.
+    fs::rename(get_path("data"), get_path("old")).unwrap();
+    fs::create_dir(get_path("data")).unwrap();
+    fs::write(get_path("data/cluster.json"), initial_manifest).unwrap();
+    project.replace_text("machines.toml", "127.0.0.1", "127.0.0.2");
+    create_foreign_executables(&project);
+    run_cluster(
+        &project,
+        "init --topology machines.toml --executables foreign --data-moved",
+        0,
+    );
+    fs::remove_dir_all(get_path("data/bin")).unwrap();
+    fs::rename(get_path("old/bin"), get_path("data/bin")).unwrap();
+    run_cluster(&project, "start primary-0", 0);
+    assert_contains(
+        &project.get_node("primary-0")["problem"].to_string(),
+        "its stored data is lost",
+    );
+
+    // `backup-0` has no durable field, and needs no directory.
+    run_cluster(&project, "down", 0);
+    fs::remove_dir_all(get_path("data/nodes/primary-0")).unwrap();
+    fs::rename(
+        get_path("old/nodes/primary-0"),
+        get_path("data/nodes/primary-0"),
+    )
+    .unwrap();
+    run_cluster(&project, "up", 0);
+    assert_eq!(
+        project.call_node("primary-0", "write", &json!({ "value": 8 })),
+        2
+    );
+    for arguments in ["backup saved", "down", "restore saved", "up"] {
+        run_cluster(&project, arguments, 0);
+    }
+}
+
+#[test]
+fn build_that_lacks_a_stored_parameter_is_not_installed() {
+    let project = Project::create("added-parameter");
+    run_cluster(&project, "up --topology topologies/local.toml", 0);
+    project.replace_text(
+        "src/lib.rs",
+        "durable last_version",
+        "parameter max_value: u64 = 10, durable last_version",
+    );
+    let added_line = "[parameters]\nmax_value = 5";
+    project.replace_text("topologies/local.toml", "[parameters]", added_line);
+    run_cluster(&project, "init --topology topologies/local.toml", 0);
+    run_cluster(&project, "restart", 0);
+    for arguments in ["rollback", "init --executables data/bin.previous"] {
+        assert_contains(&run_cluster(&project, arguments, 2).stderr, "`max_value`");
+    }
+
+    project.replace_text("topologies/local.toml", added_line, "[parameters]");
+    for arguments in [
+        "init --topology topologies/local.toml --executables data/bin",
+        "rollback",
+        "restart",
+    ] {
+        run_cluster(&project, arguments, 0);
+    }
 }

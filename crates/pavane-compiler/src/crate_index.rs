@@ -4,12 +4,16 @@
 //! A macro has no types, so a reference resolves by its last identifier, and may resolve to more items
 //! than rustc would select. See `journal/bug-function-outside-block.md`.
 
+mod build_inputs;
 mod declared_types;
 mod dependencies;
 mod implicit_calls;
 mod operands;
 #[cfg(test)]
 mod reach_tests;
+mod renamed_types;
+#[cfg(test)]
+mod tests;
 mod type_definitions;
 #[cfg(test)]
 mod type_tests;
@@ -17,11 +21,14 @@ mod type_tests;
 use crate::program::get_last_ident;
 use crate::project::hash_tokens;
 use crate::source_text::format_tokens;
+pub(crate) use build_inputs::FEATURE_PREFIX;
+use build_inputs::{FeatureConditions, hash_inputs, list_feature_conditions};
 use declared_types::TypePath;
 use dependencies::{Dependencies, Source, hash_locked_version};
 use operands::{Operands, add_cast_references};
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
+use renamed_types::{list_owner_names, replace_names};
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
@@ -66,8 +73,10 @@ struct Search {
     items: BTreeSet<(String, String, usize, u64)>,
     /// The reached dependencies whose sources are unknown.
     packages: BTreeSet<String>,
-    /// The name and hash of each property of a reached type.
+    /// The name and hash of each property of a reached type, and of each input of the build.
     type_properties: BTreeSet<(String, u64)>,
+    /// Each identifier in a reached type or field of a role, with the name of that type or field.
+    contained_types: BTreeSet<(String, String)>,
     unresolved_ranges: BTreeSet<operands::RangeUse>,
     type_uses: type_definitions::TypeUses,
 }
@@ -96,6 +105,7 @@ pub(crate) struct CrateIndex {
     struct_names: BTreeSet<String>,
     types: implicit_calls::Types,
     dependencies: Dependencies,
+    conditions: FeatureConditions,
 }
 
 thread_local! {
@@ -150,7 +160,8 @@ fn collect_references(tokens: TokenStream, references: &mut References) {
 
 fn create_definition(module: usize, owner: &str, ident: &Ident, tokens: TokenStream) -> Definition {
     let (mut hasher, mut references) = (Xxh3::new(), References::new());
-    hash_tokens(tokens.clone(), &mut hasher);
+    let owner_names = list_owner_names(owner);
+    hash_tokens(replace_names(tokens.clone(), &owner_names), &mut hasher);
     collect_references(tokens.clone(), &mut references);
     let ident = ident.unraw().to_string();
     Definition {
@@ -246,6 +257,8 @@ impl CrateIndex {
                 Item::Mod(child) if !is_test_code(&child.attrs) => {
                     let path = find_path_attribute(&child.attrs).map(|path| path_base.join(path));
                     let directory = directory.join(child.ident.unraw().to_string());
+                    let outer_count = self.conditions.enclosing.len();
+                    (self.conditions.enclosing).extend(list_feature_conditions(&child.attrs));
                     match (&child.content, path) {
                         (Some((_, items)), path) => {
                             let directory = path.unwrap_or(directory);
@@ -257,6 +270,7 @@ impl CrateIndex {
                             self.add_file(&directory.join("mod.rs"), None);
                         }
                     }
+                    self.conditions.enclosing.truncate(outer_count);
                 }
                 Item::Macro(item) if item.mac.path.is_ident("include") => {
                     if let Ok(path) = item.mac.parse_body::<syn::LitStr>() {
@@ -270,6 +284,7 @@ impl CrateIndex {
 
     fn add_item(&mut self, module: usize, item: &Item) {
         self.types.add_item(module, item);
+        self.conditions.add_item(item);
         match item {
             Item::Fn(syn::ItemFn { sig, block, .. }) => {
                 self.add_definition(module, "", &sig.ident, quote!(#sig #block))
@@ -349,17 +364,14 @@ impl CrateIndex {
             if let Some((_, value)) = &variant.discriminant {
                 (base, offset) = (value.to_token_stream(), 0);
             }
+            let previous_name = crate::emit::find_previous_name(&variant.attrs);
+            let previous_ident = previous_name.and_then(|name| syn::parse_str(&name).ok());
             for key in [&item.ident, &variant.ident] {
-                let definition = create_definition(
-                    module,
-                    &format!("{}::", item.ident),
-                    &variant.ident,
-                    quote!(#base + #offset),
-                );
-                self.by_ident
-                    .entry(format!("{key} as"))
-                    .or_default()
-                    .push(definition);
+                let definitions = self.by_ident.entry(format!("{key} as")).or_default();
+                definitions.extend(previous_ident.iter().chain([&variant.ident]).map(|ident| {
+                    let owner = format!("{}::", item.ident);
+                    create_definition(module, &owner, ident, quote!(#base + #offset))
+                }));
             }
             offset += 1;
         }
@@ -474,10 +486,11 @@ impl CrateIndex {
     ) -> BTreeMap<String, u32> {
         let (mut references, mut roots, mut search) =
             (References::new(), Vec::new(), Search::default());
+        (search.type_properties).extend(hash_inputs(file, tokens.clone(), false));
         collect_references(tokens, &mut references);
         for module in self.list_file_modules(file) {
             let operands = self.find_operands(module, "", closures.clone());
-            roots.extend(search.add_operands(module, &operands));
+            roots.extend(search.add_operands(module, "statements", &operands));
             roots.extend(references.iter().map(|root| (module, root.clone())));
         }
         self.hash_items(file, Vec::new(), roots, search)
@@ -524,7 +537,7 @@ impl CrateIndex {
         search: &mut Search,
     ) {
         let mut resolved = search.references.remove(crate_name).unwrap_or_default();
-        let previous_count = resolved.len();
+        let (previous_count, mut inputs) = (resolved.len(), Vec::new());
         loop {
             for item in items.drain(..) {
                 let key = (
@@ -536,7 +549,9 @@ impl CrateIndex {
                 if search.items.insert(key) {
                     let own = item.references.iter().cloned();
                     references.extend(own.map(|reference| (item.module, reference)));
-                    references.extend(search.add_operands(item.module, self.get_operands(item)));
+                    let operands = self.get_operands(item);
+                    references.extend(search.add_operands(item.module, &item.name, operands));
+                    inputs.extend(self.hash_item_inputs(item));
                 }
             }
             if references.is_empty() {
@@ -555,12 +570,22 @@ impl CrateIndex {
             if resolved.insert((module, reference.clone())) {
                 items.extend(self.resolve_reference(module, &reference));
                 items.extend(self.list_implicit_methods(module, &reference));
+                items.retain(|item| !self.is_unrelated_migration(item, &reference));
+                if matches!(reference.0, Prefix::Nothing | Prefix::Path) {
+                    inputs.extend(self.conditions.hash_conditions(&reference.1));
+                }
                 let hash = self.hash_derivable_methods(module, &reference);
                 let property = hash.map(|hash| (format!("traits of {}", reference.1), hash));
                 search.type_properties.extend(property);
-                references.extend(self.types.list_inner_references(module, &reference));
+                for inner in self.types.list_inner_references(module, &reference) {
+                    (search.contained_types).insert((inner.1.1.clone(), reference.1.clone()));
+                    references.push(inner);
+                }
             }
         }
+        // The generated code can test only the features of its own crate.
+        inputs.retain(|input| crate_name.is_empty() || !input.0.starts_with(FEATURE_PREFIX));
+        search.type_properties.extend(inputs);
         let properties = (self.types.definitions).hash_properties(&resolved, &mut search.type_uses);
         search.type_properties.extend(properties);
         if !crate_name.is_empty() {
@@ -592,6 +617,7 @@ impl CrateIndex {
         mut search: Search,
     ) -> BTreeMap<String, u32> {
         self.collect_items("", items, references, &mut search);
+        search.type_properties.extend(search.hash_contained_types());
         let mut hashes = BTreeMap::from_iter(search.packages.iter().filter_map(|package| {
             Some((
                 format!("crate {package}"),
@@ -614,84 +640,5 @@ impl CrateIndex {
             }
         }
         hashes
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn references_reach_methods_aliases_and_macros_in_other_files() {
-        let directory = tempfile::tempdir().unwrap();
-        let root = directory.path().canonicalize().unwrap();
-        for (name, text) in [
-            ("lib.rs", "mod codes; mod protocol; #[cfg(test)] mod tests { fn decode() { unused() } }"),
-            ("protocol/mod.rs", "use crate::codes::decode as read_code; fn unused() {}"),
-            ("codes.rs", "mod inner; pub fn decode(code: u8) -> Vote { Vote::check(TIMEOUT); code.into() }"),
-            ("codes/inner.rs", "#[path = \"../votes.rs\"] mod other; macro_rules! yes { () => { YES } }"),
-            ("votes.rs", "include!(\"constants.rs\"); impl From<u8> for Vote { fn from(_: u8) -> Self { yes!() } }
-                impl Vote { fn check(_: Duration) {} fn unused(&self) {} }"),
-            ("constants.rs", "define! { const YES: Vote = Vote(1); } const TIMEOUT: Duration = Duration::ZERO;"),
-        ] {
-            std::fs::create_dir_all(root.join(name).parent().unwrap()).unwrap();
-            std::fs::write(root.join(name), text).unwrap();
-        }
-        let file = root.join("protocol/mod.rs");
-        let index = CrateIndex::find_crate(&file);
-        let hashes = index.hash_reachable_items(&file, quote!(read_code(self.unused)), quote!());
-        let expected = [
-            "<Vote as From<u8>>::from",
-            "Vote::check",
-            "YES",
-            "decode",
-            "define",
-            "read_code",
-            "yes",
-        ];
-        assert_eq!(Vec::from_iter(hashes.into_keys()), expected);
-    }
-
-    #[test]
-    fn an_edit_that_selects_other_code_changes_a_hash_that_both_builds_have() {
-        let hash_source = |source: String| {
-            let directory = tempfile::tempdir().unwrap();
-            let file = directory.path().canonicalize().unwrap().join("lib.rs");
-            std::fs::write(&file, source).unwrap();
-            let index = CrateIndex::find_crate(&file);
-            index.hash_reachable_items(&file, quote!(read()), quote!())
-        };
-        let modules = "mod a { fn get() { 1 } } mod b { fn get() { 2 } }";
-        for (common, old, new) in [
-            (
-                "fn read() { a::get() - b::get() }",
-                modules,
-                "mod a { fn get() { 2 } } mod b { fn get() { 1 } }",
-            ),
-            (
-                modules,
-                "use a::get; fn read() { get() }",
-                "use b::get; fn read() { get() }",
-            ),
-            (
-                "trait T { fn get(&self) {} } fn read() { S.get() }",
-                "impl T for S {}",
-                "impl T for S { fn get(&self) { 1 } }",
-            ),
-            (
-                r#"fn read() { format!("{CODE}") }"#,
-                "const CODE: u8 = 1;",
-                "const CODE: u8 = 2;",
-            ),
-        ] {
-            let [previous, current] =
-                [old, new].map(|text| hash_source(format!("{common} {text}")));
-            assert!(
-                previous
-                    .iter()
-                    .any(|(name, hash)| current.get(name).is_some_and(|other| other != hash)),
-                "{new}"
-            );
-        }
     }
 }

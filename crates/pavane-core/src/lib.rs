@@ -30,6 +30,7 @@ mod port;
 mod prefetch;
 mod program;
 mod recovery;
+mod renamed_code;
 mod request;
 mod responder;
 mod role;

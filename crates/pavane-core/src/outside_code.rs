@@ -1,6 +1,7 @@
 //! The functions and constants outside a `choreography!` block that give stored values their meaning.
 
 use crate::ProcedureInfo;
+use crate::renamed_code::{RENAMING_SEPARATOR, list_edits};
 use borsh::BorshSerialize;
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -28,8 +29,10 @@ impl OutsideCode {
     /// Returns the hashes. An item keeps the one from before its compatible edits, so that the earlier
     /// build also accepts what this one stores.
     pub fn compute_hashes(&self) -> CodeHashes {
-        let constants = self.constants.iter();
-        let values = constants.filter_map(|&(name, hash_value)| Some((name, hash_value()?)));
+        self.extend_hashes(CodeHashes::new())
+    }
+
+    fn extend_hashes(&self, mut hashes: CodeHashes) -> CodeHashes {
         let undo_edits = |(name, hash): (&str, u32)| {
             let find_previous = |&hash: &u32| {
                 let mut edits = self.compatible_edits.iter();
@@ -39,12 +42,27 @@ impl OutsideCode {
             let oldest = history.take(self.compatible_edits.len() + 1).last();
             (name.to_owned(), oldest.unwrap_or(hash))
         };
-        self.items
-            .iter()
-            .copied()
-            .chain(values)
-            .map(undo_edits)
-            .collect()
+        hashes.extend(self.list_hashes().map(undo_edits));
+        // A renamed item also keeps its previous name. Each pass follows one renaming of a chain.
+        let renamings = Vec::from_iter(
+            self.compatible_edits
+                .iter()
+                .filter_map(|edit| Some((edit.0.split_once(RENAMING_SEPARATOR)?, edit.1, edit.2))),
+        );
+        for _ in 0..renamings.len() {
+            for &((previous_name, name), from, to) in &renamings {
+                if hashes.get(name) == Some(&to) {
+                    hashes.entry(previous_name.to_owned()).or_insert(from);
+                }
+            }
+        }
+        hashes
+    }
+
+    fn list_hashes(&self) -> impl Iterator<Item = (&'static str, u32)> {
+        let constants = self.constants.iter();
+        let values = constants.filter_map(|&(name, hash_value)| Some((name, hash_value()?)));
+        self.items.iter().copied().chain(values)
     }
 
     /// Like [`describe_edits`], for a new order of the fields or variants in `field_name`.
@@ -62,6 +80,18 @@ impl OutsideCode {
 }
 
 impl ProcedureInfo {
+    /// Returns the hashes of its `outside_code`, and one for each callee. The callee's own hashes are
+    /// stored under the name of its protocol, which a build may change.
+    pub fn compute_code_hashes(&self) -> CodeHashes {
+        let callees = self.outside_code.callees.iter().map(|get_info| {
+            let readers = get_info().list_readers().into_iter();
+            let hashes = readers.flat_map(|reader| reader.outside_code.list_hashes());
+            let sum = hashes.fold(0, |sum: u32, entry| sum.wrapping_add(entry.1));
+            (format!("callee {}", get_info().format_name()), sum)
+        });
+        self.outside_code.extend_hashes(callees.collect())
+    }
+
     /// Lists the procedure, and those that it calls or spawns at any depth.
     pub fn list_readers(&'static self) -> Vec<&'static Self> {
         let (mut procedures, mut pending) = (Vec::<&Self>::new(), vec![self]);
@@ -86,11 +116,9 @@ impl ProcedureInfo {
 
 /// Names the items whose hashes differ, with the attributes that accept them. Returns `None` if there are none.
 pub fn describe_edits(previous: &CodeHashes, current: &CodeHashes) -> Option<String> {
-    let attributes = Vec::from_iter(current.iter().filter_map(|(name, hash)| {
-        let previous_hash = previous.get(name).filter(|&previous| previous != hash)?;
-        Some(format!(
-            "#[compatible_edit({name:?}, from = {previous_hash:#010x}, to = {hash:#010x})]"
-        ))
+    let edits = list_edits(previous, current).into_iter();
+    let attributes = Vec::from_iter(edits.map(|(name, from, to)| {
+        format!("#[compatible_edit({name:?}, from = {from:#010x}, to = {to:#010x})]")
     }));
     (!attributes.is_empty()).then(|| {
         format!(

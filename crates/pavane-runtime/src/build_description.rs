@@ -62,10 +62,7 @@ impl BuildDescription {
                 .into_iter()
                 .filter(|_| is_stored)
             {
-                outside_code.insert(
-                    procedure.format_name(),
-                    procedure.outside_code.compute_hashes(),
-                );
+                outside_code.insert(procedure.format_name(), procedure.compute_code_hashes());
             }
             *hosted_procedures.entry(name).or_default() |= is_stored || is_shared;
         }

@@ -3,7 +3,7 @@
 use super::implicit_calls::list_idents;
 use super::{CrateIndex, FOREIGN_MODULE};
 use quote::ToTokens;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use syn::{
     GenericArgument, Generics, ImplItem, Item, PathArguments, PathSegment, ReturnType, Type,
 };
@@ -26,6 +26,8 @@ pub(super) struct TypePath {
     /// The module in which `name` resolves.
     module: usize,
     pub last_argument: Option<Box<TypePath>>,
+    /// The identifiers in each generic argument.
+    pub argument_idents: Vec<Vec<String>>,
 }
 
 impl TypePath {
@@ -35,6 +37,7 @@ impl TypePath {
             name: name.to_string(),
             module,
             last_argument: None,
+            argument_idents: Vec::new(),
         };
         if ty.is_primitive() {
             ty.module = FOREIGN_MODULE;
@@ -60,6 +63,8 @@ impl TypePath {
             && let Some(GenericArgument::Type(argument)) = arguments.args.last()
         {
             ty.last_argument = Self::from_type(module, argument).map(Box::new);
+            let arguments = arguments.args.iter().map(ToTokens::to_token_stream);
+            ty.argument_idents = arguments.map(list_idents).collect();
         }
         Some(ty)
     }
@@ -76,6 +81,7 @@ impl TypePath {
             Type::Array(syn::TypeArray { elem, .. }) | Type::Slice(syn::TypeSlice { elem, .. }) => {
                 Some(Self {
                     last_argument: Self::from_type(module, elem).map(Box::new),
+                    argument_idents: vec![list_idents(elem.to_token_stream())],
                     ..Self::from_name(module, "Vec")
                 })
             }
@@ -111,7 +117,7 @@ impl TypePath {
 /// The module and the type, if it is known, of each declaration. The keys are `type Name`, `CONSTANT`,
 /// `function()`, `Type.field`, `Type::CONSTANT` and `Type::function()`.
 #[derive(Default)]
-pub(super) struct DeclaredTypes(HashMap<String, Vec<(usize, Option<TypePath>)>>);
+pub(super) struct DeclaredTypes(BTreeMap<String, Vec<(usize, Option<TypePath>)>>);
 
 /// Returns `None` if `ty` has a parameter of `generics`.
 fn read_concrete_type(module: usize, ty: &Type, generics: &[&Generics]) -> Option<TypePath> {
@@ -214,6 +220,15 @@ impl CrateIndex {
             return None;
         }
         self.resolve_type(self.find_declared_type(path.module, &format!("{}{suffix}", path.name))?)
+    }
+
+    /// Lists the types of all declarations whose key ends with `suffix`.
+    pub(super) fn list_member_types(&self, suffix: &str) -> Vec<TypePath> {
+        (self.types.declarations.0.iter())
+            .filter(|(key, _)| key.ends_with(suffix))
+            .flat_map(|(_, declarations)| declarations)
+            .filter_map(|(_, ty)| self.resolve_type(ty.clone()?))
+            .collect()
     }
 
     /// Follows aliases and pointers.

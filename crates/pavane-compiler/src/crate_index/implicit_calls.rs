@@ -231,10 +231,8 @@ impl CrateIndex {
         let names = self
             .list_implicit_methods(module, reference)
             .into_iter()
-            .map(|method| method.name.as_str());
-        let names = names.filter(|name| {
-            (DERIVABLE_TRAITS.iter()).any(|&(_, method)| name.rsplit("::").next() == Some(method))
-        });
+            .filter_map(|method| method.name.rsplit("::").next());
+        let names = names.filter(|name| DERIVABLE_TRAITS.iter().any(|pair| pair.1 == *name));
         let macros = self.types.invocations.get(&reference.1).into_iter();
         let definitions = &self.types.definitions;
         Some(

@@ -1,5 +1,7 @@
 //! The types that code casts or compares, as far as declarations determine them.
 
+mod library_calls;
+
 use super::declared_types::TypePath;
 use super::implicit_calls::list_idents;
 use super::{CrateIndex, Definition, FOREIGN_MODULE, Prefix, Reference, References, Search};
@@ -57,15 +59,22 @@ pub(super) struct Operands {
     pub unresolved_ranges: BTreeSet<RangeUse>,
     /// The types whose order a comparison reads.
     pub compared_types: BTreeSet<String>,
+    /// The types of the receivers of methods such as `wrapping_add`.
+    pub integer_types: Vec<String>,
 }
 
 impl Search {
-    /// Adds `operands`, which are in `module`, and returns the references of their casts.
+    /// Adds `operands`, which are in `item_name` of `module`, and returns the references of their casts.
     pub(super) fn add_operands(
         &mut self,
         module: usize,
+        item_name: &str,
         operands: &Operands,
     ) -> Vec<(usize, Reference)> {
+        if !operands.integer_types.is_empty() {
+            let hash = xxh3_64(operands.integer_types.concat().as_bytes());
+            (self.type_properties).insert((format!("widths of {item_name}"), hash));
+        }
         (self.type_properties).extend(operands.alias_ranges.iter().cloned());
         (self.unresolved_ranges).extend(operands.unresolved_ranges.iter().cloned());
         (self.type_uses.compared).extend(operands.compared_types.iter().cloned());
@@ -99,6 +108,8 @@ struct OperandVisitor<'a> {
     variables: HashMap<String, Option<TypePath>>,
     /// Whether the code defines or imports an item, which may hide one of the index.
     has_local_items: bool,
+    /// Whether the order in the result of the next visited method call has no effect.
+    is_order_ignored: bool,
     operands: &'a mut Operands,
 }
 
@@ -227,6 +238,8 @@ impl OperandVisitor<'_> {
             None => {
                 let idents = [left, right].map(|operand| list_idents(operand.to_token_stream()));
                 self.operands.compared_types.extend(idents.concat());
+                self.add_compared_value(left);
+                self.add_compared_value(right);
             }
         }
     }
@@ -337,8 +350,16 @@ impl VisitMut for OperandVisitor<'_> {
         }
     }
 
+    fn visit_expr_for_loop_mut(&mut self, iteration: &mut syn::ExprForLoop) {
+        self.add_iteration(&iteration.expr);
+        visit_mut::visit_expr_for_loop_mut(self, iteration);
+    }
+
     fn visit_expr_method_call_mut(&mut self, call: &mut syn::ExprMethodCall) {
+        let is_order_ignored = self.is_order_ignored;
+        self.is_order_ignored = library_calls::is_receiver_order_ignored(call, is_order_ignored);
         visit_mut::visit_expr_method_call_mut(self, call);
+        self.add_library_call(call, is_order_ignored);
         if COMPARISON_METHODS.iter().any(|name| call.method == name)
             && let Some(argument) = call.args.first()
         {
@@ -394,6 +415,7 @@ impl CrateIndex {
             self_type,
             variables: HashMap::new(),
             has_local_items: false,
+            is_order_ignored: false,
             operands: &mut operands,
         };
         let statements = syn::Block::parse_within.parse2(code.clone());

@@ -4,14 +4,17 @@
 //! therefore has a hash of its own, so that adding one changes none.
 
 use super::implicit_calls::list_idents;
+use super::renamed_types::replace_names;
 use super::{Prefix, Reference, TypePath};
+use crate::emit::find_previous_name;
 use crate::program::get_last_ident;
+use crate::project::hash_tokens;
 use crate::source_text::format_tokens;
 use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use std::collections::{BTreeSet, HashMap};
 use syn::{Attribute, Fields, Ident, ImplItem, Item};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// Bounds the number of pairs. In a larger type, each member also counts by its index.
 const MAX_PAIRED_MEMBERS: usize = 64;
@@ -55,6 +58,8 @@ pub(super) struct TypeUses {
 /// A variant or a named field. Its rank is the value of `base`, or 0 if that is empty, plus `offset`.
 struct Member {
     name: String,
+    /// The value of `renamed_from`.
+    previous_name: Option<String>,
     base: String,
     offset: i128,
 }
@@ -83,6 +88,14 @@ struct TypeTemplate {
     name: Option<String>,
 }
 
+/// The invocation of a macro that may build a type from another syntax than Rust's.
+struct OpaqueDefinition {
+    /// Covers the arguments without the type's name, and the definition of the macro.
+    hash: u64,
+    /// The identifiers that occur once among the arguments.
+    members: Vec<Member>,
+}
+
 #[derive(Default)]
 pub(super) struct TypeDefinitions {
     by_name: HashMap<String, Vec<TypeDefinition>>,
@@ -94,6 +107,10 @@ pub(super) struct TypeDefinitions {
     macro_idents: HashMap<String, Names>,
     /// By macro that the crate defines, the types whose members come from its arguments.
     templates: HashMap<String, Vec<TypeTemplate>>,
+    /// By macro that the crate defines, the hash of its rules.
+    macro_hashes: HashMap<String, u64>,
+    /// By the first capitalized argument. One counts only if `by_name` lacks that type.
+    opaque_definitions: HashMap<String, Vec<OpaqueDefinition>>,
 }
 
 /// Adds to `names` all that they reach through `edges`.
@@ -114,9 +131,10 @@ fn list_attribute_idents(attributes: &[Attribute]) -> Names {
 }
 
 fn list_named_fields(fields: &Fields) -> Vec<Member> {
-    let idents = fields.iter().flat_map(|field| &field.ident);
-    Vec::from_iter(idents.zip(0..).map(|(ident, offset)| Member {
-        name: ident.to_string(),
+    let fields = fields.iter().filter(|field| field.ident.is_some());
+    Vec::from_iter(fields.zip(0..).map(|(field, offset)| Member {
+        name: format_tokens(&field.ident),
+        previous_name: find_previous_name(&field.attrs),
         base: String::new(),
         offset,
     }))
@@ -146,6 +164,7 @@ fn list_variants(item: &syn::ItemEnum) -> Vec<Member> {
         }
         Member {
             name: variant.ident.to_string(),
+            previous_name: find_previous_name(&variant.attrs),
             base: base.clone(),
             offset,
         }
@@ -155,13 +174,19 @@ fn list_variants(item: &syn::ItemEnum) -> Vec<Member> {
 fn hash_member_order(owner: &str, members: &[Member]) -> Vec<(String, u64)> {
     let mut hashes = Vec::new();
     let paired = &members[..members.len().min(MAX_PAIRED_MEMBERS)];
-    for first in paired {
-        for second in paired.iter().filter(|second| first.name < second.name) {
+    // A renamed member also counts under its previous name, unless another one has taken that.
+    let named = Vec::from_iter(paired.iter().flat_map(|member| {
+        let is_unused = |name: &&String| members.iter().all(|other| other.name != **name);
+        let previous_name = member.previous_name.iter().filter(is_unused);
+        (previous_name.chain([&member.name])).map(move |name| (name, member))
+    }));
+    for (first_name, first) in &named {
+        for (second_name, second) in named.iter().filter(|second| *first_name < second.0) {
             let hash = match first.base == second.base {
                 true => 1 + u64::from(first.offset > second.offset),
                 false => xxh3_64(format!("{};{}", first.base, second.base).as_bytes()),
             };
-            let name = format!("order of {owner}::{{{}, {}}}", first.name, second.name);
+            let name = format!("order of {owner}::{{{first_name}, {second_name}}}");
             hashes.push((name, hash));
         }
     }
@@ -200,6 +225,15 @@ impl TypeDefinitions {
         contents.extend(list_idents(types));
     }
 
+    /// Returns whether the crate defines `source`, and `target` with `migrate_from` that type.
+    pub fn has_migration(&self, source: &str, target: &str) -> bool {
+        let mut definitions = self.by_name.get(target).into_iter().flatten();
+        self.by_name.contains_key(source)
+            && definitions.any(|TypeDefinition { attributes, .. }| {
+                attributes.contains("migrate_from") && attributes.contains(source)
+            })
+    }
+
     fn add_fields(&mut self, name: &Ident, fields: &Fields) {
         let types = fields.iter().map(|field| &field.ty);
         self.add_contents(name, quote!(#(#types)*));
@@ -231,7 +265,7 @@ impl TypeDefinitions {
                     let mut attributes = variant.attrs.iter();
                     let is_default = attributes.any(|each| each.path().is_ident("default"));
                     (definition.defaults).insert(variant.ident.to_string(), is_default);
-                    if let Some(name) = crate::emit::find_previous_name(&variant.attrs) {
+                    if let Some(name) = find_previous_name(&variant.attrs) {
                         definition.defaults.entry(name).or_insert(is_default);
                     }
                 }
@@ -273,10 +307,47 @@ impl TypeDefinitions {
         recorded.extend(functions.map(|pair| pair.join(" ")));
         recorded.extend(idents);
         let templates = self.add_spelled_types(module, name, item.mac.tokens.clone());
-        match item.ident {
-            Some(_) => _ = self.templates.insert(name.to_string(), templates),
-            None => _ = self.instantiate_template(module, name, item.mac.tokens.clone()),
+        if item.ident.is_some() {
+            let mut hasher = Xxh3::new();
+            hash_tokens(item.mac.tokens.clone(), &mut hasher);
+            self.macro_hashes.insert(name.to_string(), hasher.digest());
+            self.templates.insert(name.to_string(), templates);
+        } else {
+            self.instantiate_template(module, name, item.mac.tokens.clone());
+            self.add_opaque_definition(&name.to_string(), item.mac.tokens.clone());
         }
+    }
+
+    fn add_opaque_definition(&mut self, macro_name: &str, arguments: TokenStream) {
+        let idents = list_idents(arguments.clone());
+        let takes_value =
+            (idents.iter()).any(|each| ["const", "fn", "static"].contains(&each.as_str()));
+        // The hash must not cover a `#[compatible_edit]`, which would then never match.
+        let may_define_type = !takes_value
+            && !self.templates.get(macro_name).is_some_and(Vec::is_empty)
+            && !self.macro_idents[macro_name].contains("protocol");
+        let mut tokens = arguments.clone().into_iter();
+        let name = tokens.find_map(|token| get_type_name(&token).map(Ident::to_string));
+        let Some(name) = name.filter(|_| may_define_type) else {
+            return;
+        };
+        let is_member = |ident: &&String| {
+            **ident != name
+                && !TypePath::from_name(0, ident).is_primitive()
+                && idents.iter().filter(|other| other == ident).count() == 1
+        };
+        let members = idents.iter().filter(is_member).zip(0..);
+        let members = members.map(|(ident, offset)| Member {
+            name: ident.clone(),
+            previous_name: None,
+            base: String::new(),
+            offset,
+        });
+        let mut hasher = Xxh3::with_seed(self.macro_hashes.get(macro_name).map_or(0, |hash| *hash));
+        hash_tokens(replace_names(arguments, &[&name]), &mut hasher);
+        let (hash, members) = (hasher.digest(), members.collect());
+        let definitions = self.opaque_definitions.entry(name).or_default();
+        definitions.push(OpaqueDefinition { hash, members });
     }
 
     /// Adds each `enum Name { ... }` and `struct Name { ... }` in the `tokens` of a macro, at any depth, and
@@ -420,6 +491,14 @@ impl TypeDefinitions {
         let mut hashes = Vec::new();
         for (module, reference @ (_, name)) in references {
             let is_stored = uses.stored.contains(name);
+            let opaque_definitions = self.opaque_definitions.get(name).into_iter().flatten();
+            for definition in opaque_definitions.filter(|_| !self.by_name.contains_key(name)) {
+                if !is_stored {
+                    hashes.push((format!("definition of {name}"), definition.hash));
+                } else if uses.compared.contains(name) {
+                    hashes.extend(hash_member_order(name, &definition.members));
+                }
+            }
             for definition in self.list_definitions(*module, reference) {
                 if let Some(target) = definition.alias_target.as_ref().filter(|_| !is_stored) {
                     hashes.push((format!("type {name}"), self.hash_alias_target(target)));

@@ -42,6 +42,10 @@ const SOURCE: &str = "
     define_ordered!(Region { North(Zone), South });
     macro_rules! define_scale { ($name:ident: $($variant:ident)<*) => { #[derive(PartialOrd)] enum $name { $($variant),* } } }
     define_scale!(Severity: Minor < Major);
+    define_scale!(Urgency: Routine < Critical);
+    macro_rules! define_modes { ($name:ident: $first:ident $(| $other:ident)*) => { #[derive(Default)] enum $name { #[default] $first, $($other),* } } }
+    define_modes!(Consistency: Eventual | Strong);
+    choreography! { role D { durable urgency: Cell<Urgency>, durable consistency: Cell<Consistency> } }
     #[derive(PartialOrd)] enum Zone { Inner, Outer }
     choreography! { role C { durable region: Cell<Region> } }
     choreography! { role A { durable volume: Cell<Volume>, durable volumes: Table<Tier, Volume> } }";
@@ -311,9 +315,7 @@ fn a_replay_reaches_a_logged_type_behind_an_alias_or_in_a_path_dependency() {
     }
 }
 
-/// An open bug. It is expected to fail: the order of a stored type counts only in a comparison.
 #[test]
-#[should_panic(expected = "no hash covers the order that `sort` reads")]
 fn a_sort_notices_the_reordering_of_a_stored_type() {
     let code = "let mut tiers: Vec<Tier> = untyped; tiers.sort(); tiers[0] == Tier::Hot";
     assert!(is_noticed(&code.replace("==", ">"), REORDERED_TIERS));
@@ -323,9 +325,7 @@ fn a_sort_notices_the_reordering_of_a_stored_type() {
     );
 }
 
-/// An open bug. It is expected to fail: the order of a stored type counts only in a comparison.
 #[test]
-#[should_panic(expected = "no hash covers the order that the iteration reads")]
 fn an_iteration_notices_the_reordering_of_a_stored_type() {
     let code = "let tiers: BTreeSet<Tier> = untyped; tiers.into_iter().next() == Some(Tier::Hot)";
     assert!(is_noticed(&code.replace("==", ">"), REORDERED_TIERS));
@@ -335,9 +335,7 @@ fn an_iteration_notices_the_reordering_of_a_stored_type() {
     );
 }
 
-/// An open bug. It is expected to fail: the index does not expand macros.
 #[test]
-#[should_panic(expected = "no hash covers the order of `Severity`")]
 fn a_comparison_notices_the_reordering_of_a_type_that_a_macro_builds() {
     let reordered_seasons = ("Spring, Autumn", "Autumn, Spring");
     assert!(is_noticed("untyped > Season::Spring", reordered_seasons));
@@ -345,5 +343,114 @@ fn a_comparison_notices_the_reordering_of_a_type_that_a_macro_builds() {
     assert!(
         is_noticed("untyped > Severity::Minor", reordered_severities),
         "no hash covers the order of `Severity`"
+    );
+}
+
+#[test]
+fn only_code_that_reads_the_order_of_a_stored_type_notices_its_reordering() {
+    for code in [
+        "for (_, volume) in &self.volumes { untyped.push(volume.size) }",
+        "self.volumes.values().map(|volume| volume.size).next()",
+        "self.volumes.values().next().max(untyped)",
+        "self.volumes.first_key_value()",
+        "self.volumes.range(untyped..).count()",
+        "self.volumes.keys().copied().max()",
+        "self.volumes.values().map(|volume| volume.tier).min()",
+        "untyped.sort_by_key(|volume| Reverse((volume.get_tier(), 1)))",
+        "untyped.sort_by(|first, second| first.tier.cmp(&second.tier))",
+        "let mut pairs: Vec<(Tier, u8)> = untyped; pairs.sort_unstable()",
+    ] {
+        assert!(is_noticed(code, REORDERED_TIERS), "{code}");
+        assert!(!is_noticed(code, INSERTED_TIER), "{code}");
+    }
+    for code in [
+        "self.volumes.values().map(|volume| volume.size).sum::<u32>()",
+        "self.volumes.values().map(|volume| volume.size).max()",
+        "self.volumes.keys().any(|tier| *tier == Tier::Hot)",
+        "untyped.sort_by_key(|volume| volume.size)",
+        "let volumes: Volumes = untyped; volumes.iter().next()",
+        "let volumes: BTreeMap<u64, Volume> = untyped; volumes.values().next()",
+    ] {
+        assert!(!is_noticed(code, REORDERED_TIERS), "{code}");
+    }
+}
+
+#[test]
+fn a_stored_type_that_a_macro_builds_counts_only_by_a_compared_order() {
+    let reordering = ("Routine < Critical", "Critical < Routine");
+    assert!(is_noticed("untyped > Urgency::Routine", reordering));
+    assert!(!is_noticed("untyped == Urgency::Routine", reordering));
+    assert!(!is_noticed(
+        "untyped > Urgency::Routine",
+        ("Routine <", "Routine < Elevated <")
+    ));
+}
+
+#[test]
+fn only_code_that_reads_the_width_of_a_stored_integer_notices_its_widening() {
+    for (code, expected) in [
+        ("self.volume.size.wrapping_mul(31)", true),
+        (
+            "let total = self.volume.get_size(); total.to_le_bytes()",
+            true,
+        ),
+        ("untyped.map(|volume| volume.size.rotate_left(5))", true),
+        ("self.volume.size + 1; offset.wrapping_add(1)", false),
+    ] {
+        assert_eq!(is_noticed(code, WIDENED_SIZE), expected, "{code}");
+    }
+}
+
+#[test]
+fn a_renamed_variant_keeps_its_order_and_its_discriminant() {
+    let variant = "#[pavane(renamed_from = \"Hot\")] Fast";
+    for code in ["self.volume.tier > untyped", "self.volume.tier as u8"] {
+        for (variants, expected) in [
+            (format!("{variant}, #[default] Cold"), false),
+            (format!("#[default] Cold, {variant}"), true),
+        ] {
+            assert_eq!(
+                is_noticed(code, (REORDERED_TIERS.0, &variants)),
+                expected,
+                "{code}"
+            );
+        }
+    }
+}
+
+/// An open bug. It is expected to fail: no declaration gives the type of `tier`.
+#[test]
+#[should_panic(expected = "no hash covers the order of the operand")]
+fn an_operand_without_a_declared_type_notices_the_reordering_of_a_stored_type() {
+    let code = "self.volumes.keys().any(|tier| *tier > untyped)";
+    assert!(is_noticed(
+        &code.replace("|tier|", "|tier: &Tier|"),
+        REORDERED_TIERS
+    ));
+    assert!(
+        is_noticed(code, REORDERED_TIERS),
+        "no hash covers the order of the operand"
+    );
+}
+
+/// An open bug. It is expected to fail: a widening may raise the limit of an integer.
+#[test]
+#[should_panic(expected = "no hash covers the limit of `checked_add`")]
+fn a_checked_addition_notices_the_widening_of_a_stored_integer() {
+    let code = "self.volume.size.checked_add(untyped).is_some()";
+    assert!(
+        is_noticed(code, WIDENED_SIZE),
+        "no hash covers the limit of `checked_add`"
+    );
+}
+
+/// An open bug. It is expected to fail: the index does not expand macros.
+#[test]
+#[should_panic(expected = "no hash covers the default of `Consistency`")]
+fn the_default_of_a_stored_type_that_a_macro_builds_is_noticed() {
+    let edit = ("Eventual |", "Causal | Eventual |");
+    assert!(
+        is_noticed("Consistency::default()", edit),
+        "no hash covers the default of `Consistency`"
     );
 }

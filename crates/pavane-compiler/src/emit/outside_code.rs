@@ -1,7 +1,7 @@
 //! Describes the functions and constants outside the block on which the meaning of stored data depends.
 
-use crate::ast::{Choreography, Field, FieldKind};
-use crate::crate_index::CrateIndex;
+use crate::ast::Choreography;
+use crate::crate_index::{CrateIndex, FEATURE_PREFIX};
 use crate::program::{ActionKind, Call, Effect, Procedure, RegionKind, get_last_ident};
 use crate::project::hash_tokens;
 use crate::source_text::format_tokens;
@@ -85,13 +85,13 @@ impl VisitMut for Constants {
     }
 }
 
-/// Hashes each `a.{ ... }` that reads a variable, in order. The fingerprint has only the position of some of those.
+/// Hashes each `a.{ ... }` and `emit` that reads a variable, in order. The fingerprint lacks the text of some of those.
 fn hash_local_blocks(procedure: &Procedure) -> u32 {
     let hashes = procedure
         .actions
         .iter()
         .filter_map(|action| match &action.kind {
-            ActionKind::Local(Effect::Run, code) if !code.variables.is_empty() => {
+            ActionKind::Local(Effect::Run | Effect::Emit, code) if !code.variables.is_empty() => {
                 let mut hasher = Xxh3::new();
                 hash_tokens(code.expression.to_token_stream(), &mut hasher);
                 Some(hasher.digest() as u32)
@@ -207,14 +207,15 @@ impl OutsideCodeEmitter {
         self.emit_description(Some(code!((#name, #hash), #items)), &constants, &callees)
     }
 
-    /// Covers `apply_change`, if `field` may be a `Logged`.
-    pub fn emit_for_field(&self, field: &Field) -> Option<TokenStream> {
-        let name = super::schema::get_type_name(&field.ty);
+    /// Covers `apply_change`, if a durable field of `field_type` may be a `Logged`.
+    pub fn emit_for_field(&self, field_type: &syn::Type) -> Option<TokenStream> {
+        let name = super::schema::get_type_name(field_type);
         let is_other_container =
             ["Cell", "Sequence", "SpillSequence", "Table"].contains(&name.as_str());
-        let ty = format_tokens(&super::schema::list_arguments(&field.ty).first());
-        (field.kind == FieldKind::Durable && !is_other_container).then(|| {
-            let items = self.emit_items(|index, file| index.hash_replay_code(file, &ty, &field.ty));
+        let ty = format_tokens(&super::schema::list_arguments(field_type).first());
+        (!is_other_container).then(|| {
+            let items =
+                self.emit_items(|index, file| index.hash_replay_code(file, &ty, field_type));
             self.emit_description(items, &Constants::default(), &[])
         })
     }
@@ -232,12 +233,13 @@ impl OutsideCodeEmitter {
                 hashes.insert(format!("edited {name}"), hash);
             }
         }
-        Some(
-            hashes
-                .into_iter()
-                .map(|(name, hash)| code!((#name, #hash),))
-                .collect(),
-        )
+        let emit_item = |(name, hash): (String, u32)| match name.strip_prefix(FEATURE_PREFIX) {
+            Some(feature) => {
+                code!((#name, ::core::cfg!(feature = #feature) as ::core::primitive::u32),)
+            }
+            None => code!((#name, #hash),),
+        };
+        Some(hashes.into_iter().map(emit_item).collect())
     }
 
     fn emit_description(

@@ -288,14 +288,18 @@ pub(super) fn emit_describe_fields(role: &Role, outside_code: &OutsideCodeEmitte
                     Some(name) => code!(::core::option::Option::Some(#name)),
                     None => code!(::core::option::Option::None),
                 };
-                let replay_code = outside_code.emit_for_field(field).into_iter();
+                let replay_code = outside_code.emit_for_field(&field.ty).into_iter();
                 code!(schema.add_field(#name, #previous_name, #describe); #(schema.set_replay_code(#name, #replay_code);)*)
             }
         })
     };
     let emit_migration = |(name, ty, function): (Ident, Type, Expr)| {
         let (name, describe) = (qualify(name.unraw().to_string()), emit_durable_type(&ty));
-        code!(schema.add_migration::<Self, #ty>(#name, #describe, #function);)
+        let replay_code = match outside_code.emit_for_field(&ty) {
+            Some(description) => code!(::core::option::Option::Some(#description)),
+            None => code!(::core::option::Option::None),
+        };
+        code!(schema.add_migration::<Self, #ty>(#name, #describe, #replay_code, #function);)
     };
     let options = Options::parse(&role.attributes, &["migrate(FIELD: OLD_TYPE => FUNCTION)"]);
     let migrations =

@@ -272,6 +272,7 @@ impl Host {
     /// Resumes the durable frames and runs the `on start` procedures. `services.nonce` is set.
     pub fn start(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
         self.is_running = true;
+        self.verify_retired_fields()?;
         let start_time = surroundings.environment.read_clock();
         self.has_changes |= self.storage.open_fields(&mut self.role.state)?;
         let elapsed_time = surroundings

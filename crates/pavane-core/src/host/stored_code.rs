@@ -3,8 +3,10 @@
 
 use super::{Host, Surroundings};
 use crate::codec::create_error;
+use crate::renamed_code::merge_hashes;
 use crate::{
-    CodeHashes, KeyType, PartId, PartInfo, ProcedureInfo, Table, decode, describe_edits, encode,
+    CodeHashes, KeyType, OutsideCode, PartId, PartInfo, ProcedureInfo, Table, decode,
+    describe_edits, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
@@ -45,7 +47,7 @@ impl StoredCode {
 
     fn create_row(&self, procedure: &ProcedureInfo) -> CodeRow {
         CodeRow {
-            hashes: procedure.outside_code.compute_hashes(),
+            hashes: procedure.compute_code_hashes(),
             key_type: self.list_key_types(procedure).next().map(KeyType::get_hash),
         }
     }
@@ -77,6 +79,22 @@ fn refuse_procedure(procedure: &ProcedureInfo, cause: &str) -> io::Error {
         "cannot resume a stored instance that runs procedure `{}`: {cause}; or start the previous build on all nodes, and stop it once none has `has_durable_work` in its status",
         procedure.format_name()
     ))
+}
+
+/// Fails unless `code` applies the changes of the field `name` like the build that wrote `stored_row`.
+fn verify_replay(
+    name: &str,
+    stored_row: Option<&CodeRow>,
+    code: &OutsideCode,
+    reordering_hashes: Option<(u32, u32)>,
+) -> io::Result<()> {
+    let edits = stored_row.and_then(|row| describe_edits(&row.hashes, &code.compute_hashes()));
+    match edits.or_else(|| code.describe_reordering(name, reordering_hashes?)) {
+        None => Ok(()),
+        Some(cause) => Err(create_error(format!(
+            "cannot apply the logged changes of `{name}`: {cause}; or start the previous build and stop it gracefully, which logs the value whole"
+        ))),
+    }
 }
 
 impl Host {
@@ -118,20 +136,25 @@ impl Host {
             let mut names =
                 std::iter::once(name).chain(targets.filter_map(|target| target.previous_name));
             let stored = names.find_map(|name| self.stored_code.rows.get(name));
-            let edits = stored.and_then(|stored| describe_edits(&stored.hashes, &hashes));
-            if !is_verified
-                && let Some(cause) =
-                    edits.or_else(|| code.describe_reordering(name, reordering_hash?))
-            {
-                return Err(create_error(format!(
-                    "cannot apply the logged changes of `{name}`: {cause}; or start the previous build and stop it gracefully, which logs the value whole"
-                )));
+            if !is_verified {
+                verify_replay(name, stored, &code, reordering_hash)?;
             }
             let row = CodeRow {
                 hashes,
                 key_type: None,
             };
             self.stored_code.field_rows.push((name.to_owned(), row));
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::verify_replayed_fields`], for the fields that migrations will consume.
+    pub(super) fn verify_retired_fields(&self) -> io::Result<()> {
+        for (name, code, value) in self.storage.list_retired_fields() {
+            if value.is_replay_verified() == Some(false) {
+                let stored_row = self.stored_code.rows.get(name);
+                verify_replay(name, stored_row, code, value.get_replay_reordering())?;
+            }
         }
         Ok(())
     }
@@ -169,8 +192,7 @@ impl Host {
             if let Some(cause) = describe_edits(&row.hashes, &current.hashes) {
                 return Err(refuse_procedure(procedure, &cause));
             }
-            // A later build may again use what this one does not.
-            row.hashes.extend(current.hashes);
+            row.hashes = merge_hashes(&row.hashes, current.hashes);
             row.key_type = current.key_type.or(row.key_type);
             code.set_row(name, row);
             self.has_stepped = true;

@@ -26,6 +26,8 @@ pub(crate) struct Migration {
     pub create_value: fn() -> Box<dyn RetiredValue>,
     /// Passes the value to the role.
     pub run: MigrationFunction,
+    /// The code that applies the changes of the value, if it is a [`crate::Logged`].
+    pub replay_code: OutsideCode,
 }
 
 /// A field of this build, or one of an earlier build with its migration.
@@ -104,6 +106,7 @@ impl RoleSchema {
         &mut self,
         name: &'static str,
         describe: fn(&mut SchemaHasher),
+        replay_code: Option<OutsideCode>,
         migrate: fn(&mut R, T),
     ) {
         let run = move |role: &mut dyn Any, value: Box<dyn Any>| {
@@ -118,6 +121,7 @@ impl RoleSchema {
             role: R::INFO.id,
             create_value: || Box::new(T::default()),
             run: Box::new(run),
+            replay_code: replay_code.unwrap_or_default(),
         });
         // A migration is the way to remove a timer that an earlier build has stored.
         let timer_holder = self.hasher.timer_holder.take();

@@ -200,6 +200,11 @@ impl Storage {
         }
     }
 
+    /// Lists the fields that [`Self::open_fields`] would pass to migrations.
+    pub fn list_retired_fields(&self) -> impl Iterator<Item = routes::RetiredField<'_>> {
+        (self.routes.list_retired_fields()).filter(|_| self.get_schema_error().is_none())
+    }
+
     /// Returns the least offset in the write-ahead log that a field of an earlier build may still read.
     pub fn get_retired_offset(&mut self) -> Option<u64> {
         let mut offsets = Vec::new();

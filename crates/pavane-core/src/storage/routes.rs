@@ -6,7 +6,7 @@ use crate::schema::{
     ConsumedTypes, Conversion, Decisions, Mismatch, RetiredValue, RoleSchema, StoredTypes,
 };
 use crate::settings::Settings;
-use crate::{Durable, encode_into};
+use crate::{Durable, OutsideCode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, io, rc::Rc};
@@ -48,6 +48,9 @@ impl SchemaSection {
         })
     }
 }
+
+/// The name, the replay code and the value of a field that awaits its migration.
+pub(crate) type RetiredField<'a> = (&'static str, &'a OutsideCode, &'a dyn Durable);
 
 struct Route {
     /// An index into [`RoleSchema::targets`].
@@ -291,6 +294,14 @@ impl Routes {
         for route in self.by_name.values_mut() {
             (route.retired_value, route.is_used) = (None, false);
         }
+    }
+
+    pub fn list_retired_fields(&self) -> impl Iterator<Item = RetiredField<'_>> {
+        self.by_name.values().filter_map(|route| {
+            let target = &self.schema.as_ref()?.targets[route.target];
+            let value: &dyn Durable = route.retired_value.as_deref()?;
+            Some((target.name, &target.migration.as_ref()?.replay_code, value))
+        })
     }
 
     pub fn visit_retired_values(&mut self, mut visit: impl FnMut(&mut dyn Durable)) {

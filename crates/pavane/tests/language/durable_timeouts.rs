@@ -60,3 +60,37 @@ fn an_idle_role_logs_its_uptime_rarely_and_only_while_a_timeout_runs() {
     cluster.run_for(3600 * DELAY);
     assert_eq!(cluster.logs[0].len(), record_count);
 }
+
+mod unlimited {
+    use pavane::prelude::*;
+
+    choreography! {
+        protocol Unlimited;
+        role Hotel { is_paid: bool, timer: Timer }
+        node hotel { Hotel }
+
+        durable on request reserve() -> bool at hotel: Hotel {
+            hotel.{ self.timer.set(Duration::MAX, context); }
+            wait hotel.(self.is_paid) timeout (Duration::MAX) else { return hotel.(false); }
+            return hotel.(true);
+        }
+
+        on request pay() at hotel: Hotel { hotel.{ self.is_paid = true; } }
+        on timer waive_payment at hotel: Hotel every (Duration::MAX) { hotel.{ self.is_paid = true; } }
+    }
+}
+
+#[test]
+fn the_maximum_timeout_does_not_fire_before_or_after_a_restart() {
+    use unlimited::{describe_system, nodes, pay, reserve};
+    let mut cluster = Cluster::start(describe_system(), nodes::hotel(), 1);
+    cluster.advance_time(DELAY);
+    cluster.send_request(0, reserve::Request {});
+    for _ in 0..3 {
+        cluster.run_for(100 * DELAY);
+        assert_eq!(cluster.count_frames(), [1]);
+        cluster = Cluster::recover(describe_system(), nodes::hotel(), cluster.logs).unwrap();
+    }
+    cluster.send_request(0, pay::Request {});
+    assert_eq!(cluster.count_frames(), [0]);
+}

@@ -26,8 +26,31 @@ macro_rules! define_bank {
     };
 }
 
+/// Defines a build that keeps only the balance, apart from the `apply_change` of its earlier type.
+macro_rules! define_migrated_bank {
+    ($($header:tt)*) => {
+        use pavane::prelude::*;
+
+        #[pavane::data]
+        #[derive(Default)]
+        pub struct AccountV1 {
+            pub balance: u64,
+            notes: Vec<u8>,
+        }
+
+        choreography! {
+            $($header)*
+            #[pavane(migrate(account: Logged<AccountV1> => |server, old| server.account.balance = old.balance))]
+            role Server { durable account: Cell<AccountV1> }
+            node server { Server }
+        }
+    };
+}
+
 mod charging;
 mod free;
+mod retired;
+mod retired_charging;
 
 /// Returns the logs of three deposits in the old build.
 fn log_deposits(note_bytes: usize, is_stopped_gracefully: bool) -> Vec<Log> {
@@ -90,4 +113,14 @@ fn a_value_of_any_size_is_kept_after_a_graceful_stop() {
         recover_balance!(charging, log_deposits(300_000, true)),
         Ok(300)
     );
+}
+
+#[test]
+fn a_migration_of_the_role_takes_no_value_that_another_apply_change_has_computed() {
+    let logs = log_deposits(300_000, false);
+    assert_eq!(recover_balance!(retired, logs.clone()), Ok(300));
+    let error = recover_balance!(retired_charging, logs).expect_err("the balance has changed");
+    assert!(error.contains("apply_change"), "{error}");
+    let logs = log_deposits(300_000, true);
+    assert_eq!(recover_balance!(retired_charging, logs), Ok(300));
 }

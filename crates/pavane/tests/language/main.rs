@@ -37,6 +37,7 @@ mod own_names;
 mod pending_returns;
 mod recovered_order;
 mod redeployment;
+mod renamings;
 mod responders;
 mod results;
 mod retransmission;

@@ -70,6 +70,6 @@ define_type_readers! {
     #[compatible_edit("range of Slot", from = 0x0a5c9ea2, to = 0xbaa7c3a4)]
     #[compatible_edit("type Slot", from = 0x0a5c9ea2, to = 0xbaa7c3a4)]
     #[compatible_edit("<Priority as Default>::default", from = 0x5cb5625a, to = 0xacea4b7c)]
-    #[compatible_edit("traits of Priority", from = 0xaf83a059, to = 0xd93e136d)]
+    #[compatible_edit("traits of Priority", from = 0x95751672, to = 0x06ff9320)]
     protocol Types;
 }

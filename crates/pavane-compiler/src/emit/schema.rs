@@ -151,6 +151,8 @@ fn emit_durable_type(ty: &Type) -> TokenStream {
 struct Options {
     /// The value of an added field in older data.
     added: Option<TokenStream>,
+    /// Whether `added` is a value other than the `Default`.
+    has_explicit_value: bool,
     renamed_from: Option<LitStr>,
     migrate_from: Option<Type>,
     /// The name and type of each retired field, and the function that takes its value.
@@ -178,6 +180,7 @@ impl Options {
                 }
                 match name.as_str() {
                     "added" if meta.input.peek(Token![=]) => {
+                        options.has_explicit_value = true;
                         options.added = Some(meta.value()?.parse::<Expr>()?.into_token_stream());
                     }
                     "added" => {
@@ -397,13 +400,13 @@ fn emit_fields(fields: &Fields, has_initializer: bool) -> syn::Result<TokenStrea
             describe = code!(hasher.add_custom_encoding(#borsh_options, |hasher| { #describe }););
         }
         let (previous_name, default) = (options.emit_previous_name(), options.added.iter());
-        let errors = reject_spill_sequences(ty);
+        let (errors, is_explicit) = (reject_spill_sequences(ty), options.has_explicit_value);
         output.extend(code! {
             #errors
             hasher.hash_text(#text);
             hasher.add_field(#name, |hasher| { #describe });
             #previous_name
-            #(hasher.set_default(|output| ::pavane::encode_into::<#ty>(&{ #default }, output));)*
+            #(hasher.set_default(#is_explicit, |output| ::pavane::encode_into::<#ty>(&{ #default }, output));)*
         });
     }
     Ok(output)

@@ -52,12 +52,16 @@ pub struct Logged<T> {
     /// Whether the value was rebuilt from other types, so that it need not match a checksum.
     #[borsh(skip)]
     is_converted: bool,
-    /// Whether changes follow the last whole value in the log.
+    /// Whether changes may follow the last whole value in the log.
     #[borsh(skip)]
     has_logged_changes: bool,
     /// Whether changes were replayed since the last whole value or matching checksum.
     #[borsh(skip)]
     has_unverified_changes: bool,
+    /// Whether the replay has stopped, since `apply_change` may panic on a converted value. Unless a
+    /// whole value follows, the role refuses to start because of `reordering_hash`.
+    #[borsh(skip)]
+    has_skipped_changes: bool,
     /// See [`Durable::get_replay_reordering`].
     #[borsh(skip)]
     reordering_hash: Option<(u32, u32)>,
@@ -85,6 +89,7 @@ impl<T: Changeable> Logged<T> {
     fn restore_value(&mut self, value: T, conversion: &Conversion) {
         (self.value, self.is_converted) = (value, !conversion.is_type_unchanged(0));
         (self.has_logged_changes, self.has_unverified_changes) = (false, false);
+        self.has_skipped_changes = false;
     }
 }
 
@@ -147,7 +152,13 @@ impl<T: Changeable> Durable for Logged<T> {
                     self.reordering_hash = self
                         .get_replay_reordering()
                         .or_else(|| conversion.get_reordering_hashes());
-                    (self.value).apply_change(conversion.read_value(1, &mut changes)?);
+                    self.has_skipped_changes |= self.is_converted
+                        && conversion.is_replay_refused
+                        && self.reordering_hash == conversion.get_reordering_hashes();
+                    let change = conversion.read_value(1, &mut changes)?;
+                    if !self.has_skipped_changes {
+                        self.value.apply_change(change);
+                    }
                     (self.has_logged_changes, self.has_unverified_changes) = (true, true);
                 }
                 VALUE_TAG => {
@@ -182,6 +193,8 @@ impl<T: Changeable> Durable for Logged<T> {
     fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
         self.restore_value(conversion.decode_value(chunk)?, conversion);
         (self.is_rebuilding, self.known_length) = (false, chunk.len());
+        // A replica that has kept the records before this checkpoint still replays their changes.
+        self.has_logged_changes = chunk.len() > MAX_WHOLE_BYTES;
         Ok(())
     }
 
@@ -202,7 +215,8 @@ impl<T: Changeable> Durable for Logged<T> {
     }
 
     fn supersede_logged_changes(&mut self) {
-        self.is_logged_whole |= self.has_logged_changes || !self.changes.is_empty();
+        let has_changes = self.has_logged_changes || !self.changes.is_empty();
+        self.is_logged_whole |= has_changes && !self.has_skipped_changes;
     }
 
     fn get_binding(&mut self) -> Option<&mut Binding> {

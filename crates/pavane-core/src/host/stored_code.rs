@@ -92,7 +92,7 @@ fn verify_replay(
     match edits.or_else(|| code.describe_reordering(name, reordering_hashes?)) {
         None => Ok(()),
         Some(cause) => Err(create_error(format!(
-            "cannot apply the logged changes of `{name}`: {cause}; or start the previous build and stop it gracefully, which logs the value whole"
+            "cannot apply the logged changes of `{name}`: {cause}; or start the previous build and stop it gracefully, which logs the value whole; in a replicated group, stop the clients, then the leader, then its followers"
         ))),
     }
 }

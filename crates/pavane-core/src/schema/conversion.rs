@@ -16,8 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 enum Source {
     /// The stored field at this index.
     Stored(usize),
-    /// The encoded value of an added field.
-    Default(Vec<u8>, Decisions),
+    /// The encoded value of an added field, and whether it comes from `added = VALUE`.
+    Default(Vec<u8>, bool, Decisions),
 }
 
 /// The conversion of one type. Numbers without a name are indices of other steps.
@@ -53,9 +53,11 @@ pub struct Conversion {
     /// The first step for each type. It is empty if no type has changed.
     roots: Vec<usize>,
     reordering_hashes: Option<(u32, u32)>,
+    /// Whether there are `reordering_hashes`, and no `#[compatible_edit]` declares them.
+    pub(crate) is_replay_refused: bool,
 }
 
-/// Hashes the reorderings, widenings and migrations below a list of steps.
+/// Hashes the reorderings, widenings, migrations and explicit added values below a list of steps.
 struct ReorderingHasher<'a> {
     steps: &'a [Step],
     /// By step. It is `None` during the visit, which ends the recursion of a recursive type.
@@ -111,7 +113,15 @@ impl ReorderingHasher<'_> {
             &Step::Rename(step, _) => return self.hash_step(step),
         };
         self.hashes.insert(index, None);
-        let hash = self.hash_children(children);
+        let mut hash = self.hash_children(children);
+        if let Step::Record { sources, .. } = &self.steps[index] {
+            // A record that a replayed change creates would lack the added value.
+            for (position, source) in sources.iter().enumerate() {
+                if let Source::Default(bytes, true, _) = source {
+                    hash = Some(xxh3_64(&encode(&(hash, position, bytes))));
+                }
+            }
+        }
         self.hashes.insert(index, hash);
         hash
     }
@@ -149,6 +159,7 @@ impl Conversion {
             steps: planner.steps,
             roots,
             reordering_hashes: edit_hash.map(|hash| (hash as u32, hash_type() as u32)),
+            is_replay_refused: false,
         })
     }
 
@@ -161,7 +172,7 @@ impl Conversion {
         (self.roots.get(type_index)).is_none_or(|&root| matches!(self.steps[root], Step::Copy(_)))
     }
 
-    /// Returns the `from` and `to` of the `#[compatible_edit]` for reordered fields or variants, migrations and widened
+    /// Returns the `from` and `to` of the `#[compatible_edit]` for reordered fields or variants, migrations, added values and widened
     /// integers, if there are any. `from` hashes those edits with their locations, and `to` the current type.
     /// Nodes whose stored types differ only by other edits thus need the same attribute.
     pub(crate) fn get_reordering_hashes(&self) -> Option<(u32, u32)> {
@@ -180,7 +191,7 @@ impl Conversion {
                 Step::Record { steps, sources } => {
                     pending.extend(steps);
                     for source in sources {
-                        if let Source::Default(_, decisions) = source {
+                        if let Source::Default(.., decisions) = source {
                             all.merge(decisions);
                         }
                     }
@@ -262,7 +273,7 @@ impl Conversion {
                         &Source::Stored(index) => {
                             output.extend(&fields[offsets[index]..offsets[index + 1]])
                         }
-                        Source::Default(bytes, _) => output.extend(bytes),
+                        Source::Default(bytes, ..) => output.extend(bytes),
                     }
                 }
             }
@@ -307,7 +318,7 @@ pub(super) fn skip_value<'a>(
     let conversion = Conversion {
         steps: planner.steps,
         roots: vec![root],
-        reordering_hashes: None,
+        ..Conversion::default()
     };
     Some(
         conversion
@@ -575,7 +586,7 @@ impl<'a> Planner<'a> {
                     &bytes,
                 );
                 let decisions = Decisions::new(&description, field.code.encode_default.is_some());
-                Source::Default(bytes, decisions)
+                Source::Default(bytes, field.code.is_default_explicit, decisions)
             };
             sources.push(match (source, field.code.encode_default) {
                 (Some(index), _) => {
@@ -626,7 +637,7 @@ pub fn convert_stored<Old: Data + Schema, New: Data + Schema>(old: &Old) -> io::
     Conversion {
         steps: planner.steps,
         roots,
-        reordering_hashes: None,
+        ..Conversion::default()
     }
     .decode_value(&encode(old))
 }

@@ -207,7 +207,15 @@ impl RoleSchema {
         }
         let roots = Vec::from_iter(plans.iter().map(|plan| self.targets[plan.0].root));
         let position = graph.select_version(&stored, 0, &roots);
-        Ok(plans.swap_remove(position.map_err(create_error)?))
+        let (index, mut conversion) = plans.swap_remove(position.map_err(create_error)?);
+        let target = &self.targets[index];
+        let code = match &target.migration {
+            Some(migration) => Some(&migration.replay_code),
+            None => self.replay_code.get(target.name),
+        };
+        conversion.is_replay_refused = (code.zip(conversion.get_reordering_hashes()))
+            .is_some_and(|(code, hashes)| code.describe_reordering(target.name, hashes).is_some());
+        Ok((index, conversion))
     }
 
     /// Returns the index in `targets` of this build's field `name`.

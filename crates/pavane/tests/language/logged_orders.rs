@@ -252,3 +252,22 @@ fn changes_are_not_replayed_on_a_migrated_value() {
     let error = migrated::count_repairs(take_job(false)).expect_err("the build must refuse");
     assert!(error.to_string().contains("types of Queue.jobs"), "{error}");
 }
+
+mod retired {
+    pavane::choreography! {
+        protocol Scheduling;
+        #[pavane(migrate(jobs: pavane::Logged<super::Jobs<super::reordered::Kind>> => |_, _| ()))]
+        role Queue { durable job_count: pavane::Cell<u64> }
+        node queue { Queue }
+    }
+}
+
+#[test]
+fn a_migration_of_the_role_takes_no_value_that_was_replayed_with_reordered_variants() {
+    let recover = |logs| {
+        Cluster::recover(retired::describe_system(), retired::nodes::queue(), logs).map(drop)
+    };
+    recover(take_job(true)).unwrap();
+    let error = recover(take_job(false)).expect_err("the build must refuse");
+    assert!(error.to_string().contains("types of Queue.jobs"), "{error}");
+}

@@ -1,6 +1,13 @@
 //! Runs projected programs on real nodes, in every order, and compares the set of their outcomes
 //! with the one that the global program has.
 
+/// The hashing of code does not expand this macro, so it indexes each of the files like a separate crate.
+macro_rules! declare_isolated_modules {
+    ($($name:ident),*) => { $(mod $name;)* };
+}
+
+declare_isolated_modules!(logged_migrations);
+
 #[macro_use]
 mod case;
 mod atomic_calls;

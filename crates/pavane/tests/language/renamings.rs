@@ -26,12 +26,7 @@ macro_rules! define_policy_reader {
     };
 }
 
-/// The compiler does not expand this macro, so it indexes each file alone, like a separate crate.
-macro_rules! declare_builds {
-    ($($name:ident),*) => { $(mod $name;)* };
-}
-
-declare_builds!(declared, edited, original, renamed);
+declare_isolated_modules!(declared, edited, original, renamed);
 
 fn store_commit() -> Vec<Log> {
     let mut cluster = Cluster::start(original::describe_system(), original::nodes::judge(), 1);

@@ -11,7 +11,7 @@ and [the refusal of reordered types](bug-reordered-variants-change-logged-value.
 **Fix.** That refusal covers a migration anywhere in the value or in its changes. The error names both remedies: a graceful stop of the previous build, or an attribute.
 Replaying first is not possible, since the new build lacks the old type's `apply_change`.
 
-**Siblings.** A role's `migrate(FIELD: Logged<OLD> => FUNCTION)` with an edited `apply_change` was not tried.
+**Siblings.** A role's `migrate(FIELD: Logged<OLD> => FUNCTION)` had [the same fault](bug-role-migration-skips-replay-check.md).
 
 **Tests.** `changes_are_not_replayed_on_a_migrated_value` in `crates/pavane/tests/language/logged_orders.rs`.
 

@@ -32,8 +32,7 @@ compares it, and its alias only where a result depends on the range.
 - The `apply_change` of a type in a path dependency had no hash, and a `Logged` behind an alias reached no type.
 - With only a hash for each variant, the attributes for one move of `#[default]` would accept a second move, to a new variant. An edited variant now has a second hash.
 
-**What no check decides.** A macro sees no types, so it cannot tell whether `sort` or an iteration reads the order of a stored type. Counting each would refuse the reorderings that the manual allows.
-Nor does it expand macros, so a type that one builds from another syntax has no definition.
+**What no check decides.** A macro sees no types and expands no macros, so [some edits change no hash](bug-unhashed-type-orders.md).
 
 **Tests.** The five `keeps_the_meaning` tests of edits in `crates/pavane/tests/language/type_edits.rs` failed before the fix. So did `changes_are_not_replayed_with_another_default_variant`,
 which moved to `type_edits/logged_defaults.rs`: its two builds shared a file, in which no hash of sources can tell them apart.

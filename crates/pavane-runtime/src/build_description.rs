@@ -33,6 +33,9 @@ pub struct BuildDescription {
     /// For each of those and of their callees, the code outside its block that reads its variables.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     outside_code: BTreeMap<String, CodeHashes>,
+    /// By `Logged` field of the replicated role, the code with which each replica applies its changes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    replay_code: BTreeMap<String, CodeHashes>,
     /// By callee, the hash of the key type of the keyed calls.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     key_types: BTreeMap<String, u64>,
@@ -85,6 +88,7 @@ impl BuildDescription {
             hosted_procedures,
             durable_procedures,
             outside_code,
+            replay_code: kind.compute_replay_hashes(),
             key_types: kind
                 .list_key_types()
                 .map(|ty| (ty.callee.to_owned(), ty.get_hash()))
@@ -108,15 +112,20 @@ impl BuildDescription {
             .collect()
     }
 
-    /// Describes each otherwise compatible procedure that reads stored values with other code than in `previous`.
+    /// Describes each `Logged` field and otherwise compatible procedure whose stored values other code reads than in `previous`.
     pub fn list_code_edits<'a>(&'a self, previous: &'a Self) -> impl Iterator<Item = String> {
-        self.outside_code.iter().filter_map(|(name, hashes)| {
+        let fields = self.replay_code.iter().filter_map(|(name, hashes)| {
+            let cause = describe_edits(previous.replay_code.get(name)?, hashes)?;
+            Some(format!("field `{name}`: {cause}"))
+        });
+        let procedures = self.outside_code.iter().filter_map(|(name, hashes)| {
             let cause = describe_edits(previous.outside_code.get(name)?, hashes)?;
             (!self
                 .list_incompatible_procedures(previous)
                 .contains(name.as_str()))
             .then(|| format!("procedure `{name}`: {cause}"))
-        })
+        });
+        fields.chain(procedures)
     }
 
     /// Lists the procedures whose frames a node of this build may have stored, and that its replacement
@@ -338,5 +347,42 @@ mod tests {
                 expected
             );
         }
+    }
+
+    mod logged {
+        use pavane::prelude::*;
+
+        #[pavane::data]
+        #[derive(Default)]
+        pub struct Total(u64);
+
+        impl Changeable for Total {
+            type Change = u64;
+
+            fn apply_change(&mut self, amount: u64) {
+                self.0 += amount;
+            }
+        }
+
+        choreography! {
+            protocol Totals;
+            role Bank { durable total: Logged<Total> }
+            node bank { replicated Bank }
+            node teller { Bank }
+        }
+    }
+
+    #[test]
+    fn the_replay_code_of_a_replicated_logged_field_is_compared() {
+        // The compiler hashes no item of a `#[cfg(test)]` module.
+        let [previous, edited] = [1, 2].map(|hash| {
+            let mut build = BuildDescription::new(&EMPTY_SYSTEM, &logged::nodes::bank());
+            let hashes = build.replay_code.get_mut("Bank.total").unwrap();
+            hashes.insert("Total::apply_change".into(), hash);
+            build
+        });
+        assert_eq!(previous.list_code_edits(&previous).count(), 0);
+        assert_eq!(edited.list_code_edits(&previous).count(), 1);
+        assert!(logged::nodes::teller().compute_replay_hashes().is_empty());
     }
 }

@@ -129,6 +129,7 @@ impl ReorderingHasher<'_> {
 
 impl Conversion {
     /// Plans the conversion of a field of the type `stored` to node `root` of `current`.
+    /// `migrated_types` has the [`TypeGraph::list_migration_sources`] of the builds that wrote it.
     ///
     /// # Errors
     /// The first difference that has no conversion.
@@ -136,11 +137,13 @@ impl Conversion {
         stored: &TypeGraph,
         current: &TypeGraph,
         root: usize,
+        migrated_types: &BTreeSet<Vec<u8>>,
     ) -> Result<Self, String> {
         if current.is_same_type(stored, 0, root) {
             return Ok(Self::default());
         }
         let mut planner = Planner::new(stored, current);
+        planner.migrated_types.clone_from(migrated_types);
         let (old, new) = (&stored.nodes[0], &current.nodes[root]);
         if (old.kind, new.kind) != (Kind::Container, Kind::Container) || old.name != new.name {
             return Err(format!(
@@ -305,6 +308,8 @@ struct Planner<'a> {
     steps: Vec<Step>,
     /// The stored and the current node of each step.
     pairs: Vec<(usize, usize)>,
+    /// The own structure of each type from which the stored data has been migrated.
+    migrated_types: BTreeSet<Vec<u8>>,
 }
 
 /// Returns what follows a value of the type at `index` in `input`, or `None` if nothing decodes that type.
@@ -346,6 +351,7 @@ impl<'a> Planner<'a> {
             current,
             steps: Vec::new(),
             pairs: Vec::new(),
+            migrated_types: BTreeSet::new(),
         }
     }
 
@@ -400,13 +406,21 @@ impl<'a> Planner<'a> {
                 break;
             }
         }
-        if let Some(error) = first_error.filter(|_| plans.is_empty()) {
+        if let Some(error) = first_error.take_if(|_| plans.is_empty()) {
             return Err(error);
         }
         let versions = Vec::from_iter(plans.iter().map(|plan| chain[plan.0]));
         let selected = current.select_version(stored, old, &versions)?;
         let (position, mut step) = plans.swap_remove(selected);
         let description = (old, current.encode_own_structure(chain[position]));
+        // The data is of a later version, whose conversion has failed.
+        if let Some(error) = first_error
+            && position > selected
+            && self.migrated_types.contains(&description.1)
+            && !current.is_same_type(stored, old, chain[position])
+        {
+            return Err(error);
+        }
         let mut decisions = Decisions::new(&description, true);
         decisions.is_reinterpreted =
             selected > 0 && !current.is_same_type(stored, old, chain[position]);
@@ -631,8 +645,10 @@ pub fn convert_stored<Old: Data + Schema, New: Data + Schema>(old: &Old) -> io::
         stored.describe_type::<Old>(),
         current.describe_type::<New>(),
     );
+    let migrated_types = stored.graph.list_migration_sources(old_root);
     let stored = stored.graph.extract_type(old_root, false);
     let mut planner = Planner::new(&stored, &current.graph);
+    planner.migrated_types = migrated_types;
     let roots = vec![planner.plan_type(0, root).map_err(create_error)?];
     Conversion {
         steps: planner.steps,

@@ -3,7 +3,9 @@
 use super::graph::TypeGraph;
 use super::versions::Decisions;
 use super::{Conversion, SchemaHasher};
-use crate::{Durable, NodeKind, OutsideCode, Parameters, Role, RoleId, RoleState, encode};
+use crate::{
+    CodeHashes, Durable, NodeKind, OutsideCode, Parameters, Role, RoleId, RoleState, encode,
+};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +14,19 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) type StoredTypes = BTreeMap<String, Vec<u8>>;
 
 /// The name and the encoded [`TypeGraph`] of each field that a migration of a role consumes.
+/// The [`TypeGraph::list_migration_sources`] of a field are under [`format_sources_name`].
 pub(crate) type ConsumedTypes = BTreeSet<(String, Vec<u8>)>;
+
+fn format_sources_name(field_name: &str) -> String {
+    format!("migrate_from in {field_name}")
+}
+
+fn list_consumed_types<'a>(
+    consumed_types: &'a ConsumedTypes,
+    name: &'a str,
+) -> impl Iterator<Item = &'a Vec<u8>> {
+    (consumed_types.iter()).filter_map(move |entry| (entry.0 == name).then_some(&entry.1))
+}
 
 /// The value of a field that only an earlier build has.
 pub(crate) trait RetiredValue: Durable + Any {}
@@ -84,6 +98,9 @@ impl RoleSchema {
         describe: fn(&mut SchemaHasher),
     ) {
         let root = self.hasher.collect_node(describe);
+        for source in self.hasher.graph.list_migration_sources(root) {
+            (self.consumed_types).insert((format_sources_name(name), source));
+        }
         self.types.insert(
             name.to_owned(),
             encode(&self.hasher.graph.extract_type(root, false)),
@@ -172,6 +189,7 @@ impl RoleSchema {
     pub(crate) fn find_target(
         &self,
         types: &StoredTypes,
+        consumed_types: &ConsumedTypes,
         name: &str,
     ) -> Result<(usize, Conversion), Mismatch> {
         let create_error = |difference| Mismatch::Changed(name.to_owned(), difference);
@@ -194,8 +212,17 @@ impl RoleSchema {
             target.name == name && target.migration.is_some()
         }));
         let (graph, mut plans, mut first_error) = (&self.hasher.graph, Vec::new(), None);
+        let sources_name = format_sources_name(name);
+        let sources = list_consumed_types(consumed_types, &sources_name)
+            .cloned()
+            .collect();
         for index in candidates {
-            match Conversion::plan_field(&stored, graph, self.targets[index].root) {
+            match Conversion::plan_field(&stored, graph, self.targets[index].root, &sources) {
+                // The data is of a later version, whose conversion has failed.
+                Ok(conversion)
+                    if first_error.is_some()
+                        && !conversion.is_identity()
+                        && self.is_migration_complete(index, consumed_types) => {}
                 Ok(conversion) => plans.push((index, conversion)),
                 Err(error) => _ = first_error.get_or_insert(error),
             }
@@ -216,6 +243,15 @@ impl RoleSchema {
         conversion.is_replay_refused = (code.zip(conversion.get_reordering_hashes()))
             .is_some_and(|(code, hashes)| code.describe_reordering(target.name, hashes).is_some());
         Ok((index, conversion))
+    }
+
+    /// Returns whether the target at `index` is a migration that data with `consumed_types` has completed.
+    fn is_migration_complete(&self, index: usize, consumed_types: &ConsumedTypes) -> bool {
+        let target = &self.targets[index];
+        target.migration.is_some()
+            && list_consumed_types(consumed_types, target.name)
+                .flat_map(|bytes| TypeGraph::decode_stored(bytes))
+                .any(|consumed| self.hasher.graph.is_same_type(&consumed, 0, target.root))
     }
 
     /// Returns the index in `targets` of this build's field `name`.
@@ -254,7 +290,7 @@ impl RoleSchema {
             if !types.contains_key(name) {
                 return !self.is_renaming_pending(types, field);
             }
-            let is_converted_back = (self.find_target(types, name))
+            let is_converted_back = (self.find_target(types, consumed_types, name))
                 .is_ok_and(|(target, conversion)| target == index && !conversion.is_identity());
             is_converted_back
                 && TypeGraph::decode_stored(bytes)
@@ -297,6 +333,23 @@ impl NodeKind {
         })
     }
 
+    /// Returns the hashes of the replay code of each `Logged` field of the replicated role.
+    pub fn compute_replay_hashes(&self) -> BTreeMap<String, CodeHashes> {
+        let mut hashes = BTreeMap::new();
+        for program in self.programs.iter().filter(|each| each.role.is_replicated) {
+            let mut state = (program.create)(&Parameters::default());
+            let replay_code = RoleSchema::new(&*state).replay_code;
+            state.visit_durable_fields(&mut |name, field| {
+                if let crate::Field::Durable(field) = field
+                    && let Some(code) = field.is_replay_verified().and(replay_code.get(name))
+                {
+                    hashes.insert(name.to_owned(), code.compute_hashes());
+                }
+            });
+        }
+        hashes
+    }
+
     /// Returns the types that nodes of this kind store.
     pub fn describe_storage(&self) -> StorageDescription {
         let mut description = StorageDescription::default();
@@ -324,9 +377,10 @@ impl NodeKind {
                     message: mismatch.to_string(),
                 })
             };
+            let consumed = other.consumed_types.get(role).cloned().unwrap_or_default();
             for field in types.keys() {
                 let mismatch = match schema {
-                    Some((_, _, schema)) => schema.find_target(types, field).err(),
+                    Some((_, _, schema)) => schema.find_target(types, &consumed, field).err(),
                     None => Some(Mismatch::Unknown(field.clone())),
                 };
                 if let Some(mismatch) = mismatch {

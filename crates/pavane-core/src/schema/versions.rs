@@ -68,6 +68,15 @@ impl TypeGraph {
         }
     }
 
+    /// Returns the [`Self::encode_own_structure`] of each type that a `migrate_from` at or below `root` names.
+    pub fn list_migration_sources(&self, root: usize) -> BTreeSet<Vec<u8>> {
+        let definitions = self.list_definitions(root).into_iter().chain([root]);
+        let sources = definitions.flat_map(|index| self.list_versions(index).skip(1));
+        sources
+            .map(|index| self.encode_own_structure(index))
+            .collect()
+    }
+
     /// Lists the structs and enums that the type at `root` contains, at any depth.
     fn list_definitions(&self, root: usize) -> BTreeSet<usize> {
         let (mut pending, mut visited) = (self.nodes[root].children.clone(), BTreeSet::new());

@@ -97,7 +97,7 @@ impl Routes {
     ) -> (Self, Option<String>) {
         let (mut routes, mut error) = (Self::default(), None);
         for name in types.keys() {
-            match schema.find_target(&types, name) {
+            match schema.find_target(&types, &consumed_types, name) {
                 Ok((target, conversion)) => {
                     let route = Route {
                         target,

@@ -9,6 +9,7 @@ mod migrations;
 
 mod ambiguities;
 mod changes;
+mod completed_migrations;
 mod default_values;
 mod hidden_timers;
 mod huge_migrations;

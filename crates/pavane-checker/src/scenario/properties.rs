@@ -36,9 +36,26 @@ impl<'a> NodeView<'a> {
 
     /// Returns the role `R` if the node hosts or includes it. On a follower, a replicated role holds
     /// the entries applied so far.
+    ///
+    /// # Panics
+    /// If the node has several copies of `R`, of which a property would otherwise miss all but one.
     pub fn get_role<R: Role>(&self) -> Option<&'a R> {
-        let role = self.roles.iter().find_map(|role| role.downcast_ref());
-        record_lookup(LookupKind::Role, R::INFO.name, role)
+        let mut copies = self.list_role_copies();
+        let role = copies.next();
+        assert!(
+            copies.next().is_none(),
+            "`get_role::<{0}>()` is ambiguous, because node kind `{1}` has several copies of that role; use `list_role_copies::<{0}>()`, or get the role that includes one",
+            R::INFO.name,
+            self.kind_name
+        );
+        role
+    }
+
+    /// Like [`Self::get_role`], for a role that several hosted roles may include.
+    pub fn list_role_copies<R: Role>(&self) -> impl Iterator<Item = &'a R> {
+        let mut copies = self.roles.iter().filter_map(|role| role.downcast_ref());
+        let first = record_lookup(LookupKind::Role, R::INFO.name, copies.next());
+        first.into_iter().chain(copies)
     }
 
     /// Returns the id of the node.

@@ -21,6 +21,7 @@ mod renamings;
 mod renewed_waits;
 mod reports;
 mod request_names;
+mod role_copies;
 mod setup;
 mod setup_hints;
 mod signals;

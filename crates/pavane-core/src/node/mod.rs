@@ -369,14 +369,22 @@ impl Node {
 
     /// Returns the state of the role `R`, if this node hosts it. On a follower, a replicated role
     /// holds the entries applied so far.
+    ///
+    /// # Panics
+    /// If the node has several copies of `R`.
     pub fn get_role<R: Role>(&mut self) -> Option<&R> {
-        let mut hosts = self
+        let hosts = self
             .hosts
             .iter_mut()
             .chain(self.port.iter_mut().map(|port| &mut port.host));
-        hosts
-            .find_map(|host| host.role.state.find_role(R::INFO.id))?
-            .downcast_ref()
+        let mut copies = hosts.filter_map(|host| host.role.state.find_role(R::INFO.id));
+        let role = copies.next()?;
+        assert!(
+            copies.next().is_none(),
+            "`get_role::<{}>()` is ambiguous, because the node has several copies of that role; get the role that includes one",
+            R::INFO.name
+        );
+        role.downcast_ref()
     }
 
     /// Lists the frames of all roles, in an order that depends only on the state.

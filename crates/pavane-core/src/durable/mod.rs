@@ -25,6 +25,7 @@ macro_rules! apply_without_conversion {
 mod binding;
 mod cell;
 mod logged;
+mod migrated_keys;
 mod sequence;
 mod spill_sequence;
 mod table;
@@ -32,6 +33,7 @@ mod table;
 pub use binding::Binding;
 pub use cell::Cell;
 pub use logged::{Changeable, Logged};
+pub(crate) use migrated_keys::KeyCollision;
 pub use sequence::Sequence;
 pub use spill_sequence::SpillSequence;
 pub use table::Table;

@@ -1,5 +1,6 @@
 //! A durable ordered map.
 
+use super::migrated_keys::MigratedKeys;
 use super::{Binding, Conversion};
 use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -60,6 +61,8 @@ pub struct Table<K, V> {
     entries: BTreeMap<K, V>,
     changes: Changes,
     binding: Binding,
+    /// It is empty from the first change with this build's key type.
+    migrated_keys: MigratedKeys<K>,
 }
 
 impl<K: Data + Ord, V: Data> Table<K, V> {
@@ -115,6 +118,7 @@ impl<K, V> Default for Table<K, V> {
             entries: BTreeMap::new(),
             changes: Changes::default(),
             binding: Binding::default(),
+            migrated_keys: MigratedKeys::default(),
         }
     }
 }
@@ -145,6 +149,7 @@ impl<K: BorshDeserialize + Ord, V: BorshDeserialize> BorshDeserialize for Table<
             entries: BTreeMap::deserialize_reader(reader)?,
             changes: Changes::default(),
             binding: Binding::default(),
+            migrated_keys: MigratedKeys::default(),
         })
     }
 }
@@ -157,6 +162,7 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
+        self.migrated_keys = MigratedKeys::default();
         self.changes.take_pairs(output);
     }
 
@@ -195,9 +201,15 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
     }
 
     fn convert_chunk(&mut self, mut chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
+        if conversion.is_type_unchanged(0) {
+            self.migrated_keys = MigratedKeys::default();
+        }
         while !chunk.is_empty() {
-            let key: K = conversion.read_value(0, &mut chunk)?;
-            match bool::deserialize(&mut chunk)? {
+            let mut source_hashes = Vec::new();
+            let key: K = conversion.read_traced_value(0, &mut chunk, &mut source_hashes)?;
+            let has_value = bool::deserialize(&mut chunk)?;
+            (self.migrated_keys).record_change(&key, source_hashes, has_value)?;
+            match has_value {
                 true => self
                     .entries
                     .insert(key, conversion.read_value(1, &mut chunk)?),
@@ -209,6 +221,7 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
 
     fn begin_rebuild(&mut self) {
         self.entries.clear();
+        self.migrated_keys = MigratedKeys::default();
     }
 
     fn get_binding(&mut self) -> Option<&mut Binding> {

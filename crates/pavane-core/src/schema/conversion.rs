@@ -218,11 +218,22 @@ impl Conversion {
         type_index: usize,
         input: &mut &[u8],
     ) -> io::Result<T> {
+        self.read_traced_value(type_index, input, &mut Vec::new())
+    }
+
+    /// Like [`Self::read_value`]. Appends a hash of the argument of each migration to `hashes`.
+    #[inline]
+    pub(crate) fn read_traced_value<T: BorshDeserialize>(
+        &self,
+        type_index: usize,
+        input: &mut &[u8],
+        hashes: &mut Vec<u64>,
+    ) -> io::Result<T> {
         let Some(&root) = self.roots.get(type_index) else {
             return T::deserialize(input);
         };
         let mut output = Vec::new();
-        self.run_step(root, input, &mut output)?;
+        self.run_step(root, input, &mut output, hashes)?;
         decode(&output)
     }
 
@@ -232,7 +243,13 @@ impl Conversion {
         decode::<()>(bytes).map(|()| value)
     }
 
-    fn run_step(&self, index: usize, input: &mut &[u8], output: &mut Vec<u8>) -> io::Result<()> {
+    fn run_step(
+        &self,
+        index: usize,
+        input: &mut &[u8],
+        output: &mut Vec<u8>,
+        hashes: &mut Vec<u64>,
+    ) -> io::Result<()> {
         match &self.steps[index] {
             Step::Copy(decode) => {
                 let start = *input;
@@ -262,13 +279,13 @@ impl Conversion {
                 for _ in 0..count {
                     steps
                         .iter()
-                        .try_for_each(|&step| self.run_step(step, input, output))?;
+                        .try_for_each(|&step| self.run_step(step, input, output, hashes))?;
                 }
             }
             Step::Record { steps, sources } => {
                 let (mut fields, mut offsets) = (Vec::new(), vec![0]);
                 for &step in steps {
-                    self.run_step(step, input, &mut fields)?;
+                    self.run_step(step, input, &mut fields, hashes)?;
                     offsets.push(fields.len());
                 }
                 for source in sources {
@@ -286,12 +303,13 @@ impl Conversion {
                 let &(_, new_tag, step) =
                     variant.ok_or_else(|| create_error(format!("unknown variant {tag}")))?;
                 output.push(new_tag);
-                step.map_or(Ok(()), |step| self.run_step(step, input, output))?;
+                step.map_or(Ok(()), |step| self.run_step(step, input, output, hashes))?;
             }
-            &Step::Rename(step, _) => self.run_step(step, input, output)?,
+            &Step::Rename(step, _) => self.run_step(step, input, output, hashes)?,
             &Step::Migrate(step, migrate, _) => {
                 let mut previous = Vec::new();
-                self.run_step(step, input, &mut previous)?;
+                self.run_step(step, input, &mut previous, hashes)?;
+                hashes.push(xxh3_64(&previous));
                 migrate(&previous, output)?;
             }
         }
@@ -327,7 +345,7 @@ pub(super) fn skip_value<'a>(
     };
     Some(
         conversion
-            .run_step(root, &mut input, &mut Vec::new())
+            .run_step(root, &mut input, &mut Vec::new(), &mut Vec::new())
             .map(|()| input),
     )
 }

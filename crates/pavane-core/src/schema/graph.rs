@@ -16,6 +16,8 @@ pub(crate) type Sampler = fn(&mut SampleInput) -> io::Result<String>;
 
 /// Precedes the hash of all samples in the detail of an opaque type. Version 0.3.0 stored no hash.
 const HASH_SEPARATOR: &str = ", with sample hash ";
+/// Follows that hash if the extended search finds other samples. Version 0.4.0 had no such search.
+const EXTENDED_HASH_SEPARATOR: &str = " and extended sample hash ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Kind {
@@ -71,7 +73,9 @@ fn strip_hash(detail: &str) -> &str {
 }
 
 fn is_same_detail(stored: &str, current: &str) -> bool {
-    stored == current || stored == strip_hash(current)
+    stored == current
+        || stored == strip_hash(current)
+        || (current.rsplit_once(EXTENDED_HASH_SEPARATOR)).is_some_and(|pair| pair.0 == stored)
 }
 
 /// The types of a build, or the stored type of one field. The root of the latter is node 0.
@@ -150,12 +154,21 @@ impl TypeGraph {
     pub fn create_sample(&self, index: usize) -> String {
         self.find_sampler(index)
             .map_or_else(String::new, |sampler| {
+                let (hash, extended_hash) = hash_samples(sampler);
+                let suffix =
+                    extended_hash.map(|hash| format!("{EXTENDED_HASH_SEPARATOR}{hash:016x}"));
                 format!(
-                    "{}{HASH_SEPARATOR}{:016x}",
+                    "{}{HASH_SEPARATOR}{hash:016x}{}",
                     describe_zeros(sampler),
-                    hash_samples(sampler)
+                    suffix.unwrap_or_default()
                 )
             })
+    }
+
+    /// Returns whether the stored type `bytes` has the hash of an extended search for samples.
+    pub fn has_extended_hash(bytes: &[u8]) -> bool {
+        let has_hash = |node: &TypeNode| node.detail.contains(EXTENDED_HASH_SEPARATOR);
+        Self::decode_stored(bytes).is_ok_and(|graph| graph.nodes.iter().any(has_hash))
     }
 
     /// Returns the name of the type at `index` and of its arguments, for messages.

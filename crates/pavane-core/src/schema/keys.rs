@@ -57,7 +57,7 @@ pub struct KeyType {
 impl KeyType {
     /// Returns the hash of the structure of the type.
     pub fn get_hash(&self) -> u64 {
-        self.hasher.hash ^ self.hasher.sample_hash
+        self.hasher.get_hashes()[0]
     }
 
     /// Reads a key that was stored without its type. Version 0.4.0 and earlier ones encoded each key with

@@ -45,6 +45,8 @@ pub struct SchemaHasher {
     hash: u64,
     /// A hash of the samples of the types without a schema, or 0 if there are none.
     sample_hash: u64,
+    /// The same for the samples that version 0.4.0 did not find.
+    extended_sample_hash: u64,
     /// The Rust name and the node of each visited definition. The names depend on the version of
     /// rustc, so only their indices are hashed.
     definitions: Vec<(&'static str, usize)>,
@@ -177,9 +179,19 @@ impl SchemaHasher {
         if self.is_for_storage {
             self.graph.nodes[index].detail = self.graph.create_sample(index);
         } else if let Some(sampler) = self.graph.find_sampler(index) {
-            let bytes = samples::hash_samples(sampler).to_le_bytes();
-            self.sample_hash = xxh3_64_with_seed(&bytes, self.sample_hash);
+            let (hash, extended_hash) = samples::hash_samples(sampler);
+            self.sample_hash = xxh3_64_with_seed(&hash.to_le_bytes(), self.sample_hash);
+            if let Some(hash) = extended_hash {
+                let seed = self.extended_sample_hash ^ self.sample_hash;
+                self.extended_sample_hash = xxh3_64_with_seed(&hash.to_le_bytes(), seed);
+            }
         }
+    }
+
+    /// See [`SchemaHash::get_hashes`].
+    fn get_hashes(&self) -> [u64; 3] {
+        let sampled = self.hash ^ self.sample_hash;
+        [sampled ^ self.extended_sample_hash, sampled, self.hash]
     }
 
     /// Adds a type that the Borsh `options` of its field encode differently.
@@ -246,7 +258,7 @@ fn decode_type<T: Data>(input: &mut &[u8], text: Option<&mut String>) -> io::Res
 pub struct SchemaHash {
     describe: fn(&mut SchemaHasher),
     /// The results of [`Self::get_hashes`] and [`Self::find_timer_holder`].
-    summary: OnceLock<((u64, u64), Option<String>)>,
+    summary: OnceLock<([u64; 3], Option<String>)>,
 }
 
 impl SchemaHash {
@@ -261,12 +273,12 @@ impl SchemaHash {
     /// Returns the hash.
     #[inline]
     pub fn get(&self) -> u64 {
-        self.get_hashes().0
+        self.get_hashes()[0]
     }
 
-    /// Returns the hash, and the one without samples that versions 0.2.0 and 0.3.0 stored.
+    /// Returns the hash, the one that version 0.4.0 stored, and the one without samples that versions 0.2.0 and 0.3.0 stored.
     #[inline]
-    pub(crate) fn get_hashes(&self) -> (u64, u64) {
+    pub(crate) fn get_hashes(&self) -> [u64; 3] {
         self.get_summary().0
     }
 
@@ -276,14 +288,11 @@ impl SchemaHash {
     }
 
     #[inline]
-    fn get_summary(&self) -> &((u64, u64), Option<String>) {
+    fn get_summary(&self) -> &([u64; 3], Option<String>) {
         self.summary.get_or_init(|| {
             let mut hasher = SchemaHasher::default();
             (self.describe)(&mut hasher);
-            (
-                (hasher.hash ^ hasher.sample_hash, hasher.hash),
-                hasher.timer_holder,
-            )
+            (hasher.get_hashes(), hasher.timer_holder)
         })
     }
 }

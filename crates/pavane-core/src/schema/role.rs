@@ -159,6 +159,14 @@ impl RoleSchema {
         self.hasher.timer_holder.as_ref()
     }
 
+    /// Returns whether `types` lack a hash of samples that this build has, as those of version 0.4.0 can.
+    pub(crate) fn has_unstored_hashes(&self, types: &StoredTypes) -> bool {
+        self.types.iter().any(|(name, current)| {
+            TypeGraph::has_extended_hash(current)
+                && (types.get(name)).is_some_and(|stored| !TypeGraph::has_extended_hash(stored))
+        })
+    }
+
     /// Returns the types of data without a schema: those before every change that the build declares.
     pub(crate) fn list_original_types(&self) -> StoredTypes {
         let mut targets = Vec::from_iter(&self.targets);

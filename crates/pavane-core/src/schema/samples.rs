@@ -5,13 +5,15 @@
 
 use super::graph::Sampler;
 use std::collections::{BTreeSet, VecDeque};
-use std::{io, panic};
+use std::{io, ops::RangeInclusive, panic};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The length of each input.
 const INPUT_BYTES: usize = 1024;
 /// The most inputs whose reads are varied. Stored hashes depend on this and on their order.
 const INPUT_LIMIT: usize = 512;
+/// The most inputs that are tried instead of invalid ones. Stored hashes depend on this too.
+const REPAIR_LIMIT: usize = 1 << 16;
 
 /// A prefix, followed by zeros.
 pub(crate) struct SampleInput<'a> {
@@ -34,72 +36,157 @@ impl io::Read for SampleInput<'_> {
     }
 }
 
-/// The `Debug` text and length of a value, and the reads that decoded it.
-type Sample = (String, Vec<(usize, usize)>);
+/// The `Debug` text and length of a value, or `None` for an invalid input, and the decoder's reads.
+type Sample = (Option<String>, Vec<(usize, usize)>);
 
-/// Returns `Ok(None)` for an invalid input, and an error if the decoder panics.
-fn decode_sample(sampler: Sampler, prefix: &[u8]) -> std::thread::Result<Option<Sample>> {
+/// Returns an error if the decoder panics.
+fn decode_sample(sampler: Sampler, prefix: &[u8]) -> std::thread::Result<Sample> {
     panic::catch_unwind(|| {
         let mut input = SampleInput {
             prefix,
             offset: 0,
             reads: Vec::new(),
         };
-        let text = sampler(&mut input).ok()?;
-        Some((format!("{text} in {} bytes", input.offset), input.reads))
+        let text = sampler(&mut input).ok();
+        let text = text.map(|text| format!("{text} in {} bytes", input.offset));
+        (text, input.reads)
     })
 }
 
 /// Returns the `Debug` text and the length of the value that zeros decode as, or an empty text.
 pub(super) fn describe_zeros(sampler: Sampler) -> String {
-    decode_sample(sampler, &[])
-        .unwrap_or_default()
-        .unwrap_or_default()
-        .0
+    let (text, _) = decode_sample(sampler, &[]).unwrap_or_default();
+    text.unwrap_or_default()
 }
 
 /// Hashes a sample of each variant and each collection of the type, at any depth.
-pub(super) fn hash_samples(sampler: Sampler) -> u64 {
-    let get_shape = |text: &str| {
-        text.replace(
-            |character: char| character.is_ascii_digit() || character == '-',
-            "",
-        )
-    };
-    let first = decode_sample(sampler, &[]).unwrap_or_default();
-    // The type may be an enum without the tag 0.
-    let (text, reads) = first.unwrap_or((String::new(), vec![(0, 1)]));
-    let mut hash = xxh3_64_with_seed(text.as_bytes(), 0);
-    let mut shapes = BTreeSet::from([get_shape(&text)]);
-    let mut pending = VecDeque::from([(Vec::new(), reads.len(), reads)]);
-    for _ in 0..INPUT_LIMIT {
-        let Some((parent, read_count, varied_reads)) = pending.pop_front() else {
-            break;
+///
+/// Returns the hash that version 0.4.0 stored, and that of the extended search if it has other samples.
+pub(super) fn hash_samples(sampler: Sampler) -> (u64, Option<u64>) {
+    let [hash, extended_hash] = [false, true].map(|is_extended| {
+        let mut search = SampleSearch {
+            sampler,
+            is_extended,
+            remaining_repairs: if is_extended { REPAIR_LIMIT } else { 0 },
         };
-        for (offset, length) in varied_reads {
-            for value in 1..=if length == 1 { u8::MAX } else { 1 } {
-                let mut prefix = parent.clone();
-                prefix.resize(offset, 0);
-                prefix.push(value);
-                let (text, mut reads) = match decode_sample(sampler, &prefix) {
-                    Ok(Some(sample)) => sample,
-                    Ok(None) => continue,
-                    Err(_) => break,
-                };
-                hash = xxh3_64_with_seed(&crate::encode(&(&prefix, &text)), hash);
-                if !shapes.insert(get_shape(&text)) {
-                    // The byte is a number, not a tag.
-                    break;
-                }
-                let count = reads.len();
-                reads.retain(|read| read.0 > offset);
-                // An element only adds reads, and the parent has varied those after them.
-                if length > 1 {
-                    reads.truncate(count.saturating_sub(read_count));
-                }
-                pending.push_back((prefix, count, reads));
+        search.compute_hash()
+    });
+    (hash, (extended_hash != hash).then_some(extended_hash))
+}
+
+/// Returns the first `offset` bytes of the input that begins with `parent`, followed by `value`.
+fn create_prefix(parent: &[u8], offset: usize, value: u8) -> Vec<u8> {
+    let mut prefix = parent.to_vec();
+    prefix.resize(offset, 0);
+    prefix.push(value);
+    prefix
+}
+
+/// Returns the values to try in the first byte of a read of `length` bytes.
+fn list_values(length: usize) -> RangeInclusive<u8> {
+    1..=if length == 1 { u8::MAX } else { 1 }
+}
+
+struct SampleSearch {
+    sampler: Sampler,
+    /// Whether it also finds variants that differ only in digits, and values in which a zero is invalid.
+    is_extended: bool,
+    remaining_repairs: usize,
+}
+
+impl SampleSearch {
+    /// Returns `text` without its numbers. The extended search keeps the digits of identifiers.
+    fn get_shape(&self, text: &str) -> String {
+        let (mut shape, mut is_in_word, mut is_in_identifier) = (String::new(), false, false);
+        for character in text.chars() {
+            let (is_digit, was_in_word) = (character.is_ascii_digit(), is_in_word);
+            is_in_word = character.is_alphanumeric() || character == '_';
+            is_in_identifier = is_in_word && (is_in_identifier || !was_in_word && !is_digit);
+            if self.is_extended && is_in_identifier || !is_digit && character != '-' {
+                shape.push(character);
             }
         }
+        shape
     }
-    hash
+
+    /// Like [`decode_sample`]. If the decoder rejects zeros after `prefix`, extends it with valid bytes.
+    fn complete_sample(&mut self, prefix: &mut Vec<u8>) -> std::thread::Result<Sample> {
+        let mut sample = decode_sample(self.sampler, prefix)?;
+        while sample.0.is_none()
+            && let Some(repaired) = self.repair_input(prefix, &sample.1)
+        {
+            (*prefix, sample) = repaired;
+        }
+        Ok(sample)
+    }
+
+    /// Raises one of the `reads` after the invalid `prefix`, so that the decoder succeeds or, in the
+    /// case of the last read, continues. Returns the longer prefix and its sample.
+    fn repair_input(
+        &mut self,
+        prefix: &[u8],
+        reads: &[(usize, usize)],
+    ) -> Option<(Vec<u8>, Sample)> {
+        let last = reads.last().filter(|read| read.0 + read.1 < INPUT_BYTES)?;
+        for &(offset, length) in reads.iter().rev().take_while(|read| read.0 >= prefix.len()) {
+            for value in list_values(length) {
+                self.remaining_repairs = self.remaining_repairs.checked_sub(1)?;
+                let repaired = create_prefix(prefix, offset, value);
+                let sample = decode_sample(self.sampler, &repaired).ok()?;
+                if sample.0.is_some() || offset == last.0 && sample.1.len() > reads.len() {
+                    return Some((repaired, sample));
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns whether the byte at `offset` rejects a value that is valid in numbers and strings.
+    fn is_tag(&mut self, parent: &[u8], offset: usize) -> bool {
+        let sample = self.complete_sample(&mut create_prefix(parent, offset, 0x7f));
+        matches!(sample, Ok((None, _)))
+    }
+
+    fn compute_hash(&mut self) -> u64 {
+        let mut prefix = Vec::new();
+        let (prefix, text, reads) = match self.complete_sample(&mut prefix) {
+            Ok((Some(text), reads)) => (prefix, text, reads),
+            // The type may be an enum without the tag 0.
+            _ => (Vec::new(), String::new(), vec![(0, 1)]),
+        };
+        let mut hash = xxh3_64_with_seed(text.as_bytes(), 0);
+        let mut shapes = BTreeSet::from([self.get_shape(&text)]);
+        let mut pending = VecDeque::from([(prefix, reads.len(), reads)]);
+        for _ in 0..INPUT_LIMIT {
+            let Some((parent, read_count, varied_reads)) = pending.pop_front() else {
+                break;
+            };
+            for (offset, length) in varied_reads {
+                for value in list_values(length).filter(|value| parent.get(offset) != Some(value)) {
+                    let mut prefix = create_prefix(&parent, offset, value);
+                    let (text, mut reads) = match self.complete_sample(&mut prefix) {
+                        Ok((Some(text), reads)) => (text, reads),
+                        Ok((None, _)) => continue,
+                        Err(_) => break,
+                    };
+                    hash = xxh3_64_with_seed(&crate::encode(&(&prefix, &text)), hash);
+                    if !shapes.insert(self.get_shape(&text)) {
+                        // A hand-written `Debug` may print variants as numbers.
+                        if self.is_extended && length == 1 && self.is_tag(&parent, offset) {
+                            continue;
+                        }
+                        break;
+                    }
+                    let count = reads.len();
+                    reads.retain(|read| read.0 > offset);
+                    // An element only adds reads, and the parent has varied those after them.
+                    if length > 1 {
+                        reads.truncate(count.saturating_sub(read_count));
+                    }
+                    pending.push_back((prefix, count, reads));
+                }
+            }
+        }
+        hash
+    }
 }

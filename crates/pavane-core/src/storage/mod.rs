@@ -18,6 +18,7 @@ pub(crate) use fragments::{PartialRecord, split_record};
 pub(crate) use instance::RoleInstance;
 
 use crate::codec::{create_error, read_slice, write_slice};
+use crate::durable::KeyCollision;
 use crate::schema::{Conversion, Mismatch, RoleSchema};
 use crate::settings::Settings;
 use crate::{Durable, PHASE_COUNT, encode_into};
@@ -196,6 +197,7 @@ impl Storage {
             Some(error) => Err(create_error(error)),
             None => Ok(self.routes.run_migrations(instance)
                 || self.routes.is_assumed()
+                || self.routes.has_unstored_hashes()
                 || self.routes.has_declared_decisions()),
         }
     }
@@ -564,6 +566,7 @@ impl Storage {
     ) -> io::Result<()> {
         match self.routes.apply_to_field(fields, settings, name, apply) {
             Err(error) if self.routes.is_assumed() => self.skip_records(error.to_string()),
+            Err(error) if KeyCollision::is_cause_of(&error) => self.skip_records(error.to_string()),
             result => result?,
         }
         Ok(())

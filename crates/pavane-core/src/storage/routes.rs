@@ -2,6 +2,7 @@
 
 use super::{DurableFields, RoleInstance, refuse_unknown_name};
 use crate::codec::create_error;
+use crate::durable::KeyCollision;
 use crate::schema::{
     ConsumedTypes, Conversion, Decisions, Mismatch, RetiredValue, RoleSchema, StoredTypes,
 };
@@ -158,6 +159,11 @@ impl Routes {
     /// Whether the values that were read depend on an attribute.
     pub fn has_declared_decisions(&self) -> bool {
         (self.by_name.values()).any(|route| route.is_used && route.decisions.is_declared)
+    }
+
+    /// See [`RoleSchema::has_unstored_hashes`].
+    pub fn has_unstored_hashes(&self) -> bool {
+        (self.schema.as_ref()).is_some_and(|schema| schema.has_unstored_hashes(&self.types))
     }
 
     /// Whether the next record must state the types of this build.
@@ -339,6 +345,10 @@ impl Routes {
             }
         });
         match result {
+            Some(Err(error)) if KeyCollision::is_cause_of(&error) => {
+                let field_name = name.escape_ascii().to_string();
+                Err(io::Error::other(KeyCollision { field_name }))
+            }
             Some(result) => result.map_err(|error| {
                 create_error(format!(
                     "stored field `{}` does not match its type: {error}",

@@ -15,4 +15,4 @@ each restart unless the instance is suspended.
 
 **Tests.** `only_a_panic_that_would_repeat_suspends_a_keyed_instance`.
 
-**Cost.** The durable callers of a keyed instance continue before its volatile ones.
+**Cost.** The durable callers of a keyed instance continued before its volatile ones, until [a later fix](bug-volatile-keyed-caller-continues-last.md) restored the order.

@@ -297,13 +297,38 @@ impl Host {
         let mut slots = Vec::from_iter(self.entries.slots.iter().map(|(slot, _)| slot));
         slots.sort_by_key(|&slot| self.entries.slots[slot].wait_sequence);
         let handles = Vec::from_iter(slots.iter().map(|&slot| self.entries.get_handle(slot)));
+        let reserved_ticket = self.services.waiters.last_ticket;
+        self.services.waiters.last_ticket += handles.len() as u64;
         self.start_triggers(surroundings);
-        for handle in handles {
-            if let Some(slot) = self.entries.resolve_handle(handle) {
-                self.watch_condition(surroundings, slot);
+        self.watch_recovered_frames(surroundings, &handles, reserved_ticket);
+        Ok(())
+    }
+
+    /// Orders the waits of `handles` before those that `on start` has begun. Each takes at most one
+    /// of the tickets that were skipped after `reserved_ticket`.
+    fn watch_recovered_frames(
+        &mut self,
+        surroundings: &mut Surroundings,
+        handles: &[entry::Handle],
+        reserved_ticket: u64,
+    ) {
+        let waiters = &mut self.services.waiters;
+        let last_ticket = std::mem::replace(&mut waiters.last_ticket, reserved_ticket);
+        let later_slots = std::mem::take(&mut waiters.ready);
+        for &handle in handles {
+            if let Some(slot) = self.entries.resolve_handle(handle)
+                && self.register_condition(surroundings, slot)
+            {
+                let (entry, waiters) = (&mut self.entries.slots[slot], &mut self.services.waiters);
+                waiters.ready.push_back(slot);
+                // The wait keeps this position if an older one makes its condition false again.
+                if entry.wait == crate::Wait::Condition {
+                    entry.registration = waiters.add_polled(slot);
+                }
             }
         }
-        Ok(())
+        self.services.waiters.last_ticket = last_ticket;
+        self.services.waiters.ready.extend(later_slots);
     }
 
     /// Lets the next record of a node that is stopping hold what another build could not derive.

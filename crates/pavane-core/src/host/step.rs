@@ -23,6 +23,10 @@ pub(super) enum Task {
         parent: Handle,
         child: Handle,
     },
+    /// The first step of an instance that was spawned while a panic would suspend no frame.
+    StartUnattributed(Handle),
+    /// Follows the calls and returns of a task for which the attribution of the step was removed.
+    RestoreAttribution,
     /// `result` is `None` if the child was abandoned.
     Return {
         parent: Handle,
@@ -122,32 +126,32 @@ impl Host {
 
     fn run_tasks(&mut self, surroundings: &mut Surroundings) {
         // A restart forgets the volatile frames that are older than this step, so a panic in one of
-        // them would not repeat. They continue last, when no durable frame is blamed for it.
-        let (mut started_handles, mut volatile_returns) = (Vec::new(), Vec::new());
+        // them, or in what they call or spawn, would not repeat. No durable frame is blamed for it.
+        let (mut started_handles, mut attribution) = (Vec::new(), None);
         while let Some(task) = self.tasks.pop_front() {
-            match task {
-                _ if !self.is_attributed() => {}
-                Task::Continue(handle) | Task::StartLaterBlock(handle)
-                    if self.is_volatile(handle) =>
-                {
-                    started_handles.push(handle)
-                }
-                Task::Return { parent, .. }
-                    if self.is_volatile(parent)
-                        && !started_handles.iter().rev().any(|&handle| handle == parent) =>
-                {
-                    volatile_returns.push(task);
+            let removes_attribution = match task {
+                Task::RestoreAttribution => {
+                    self.restore_attribution(attribution.take().expect("it was removed before"));
                     continue;
                 }
-                _ => {}
+                _ if !self.is_attributed() => false,
+                Task::Continue(handle) | Task::StartLaterBlock(handle) => {
+                    started_handles.extend(self.is_volatile(handle).then_some(handle));
+                    false
+                }
+                Task::Return { parent, .. } => {
+                    self.is_volatile(parent)
+                        && !started_handles.iter().rev().any(|&handle| handle == parent)
+                }
+                Task::StartUnattributed(_) => true,
+                Task::BlockCaller { .. } => false,
+            };
+            if removes_attribution {
+                attribution = Some(self.take_attribution());
+                self.tasks.push_front(Task::RestoreAttribution);
             }
             self.run_task(surroundings, task)
                 .expect("a frame decodes the result of its own call");
-        }
-        if !volatile_returns.is_empty() {
-            self.end_attribution(true);
-            self.tasks.extend(volatile_returns);
-            self.run_tasks(surroundings);
         }
     }
 
@@ -184,13 +188,18 @@ impl Host {
     fn run_task(&mut self, surroundings: &mut Surroundings, task: Task) -> io::Result<()> {
         let (Task::Continue(handle)
         | Task::StartLaterBlock(handle)
+        | Task::StartUnattributed(handle)
         | Task::BlockCaller { parent: handle, .. }
-        | Task::Return { parent: handle, .. }) = task;
+        | Task::Return { parent: handle, .. }) = task
+        else {
+            return Ok(());
+        };
         let Some(slot) = self.entries.resolve_handle(handle) else {
             return Ok(());
         };
         let wake = match &task {
-            Task::Continue(_) => Wake::Continue,
+            Task::Continue(_) | Task::StartUnattributed(_) => Wake::Continue,
+            Task::RestoreAttribution => return Ok(()),
             Task::StartLaterBlock(_) => match self.find_failed_scope(surroundings, slot) {
                 Some(caller) => return self.resume_frame(surroundings, caller, Wake::Condition),
                 None => Wake::Continue,
@@ -345,6 +354,11 @@ impl Host {
                 self.send_keepalives_if_due(surroundings, slot);
                 self.assign_wait_sequence(slot);
             }
+            // A new wait follows all others, even if an earlier wait or a `scope` has left a ticket.
+            if wait == Wait::Condition {
+                let registration = std::mem::take(&mut self.entries.slots[slot].registration);
+                self.services.waiters.remove(registration, slot);
+            }
             self.block_frame(surroundings, slot);
             self.store_frame(surroundings, slot);
         }
@@ -441,8 +455,11 @@ impl Host {
     }
 
     fn queue_first_step(&mut self, slot: usize) {
-        self.tasks
-            .push_back(Task::Continue(self.entries.get_handle(slot)));
+        let handle = self.entries.get_handle(slot);
+        self.tasks.push_back(match self.is_attributed() {
+            true => Task::Continue(handle),
+            false => Task::StartUnattributed(handle),
+        });
     }
 
     /// `index` is the number of `par` blocks that start before the frame at `slot`.
@@ -554,6 +571,11 @@ impl Host {
     /// Queues the frame at `slot` if its condition holds, and otherwise indexes it under that.
     #[inline]
     pub(super) fn watch_condition(&mut self, surroundings: &mut Surroundings, slot: usize) {
+        // The next poll evaluates a wait that has a ticket, after the older ones.
+        let entry = &self.entries.slots[slot];
+        if entry.wait == Wait::Condition && matches!(entry.registration, Registration::Polled) {
+            return;
+        }
         if self.register_condition(surroundings, slot) {
             self.services.waiters.ready.push_back(slot);
         }

@@ -109,6 +109,9 @@ struct RunningStep {
     is_triggered: bool,
 }
 
+/// The values of `running_step` and `running_caller_paths` in [`Suspensions`].
+pub(super) struct Attribution(Option<RunningStep>, Vec<u64>);
+
 /// The suspensions of a node. The runtime shares it with the node, and reads it after a panic.
 #[derive(Default)]
 pub struct Suspensions {
@@ -265,6 +268,20 @@ impl Host {
         if is_attributed {
             self.suspended.shared.running_step.set(None);
         }
+    }
+
+    /// Lets a panic suspend no frame until [`Self::restore_attribution`].
+    pub(super) fn take_attribution(&self) -> Attribution {
+        let shared = &self.suspended.shared;
+        Attribution(
+            shared.running_step.take(),
+            shared.running_caller_paths.take(),
+        )
+    }
+
+    pub(super) fn restore_attribution(&self, Attribution(step, caller_paths): Attribution) {
+        self.suspended.shared.running_step.set(step);
+        *self.suspended.shared.running_caller_paths.borrow_mut() = caller_paths;
     }
 
     pub(super) fn list_callers(&self, slot: usize) -> impl Iterator<Item = usize> {

@@ -31,7 +31,7 @@ pub(crate) struct Waiters {
     spare_queues: Vec<Queue>,
     /// The ticket of each slot's current wait, or 0.
     tickets: Vec<u64>,
-    last_ticket: u64,
+    pub(super) last_ticket: u64,
     /// The waits in `queues`, and how many of them are cancelled.
     queued_count: usize,
     cancelled_count: usize,

@@ -56,3 +56,4 @@ mod suspensions;
 mod timeouts;
 mod type_edits;
 mod versions;
+mod wait_order;

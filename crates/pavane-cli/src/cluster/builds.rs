@@ -147,6 +147,27 @@ impl Build {
         serde_json::from_slice(&output.stdout).with_context(|| format!("{command:?} failed"))
     }
 
+    /// Describes each replicated field of the running nodes that this build would refuse.
+    pub fn list_replicated_conflicts(
+        &self,
+        cluster: &Cluster,
+        survey: &Survey,
+    ) -> Result<Vec<String>> {
+        let mut reasons = Vec::new();
+        for (running, _) in &survey.builds {
+            for conflict in self.list_storage_conflicts(running)? {
+                if conflict.is_replicated && is_refused(&conflict, &cluster.manifest, &running.kind)
+                {
+                    reasons.push(format!(
+                        "it cannot read the running replicas' type of `{}`",
+                        conflict.field
+                    ));
+                }
+            }
+        }
+        Ok(reasons)
+    }
+
     /// Fails if nodes of this build would refuse the kinds or parameters of `cluster` at their start.
     fn verify_topology(&self, cluster: &Cluster) -> Result<()> {
         let Some(kind) = self.descriptions.keys().next() else {

@@ -354,6 +354,7 @@ impl OfflineArguments {
         };
         let _node_locks = self.verify_stopped(&cluster, tls_root)?;
         let time_ms = get_restore_time_ms(&cluster, index.time_ms)?;
+        let hosted_nodes = list_hosted_nodes(&cluster)?;
         let exchanges = stage_nodes(&cluster, &backup, &index)?;
 
         cluster.directory.begin_restore()?;
@@ -362,6 +363,8 @@ impl OfflineArguments {
                 .with_context(|| format!("cannot create {}", root.join(name).display()))?;
         }
         save_restored_placement(&cluster, &saved_manifest)?;
+        // An added machine has no backup, and starts from a copy of this manifest.
+        cluster.directory.reset_added_nodes(&saved_manifest)?;
         let replaced_name = format!("{REPLACED_PREFIX}{time_ms}");
         let kept_path = root.join(&replaced_name);
         let mut linked_paths: Vec<PathBuf> = Vec::new();
@@ -371,7 +374,8 @@ impl OfflineArguments {
         }
         for (node_index, node) in cluster.manifest.nodes.iter().enumerate() {
             let name = &node.name;
-            let is_added = node_index >= saved_node_count && restored_names.contains(name.as_str());
+            let is_added = node_index >= saved_node_count
+                && (restored_names.contains(name.as_str()) || hosted_nodes.contains(&node));
             if !is_added && !index.node_names.contains(name) {
                 continue;
             }

@@ -98,8 +98,9 @@ pub fn verify_deployment(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> 
     if !build.is_deployed() {
         return build.verify_compatibility(cluster, &survey);
     }
-    // During a rollout, a build that has served here need not open the data of the upgraded nodes.
+    // During a rollout, a build that has served here need not open the unreplicated data of the upgraded nodes.
     let mut reasons = survey.list_incompatibilities(cluster, build.descriptions.values())?;
+    reasons.extend(build.list_replicated_conflicts(cluster, &survey)?);
     if (survey.reports.iter()).any(NodeReport::has_other_wire_version) {
         reasons.insert("the wire version differs".to_owned());
     }

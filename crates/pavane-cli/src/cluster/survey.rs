@@ -190,8 +190,9 @@ impl Survey {
                 let voters = reports
                     .iter()
                     .filter(|report| report.is_leader.is_some() && report.is_voting == Some(true));
-                (cluster.manifest.bootstrapped_groups)
-                    .extend(voters.filter_map(|report| report.group.clone()));
+                (cluster.manifest.bootstrapped_groups).extend(
+                    voters.map(|report| report.group.as_ref().unwrap_or(&report.name).clone()),
+                );
                 let unreplicated_nodes = (reports.iter())
                     .filter(|report| report.is_leader.is_none() && report.has_stored_data);
                 (cluster.manifest.bootstrapped_groups)

@@ -127,6 +127,33 @@ fn start_compares_a_deployed_build_with_the_running_ones() {
 }
 
 #[test]
+fn start_refuses_a_deployed_build_with_an_older_replicated_type() {
+    const UP: &str = "up --topology topologies/local.toml";
+
+    let project = Project::create_replicated_pairs("missed-type");
+    run_cluster(&project, UP, 0);
+    run_cluster(&project, "down", 0);
+    project.replace_text("src/lib.rs", "second: u32", "second: u64");
+    run_cluster(&project, UP, 0);
+    run_cluster(&project, "kill shard-0-2", 0);
+
+    let get_path = |name| project.directory.join("data").join(name);
+    fs::rename(get_path("bin"), get_path("widened")).unwrap();
+    fs::rename(get_path("bin.previous"), get_path("bin")).unwrap();
+    assert_contains(
+        &run_cluster(&project, "start shard-0-2", 2).stderr,
+        "it cannot read the running replicas' type of `Shard.pairs`",
+    );
+    assert_eq!(project.get_node("shard-0-2")["state"], "stopped");
+    for arguments in [
+        "init --topology topologies/local.toml --executables data/widened",
+        "start shard-0-2",
+    ] {
+        run_cluster(&project, arguments, 0);
+    }
+}
+
+#[test]
 fn data_move_is_recorded_without_any_description() {
     let project = Project::create("undescribed-move");
     project.replace_text(

@@ -95,6 +95,27 @@ fn data_without_a_schema_is_refused_if_its_executables_are_missing() {
 const REPLICAS: [&str; 3] = ["shard-0-0", "shard-0-1", "shard-0-2"];
 
 impl Project {
+    pub fn create_replicated_pairs(name: &str) -> Self {
+        let project = Self::create(name);
+        let log_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../protocols/replicated-log");
+        let dependency = format!(
+            "[dependencies]\nreplicated-log = {{ path = {:?} }}",
+            log_path.canonicalize().unwrap()
+        );
+        project.replace_text("Cargo.toml", "[dependencies]", &dependency);
+        fs::write(
+            project.directory.join("src/lib.rs"),
+            include_str!("../fixtures/replicated_pairs.rs"),
+        )
+        .unwrap();
+        fs::write(
+            project.directory.join("topologies/local.toml"),
+            "[[group]]\nkind = 'shard'\nreplicas = 3\n",
+        )
+        .unwrap();
+        project
+    }
+
     fn find_leader(&self) -> &'static str {
         let mut leader = None;
         wait_until("a leader", || {
@@ -120,23 +141,7 @@ impl Project {
 
 #[test]
 fn replicas_read_the_entries_of_other_builds_and_suspend_an_instance_together() {
-    let project = Project::create("replicated-pairs");
-    let log_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../protocols/replicated-log");
-    let dependency = format!(
-        "[dependencies]\nreplicated-log = {{ path = {:?} }}",
-        log_path.canonicalize().unwrap()
-    );
-    project.replace_text("Cargo.toml", "[dependencies]", &dependency);
-    fs::write(
-        project.directory.join("src/lib.rs"),
-        include_str!("../fixtures/replicated_pairs.rs"),
-    )
-    .unwrap();
-    fs::write(
-        project.directory.join("topologies/local.toml"),
-        "[[group]]\nkind = 'shard'\nreplicas = 3\n",
-    )
-    .unwrap();
+    let project = Project::create_replicated_pairs("replicated-pairs");
     let run_cluster =
         |arguments: &str| project.run_pavane(&format!("cluster {arguments} --data-dir data"), 0);
     let list_pairs = || project.call_leader("list_pairs", &json!({}));

@@ -1,4 +1,4 @@
-//! Whether the empty log of a durable node without a replicated role counts as lost.
+//! Whether the empty log of a durable node without other replicas counts as lost.
 
 use serde_json::json;
 
@@ -161,6 +161,62 @@ fn backup_of_an_empty_log_that_is_not_lost_restores() {
         project.run_cluster_commands(&["accept-loss", "up"]);
     }
     assert_eq!(project.increment_counter("branch-0-1"), 2);
+}
+
+#[test]
+fn reimaged_node_with_a_replicated_role_and_no_group_refuses() {
+    let project = Project::create_replicated_pairs("reimaged_ungrouped");
+    project.replace_text("topologies/local.toml", "replicas = 3", "count = 1");
+    project.run_cluster_commands(&["init --topology topologies/local.toml"]);
+    project.run_shell("mkdir admin; cp data/cluster.json admin; cp data/cluster.json .");
+    project.run_cluster_commands(&["up"]);
+    project.call_node("shard-0", "put", &json!({ "key": 1 }));
+    project.run_pavane("cluster status --wait --data-dir admin", 0);
+    project.run_cluster_commands(&["down"]);
+    project.run_shell("mv data old; mkdir data; cp -r old/bin admin/cluster.json data");
+    project.assert_lost_nodes(&["shard-0"]);
+
+    project.run_shell("rm -r data; mkdir data; cp -r old/bin cluster.json data");
+    project.expire_deadlines();
+    project.assert_lost_nodes(&["shard-0"]);
+    project.run_cluster_commands(&["accept-loss", "up", "down"]);
+
+    project.run_shell("rm -r data; mv old data");
+    project.expire_deadlines();
+    project.run_cluster_commands(&["up", "backup saved", "down", "restore saved", "up"]);
+    let pairs = project.call_node("shard-0", "list_pairs", &json!({}));
+    assert_eq!(pairs[0]["first"], 1);
+}
+
+#[test]
+fn node_that_was_added_after_the_backup_starts_empty_without_its_directory() {
+    let project = Project::create_ledgers("added_after_backup");
+    assert_eq!(project.increment_counter("account-0"), 1);
+    project.run_cluster_commands(&["backup saved", "down"]);
+    project.replace_text("topology.toml", "count = 1", "count = 2");
+    project.run_cluster_commands(&[INIT_ARGUMENTS, "up"]);
+    for lost_paths in ["data/nodes", "data/nodes data/markers"] {
+        assert_eq!(project.increment_counter("account-1"), 1);
+        project.run_cluster_commands(&["status", "down"]);
+        project.run_shell(&format!("rm -r {lost_paths}"));
+        project.expire_deadlines();
+        project.run_cluster_commands(&["restore saved", "up", "down", "up"]);
+        assert_eq!(project.increment_counter("account-0"), 2);
+    }
+
+    // An added machine has no backup, and gets only the installation of a restored one.
+    assert_eq!(project.increment_counter("account-1"), 1);
+    project.run_cluster_commands(&["status", "down"]);
+    project.expire_deadlines();
+    project.run_cluster_commands(&["restore saved"]);
+    let removal = "rm -r data/nodes/account-1 data/markers/account-1.*";
+    project.run_shell(removal);
+    project.run_cluster_commands(&["up"]);
+    assert_eq!(project.increment_counter("account-1"), 1);
+
+    project.run_cluster_commands(&["status", "down"]);
+    project.run_shell(removal);
+    project.assert_lost_nodes(&["account-1"]);
 }
 
 #[test]

@@ -28,11 +28,11 @@ impl Manifest {
         // A replica is moved without its data only while other replicas have stored data.
         let is_moved_replica =
             |other: &NodeEntry| node.is_same_group(other) && other.min_data_generation > 0;
+        let deadline_ms = node.bootstrap_deadline_ms.or(self.bootstrap_deadline_ms);
         self.bootstrapped_groups.contains(node.get_group_name())
             || node.data_move_generation > 0
-            || node.group.is_some()
-                && (self.bootstrap_deadline_ms.is_none_or(is_expired)
-                    || self.nodes.iter().any(is_moved_replica))
+            || deadline_ms.is_none_or(is_expired)
+            || self.nodes.iter().any(is_moved_replica)
     }
 }
 
@@ -60,6 +60,24 @@ impl ClusterDirectory {
         manifest.bootstrapped_groups.extend(names.iter().cloned());
         self.save_manifest(&manifest)
     }
+
+    /// Makes the stored manifest treat the nodes that the manifest `saved` of a backup lacks as newly
+    /// added, since a restore discards their data. The caller locks the directory.
+    pub fn reset_added_nodes(&self, saved: &Manifest) -> Result<(), ConfigError> {
+        let stored = self.load_manifest()?;
+        let mut manifest = stored.clone();
+        let saved_names = BTreeSet::from_iter(
+            (saved.nodes.iter()).flat_map(|node| [&node.name, node.get_group_name()]),
+        );
+        (manifest.bootstrapped_groups).retain(|name| saved_names.contains(name));
+        for node in manifest.nodes.iter_mut().skip(saved.nodes.len()) {
+            node.bootstrap_deadline_ms = Some(compute_bootstrap_deadline_ms());
+        }
+        if manifest == stored {
+            return Ok(());
+        }
+        self.write_manifest(manifest)
+    }
 }
 
 #[cfg(test)]
@@ -79,5 +97,17 @@ mod tests {
         assert_eq!(list_results(&manifest), [false; 2]);
         manifest.bootstrap_deadline_ms = None;
         assert_eq!(list_results(&manifest), [true; 2]);
+    }
+
+    #[test]
+    fn added_node_without_a_group_has_its_own_deadline() {
+        let mut topology = Topology::parse("[[group]]\nkind = 'a'", "a.toml".as_ref()).unwrap();
+        let mut previous = Manifest::resolve_topology(&topology, None).unwrap();
+        previous.bootstrap_deadline_ms = Some(1);
+        topology.groups[0].count = 2;
+        topology.scalable_kinds.insert("a".to_owned());
+        let manifest = Manifest::resolve_topology(&topology, Some(&previous)).unwrap();
+        assert!(manifest.is_bootstrapped(&manifest.nodes[0]));
+        assert!(!manifest.is_bootstrapped(&manifest.nodes[1]));
     }
 }

@@ -160,6 +160,11 @@ impl ClusterDirectory {
                 .bootstrapped_groups
                 .extend(stored.bootstrapped_groups);
         }
+        self.write_manifest(manifest)
+    }
+
+    /// Like [`Self::save_manifest`], but keeps nothing of the stored manifest.
+    pub(super) fn write_manifest(&self, mut manifest: Manifest) -> Result<(), ConfigError> {
         // The lowest sufficient version keeps the file readable for the build that `rollback` installs.
         if !manifest.nodes.iter().any(NodeEntry::has_data_history) {
             manifest.version = 2;

@@ -206,6 +206,15 @@ fn data_move_is_recorded_without_any_description() {
     for arguments in ["backup saved", "down", "restore saved", "up"] {
         run_cluster(&project, arguments, 0);
     }
+
+    // Nor has it lost any data once a later build gives it a durable field.
+    run_cluster(&project, "down", 0);
+    project.replace_text(
+        "src/lib.rs",
+        "stored: Cell<Versioned>",
+        "durable stored: Cell<Versioned>",
+    );
+    run_cluster(&project, "up --topology machines.toml", 0);
 }
 
 #[test]

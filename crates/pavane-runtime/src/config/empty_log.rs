@@ -73,6 +73,16 @@ impl ClusterDirectory {
         self.get_node_directory(name).join(START_FILE).exists()
     }
 
+    /// Records a start of `node` without durable state, which a later build may add. Call it before that
+    /// start writes its placement record, which alone would pass for a refusal after a data move.
+    pub(crate) fn record_stateless_start(&self, node: &NodeEntry) -> Result<(), ConfigError> {
+        let path = self.get_empty_log_path(&node.name);
+        if node.data_move_generation == 0 || path.exists() {
+            return Ok(());
+        }
+        save_marker(&path, RECORD_VERSION, EmptyLogRecord { is_lost: false })
+    }
+
     /// Reads the record of the node called `name`, unless its directory has held data.
     fn load_empty_log_record(&self, name: &str) -> Option<EmptyLogRecord> {
         let record = load_marker(&self.get_empty_log_path(name)).ok()?;

@@ -99,6 +99,9 @@ impl Server {
                 address: entry.address.clone(),
                 error,
             })?;
+        if !deployment.build.has_durable_state {
+            directory.record_stateless_start(&entry)?;
+        }
         deployment.record_start(&entry)?;
         tracing::info!(
             node = %entry.name,

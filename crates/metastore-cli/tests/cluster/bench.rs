@@ -4,6 +4,8 @@ use std::net::TcpListener;
 use std::process::{Child, Stdio};
 
 use metastore::LEASE_PREFIX;
+use metastore_cli::Gateways;
+use pavane::runtime::client::{Client, Partition};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -483,5 +485,27 @@ fn schedule_does_not_undo_the_faults_of_an_operator() {
     assert_eq!(
         Value::from_iter(faults.iter().map(|fault| fault["nodes"].clone())),
         json!([["shard-1-2"], [], ["shard-1-2"], []])
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the schedule has healed the operator's partition")]
+async fn schedule_does_not_heal_the_partition_of_an_operator() {
+    let cluster = Cluster::start("small");
+    let config = Gateways::load(cluster.get_directory()).unwrap().config;
+    let addresses = cluster.list_nodes("http_address", |node| node["name"] == "storage-0");
+    let client = Client::connect(&config, &addresses[0]).await.unwrap();
+    let partition = Partition {
+        drop_to: vec!["gateway-0".into()],
+        drop_from: Vec::new(),
+    };
+    client.set_partition(partition).await.unwrap();
+    let workload_path = get_protocol_path("workloads/put.toml");
+    let arguments = "--rate 50 --duration 2 --fault 0:partition:storage-0 --fault 0:heal:*";
+    let report = wait_for_report(spawn_bench(&cluster, &workload_path, arguments));
+    assert_eq!(
+        report["faults"][1]["nodes"],
+        json!([]),
+        "the schedule has healed the operator's partition"
     );
 }

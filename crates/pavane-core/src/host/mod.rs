@@ -273,6 +273,10 @@ impl Host {
     pub fn start(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
         self.is_running = true;
         self.verify_retired_fields()?;
+        // A migration may read or replace any field. `open_fields` reports a schema error.
+        if self.storage.get_schema_error().is_none() {
+            self.verify_replayed_fields()?;
+        }
         let start_time = surroundings.environment.read_clock();
         self.has_changes |= self.storage.open_fields(&mut self.role.state)?;
         let elapsed_time = surroundings
@@ -281,7 +285,6 @@ impl Host {
             .saturating_sub(start_time);
         self.storage.measured_migration_time =
             elapsed_time.max(self.storage.measured_migration_time);
-        self.verify_replayed_fields()?;
         let volatile_fields = &surroundings.environment.config.volatile_fields;
         if !volatile_fields.is_empty() {
             self.restore_defaults(|name| volatile_fields.iter().any(|listed| listed == name));

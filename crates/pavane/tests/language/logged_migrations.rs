@@ -65,6 +65,38 @@ impl From<original::Ledger> for pruned::Ledger {
     }
 }
 
+/// Defines a build whose role stores the `Ledger` of the module `$types` beside the further fields.
+macro_rules! define_bonus_bank {
+    ($name:ident, $types:ident, [$($attribute:tt)*] { $($field:tt)* }) => {
+        mod $name {
+            use super::$types::Ledger;
+            use pavane::prelude::*;
+
+            choreography! {
+                protocol Banking;
+                $($attribute)*
+                role Bank { durable ledger: Logged<Ledger>, $($field)* }
+                node bank { Bank }
+
+                on request change(id: Option<u64>) at bank: Bank { bank.{ self.ledger.apply_change(id); } }
+            }
+        }
+    };
+}
+
+define_bonus_bank!(with_bonus, original, [] { durable bonus: Cell<u64> });
+define_bonus_bank!(merged_bonus, added_value, [#[pavane(migrate(bonus: Cell<u64> => Bank::rebuild_ledger))]] {});
+
+impl merged_bonus::Bank {
+    fn rebuild_ledger(&mut self, _: pavane::Cell<u64>) {
+        let previous = std::mem::take(&mut self.ledger);
+        self.ledger.apply_change(None);
+        for (&id, account) in &previous.accounts {
+            (0..account.balance / 100).for_each(|_| self.ledger.apply_change(Some(id)));
+        }
+    }
+}
+
 /// Returns a node that has logged 1,000 accounts whole, and then a deposit and 1,000 more as changes.
 fn open_accounts() -> Cluster {
     let mut cluster = Cluster::start(original::describe_system(), original::nodes::bank(), 1);
@@ -127,6 +159,32 @@ fn superseded_changes_are_not_applied_to_a_migrated_value() {
         error.to_string().contains("types of Bank.ledger"),
         "{error}"
     );
+}
+
+#[test]
+fn a_migration_of_another_field_receives_no_value_with_skipped_changes() {
+    let add_deposit = || {
+        let (system, kind) = (with_bonus::describe_system(), with_bonus::nodes::bank());
+        let mut cluster = Cluster::recover(system, kind, open_accounts().logs).unwrap();
+        // The first record of a build with other fields holds a checkpoint.
+        for _ in 0..2 {
+            cluster.send_request(0, with_bonus::change::Request { id: Some(7) });
+        }
+        cluster
+    };
+    let recover_balance = |logs| {
+        let (system, kind) = (merged_bonus::describe_system(), merged_bonus::nodes::bank());
+        Cluster::recover(system, kind, logs).map(|mut cluster| {
+            let bank = cluster.nodes[0].get_role::<merged_bonus::Bank>().unwrap();
+            bank.ledger.accounts[&7].balance
+        })
+    };
+    let error = recover_balance(add_deposit().logs).unwrap_err();
+    assert!(
+        error.to_string().contains("types of Bank.ledger"),
+        "{error}"
+    );
+    assert_eq!(recover_balance(stop_gracefully(add_deposit())).unwrap(), 300);
 }
 
 #[test]

@@ -14,5 +14,5 @@
 
 **Cost.** That of the extended search.
 
-**Open.** A value still has no sample if it exceeds 1 KiB, as one whose first variant is recursive does, or if one validation needs several nonzero fields.
+**Open.** A value still has no sample if it exceeds 1 KiB, as one whose first variant is recursive does, or if [a hand-written validation](bug-samples-miss-validated-record.md) needs several nonzero fields, or one of more than 4 bytes.
 Longer inputs were not tried: every start of a node would format thousands of large values. `exchanged_fields_of_a_value_beyond_1_kib_change_the_hash` is expected to fail.

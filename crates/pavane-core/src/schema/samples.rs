@@ -5,7 +5,7 @@
 
 use super::graph::Sampler;
 use std::collections::{BTreeSet, VecDeque};
-use std::{io, ops::RangeInclusive, panic};
+use std::{io, num::NonZeroU8, ops::RangeInclusive, panic};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The length of each input.
@@ -14,6 +14,8 @@ const INPUT_BYTES: usize = 1024;
 const INPUT_LIMIT: usize = 512;
 /// The most inputs that are tried instead of invalid ones. Stored hashes depend on this too.
 const REPAIR_LIMIT: usize = 1 << 16;
+/// A longer read may be a big-endian length for which, with its first byte raised, the allocation aborts the process.
+const MAX_NARROW_READ_BYTES: usize = 4;
 
 /// A prefix, followed by zeros.
 pub(crate) struct SampleInput<'a> {
@@ -53,6 +55,18 @@ fn decode_sample(sampler: Sampler, prefix: &[u8]) -> std::thread::Result<Sample>
     })
 }
 
+/// Returns whether Borsh's decoder of a `NonZero` integer rejects the input that begins with `prefix`.
+fn is_nonzero_expected(sampler: Sampler, prefix: &[u8]) -> bool {
+    let mut input = SampleInput {
+        prefix,
+        offset: 0,
+        reads: Vec::new(),
+    };
+    (sampler(&mut input).err())
+        .zip(borsh::from_slice::<NonZeroU8>(&[0]).err())
+        .is_some_and(|(error, expected)| error.to_string() == expected.to_string())
+}
+
 /// Returns the `Debug` text and the length of the value that zeros decode as, or an empty text.
 pub(super) fn describe_zeros(sampler: Sampler) -> String {
     let (text, _) = decode_sample(sampler, &[]).unwrap_or_default();
@@ -63,14 +77,15 @@ pub(super) fn describe_zeros(sampler: Sampler) -> String {
 ///
 /// Returns the hash that version 0.4.0 stored, and that of the extended search if it has other samples.
 pub(super) fn hash_samples(sampler: Sampler) -> (u64, Option<u64>) {
-    let [hash, extended_hash] = [false, true].map(|is_extended| {
-        let mut search = SampleSearch {
-            sampler,
-            is_extended,
-            remaining_repairs: if is_extended { REPAIR_LIMIT } else { 0 },
-        };
-        search.compute_hash()
-    });
+    let mut search = SampleSearch {
+        sampler,
+        is_extended: false,
+        remaining_repairs: 0,
+        wide_prefixes: BTreeSet::new(),
+    };
+    let hash = search.compute_hash();
+    (search.is_extended, search.remaining_repairs) = (true, REPAIR_LIMIT);
+    let extended_hash = search.compute_hash();
     (hash, (extended_hash != hash).then_some(extended_hash))
 }
 
@@ -92,6 +107,9 @@ struct SampleSearch {
     /// Whether it also finds variants that differ only in digits, and values in which a zero is invalid.
     is_extended: bool,
     remaining_repairs: usize,
+    /// The inputs in which the first search raised a read above [`MAX_NARROW_READ_BYTES`].
+    /// The extended search raises no other such read, except that of a `NonZero` integer.
+    wide_prefixes: BTreeSet<Vec<u8>>,
 }
 
 impl SampleSearch {
@@ -129,6 +147,11 @@ impl SampleSearch {
     ) -> Option<(Vec<u8>, Sample)> {
         let last = reads.last().filter(|read| read.0 + read.1 < INPUT_BYTES)?;
         for &(offset, length) in reads.iter().rev().take_while(|read| read.0 >= prefix.len()) {
+            if length > MAX_NARROW_READ_BYTES
+                && !(offset == last.0 && is_nonzero_expected(self.sampler, prefix))
+            {
+                continue;
+            }
             for value in list_values(length) {
                 self.remaining_repairs = self.remaining_repairs.checked_sub(1)?;
                 let repaired = create_prefix(prefix, offset, value);
@@ -164,6 +187,12 @@ impl SampleSearch {
             for (offset, length) in varied_reads {
                 for value in list_values(length).filter(|value| parent.get(offset) != Some(value)) {
                     let mut prefix = create_prefix(&parent, offset, value);
+                    if length > MAX_NARROW_READ_BYTES && !self.wide_prefixes.contains(&prefix) {
+                        if self.is_extended {
+                            break;
+                        }
+                        self.wide_prefixes.insert(prefix.clone());
+                    }
                     let (text, mut reads) = match self.complete_sample(&mut prefix) {
                         Ok((Some(text), reads)) => (text, reads),
                         Ok((None, _)) => continue,

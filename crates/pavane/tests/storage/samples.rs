@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, Log};
 use pavane::borsh::{BorshDeserialize, BorshSerialize};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 
 /// Defines a build that stores a `Layout` in a field, or in a frame.
 macro_rules! define_layout {
@@ -221,6 +221,79 @@ fn exchanged_fields_of_a_value_beyond_1_kib_change_the_hash() {
                     parity: u8,
                     data: u8,
                     page: [u8; 4096],
+                },
+            }
+        ),
+        "the type has no sample"
+    );
+}
+
+/// The decoder aborts the process if an input raises the first byte of its length.
+#[test]
+fn a_big_endian_length_that_0_4_0_did_not_raise_stays_zero() {
+    #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+    #[borsh(crate = "pavane::borsh")]
+    struct Label<const MIN_LENGTH: usize>(Vec<u8>);
+
+    impl<const MIN_LENGTH: usize> BorshDeserialize for Label<MIN_LENGTH> {
+        fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+            let length = u64::from_be_bytes(BorshDeserialize::deserialize_reader(reader)?);
+            let mut bytes = vec![0; length as usize];
+            reader.read_exact(&mut bytes)?;
+            let label = (bytes.len() >= MIN_LENGTH).then_some(Self(bytes));
+            label.ok_or(std::io::ErrorKind::InvalidData.into())
+        }
+    }
+    assert_ne!(
+        hash_type!(
+            enum Foreign {
+                Coded { size: NonZeroU64, label: Label<0> },
+            }
+        ),
+        hash_type!(
+            enum Foreign {
+                Coded { label: Label<0>, size: NonZeroU64 },
+            }
+        )
+    );
+    hash_type!(
+        enum Foreign {
+            Coded { size: NonZeroU64, label: Label<1> },
+        }
+    );
+}
+
+#[test]
+#[should_panic(expected = "the type has no sample")]
+fn exchanged_fields_beside_a_validated_record_change_the_hash() {
+    #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+    #[borsh(crate = "pavane::borsh")]
+    struct Extent(u64, u64);
+
+    impl BorshDeserialize for Extent {
+        fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+            match BorshDeserialize::deserialize_reader(reader)? {
+                (0, _) | (_, 0) => Err(std::io::ErrorKind::InvalidData.into()),
+                (id, size) => Ok(Self(id, size)),
+            }
+        }
+    }
+    assert_ne!(
+        hash_type!(
+            enum Foreign {
+                Coded {
+                    data: u8,
+                    parity: u8,
+                    extent: Extent,
+                },
+            }
+        ),
+        hash_type!(
+            enum Foreign {
+                Coded {
+                    parity: u8,
+                    data: u8,
+                    extent: Extent,
                 },
             }
         ),

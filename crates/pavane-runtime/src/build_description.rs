@@ -385,4 +385,46 @@ mod tests {
         assert_eq!(edited.list_code_edits(&previous).count(), 1);
         assert!(logged::nodes::teller().compute_replay_hashes().is_empty());
     }
+
+    macro_rules! define_account {
+        ($name:ident { $($field:ident),* }) => {
+            mod $name {
+                use pavane::prelude::*;
+
+                #[pavane::data]
+                #[derive(Default)]
+                pub struct Account { $($field: u64),* }
+
+                impl Changeable for Account {
+                    type Change = u64;
+
+                    fn apply_change(&mut self, amount: u64) {
+                        self.balance += amount;
+                    }
+                }
+
+                choreography! {
+                    protocol Accounts;
+                    role Bank { durable account: Logged<Account> }
+                    node bank { replicated Bank }
+                }
+            }
+        };
+    }
+
+    define_account!(account { balance, owner });
+    define_account!(reordered_account { owner, balance });
+
+    /// An open bug. A replica of the new build refuses the logged changes once it is elected.
+    #[test]
+    #[should_panic(expected = "the rolling restart is allowed")]
+    fn a_reordered_logged_value_prevents_a_rolling_restart() {
+        let (old_kind, new_kind) = (account::nodes::bank(), reordered_account::nodes::bank());
+        let old = BuildDescription::new(&EMPTY_SYSTEM, &old_kind);
+        let new = BuildDescription::new(&EMPTY_SYSTEM, &new_kind);
+        let reason_count = new.list_code_edits(&old).count()
+            + old_kind.list_storage_conflicts(&new.storage).len()
+            + new_kind.list_storage_conflicts(&old.storage).len();
+        assert!(reason_count > 0, "the rolling restart is allowed");
+    }
 }

@@ -231,7 +231,6 @@ fn reimaged_node_refuses_with_the_initial_manifest_before_its_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "the backup of a group without its data succeeded")]
 fn backup_of_a_reimaged_group_fails_after_each_refused_start() {
     let project = Project::create_replicated_pairs("reimaged_backup");
     project.replace_text("topologies/local.toml", "replicas = 3", "replicas = 1");
@@ -240,10 +239,11 @@ fn backup_of_a_reimaged_group_fails_after_each_refused_start() {
     project.run_cluster_commands(&["start shard-0-0"]);
     let marker_path = project.directory.join("data/markers/shard-0-0.json");
     resumption::wait_until("the first sync", || marker_path.exists());
-    project.run_cluster_commands(&["down", "start shard-0-0", "down"]);
-    let mut backup = create_command(&project.directory, "cluster backup lost --data-dir data");
-    assert!(
-        !backup.output().unwrap().status.success(),
-        "the backup of a group without its data succeeded"
-    );
+    for arguments in ["down", "start shard-0-0"].repeat(2) {
+        project.run_cluster_commands(&[arguments]);
+        let output = project.run_pavane("cluster backup lost --data-dir data", 2);
+        assert_contains(&output.stderr, "data of node `shard-0-0` is missing");
+        project.run_shell("rm -rf lost");
+    }
+    project.run_cluster_commands(&["down", "accept-loss", "up", "down", "up", "backup saved"]);
 }

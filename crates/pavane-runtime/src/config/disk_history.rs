@@ -225,7 +225,17 @@ impl DiskHistory {
         if self.node.group.is_none() {
             self.marker.restore_time_ms = restore_time_ms;
         }
-        if !has_lost_disk && !self.is_restore_pending && (!is_log_empty || self.is_replicated) {
+        // A replica that began this log on a lost disk records nothing until it votes, in later starts too.
+        let is_still_joining = !is_log_empty
+            && self.is_incomplete
+            && self.progress.lacks_lineage()
+            && self.is_replicated
+            && !self.is_restored;
+        if !has_lost_disk
+            && !is_still_joining
+            && !self.is_restore_pending
+            && (!is_log_empty || self.is_replicated)
+        {
             self.begin_recording(end_offset)?;
         }
         // `backup` cannot ask a paused node for its status.

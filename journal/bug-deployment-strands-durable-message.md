@@ -14,7 +14,7 @@ instance exists was rejected, since an old node can start one during the rollout
 
 A node cannot deliver the stranded message itself: its payload and its receive belong to the old version.
 
-**Open.** While a build that adds a durable procedure to a replicated role is rolled out, an old replica that becomes leader exits if a new one has stored an instance.
+**Siblings.** During the rollout of an added durable procedure, an old replica exited when it became leader. That has [its own fix](bug-rolling-restart-accepts-durable-callee.md#an-added-durable-procedure).
 
 **Tests.** `an_unacknowledged_message_of_a_changed_procedure_is_refused` in `crates/pavane/tests/language/versions.rs`, and the unit tests of `build_description.rs`.
 

@@ -247,3 +247,50 @@ fn backup_of_a_reimaged_group_fails_after_each_refused_start() {
     }
     project.run_cluster_commands(&["down", "accept-loss", "up", "down", "up", "backup saved"]);
 }
+
+#[test]
+#[should_panic(expected = "the backup has succeeded without the data")]
+fn backup_of_a_reimaged_node_without_a_group_fails_after_each_refused_start() {
+    let project = Project::create_replicated_pairs("reimaged_ungrouped_backup");
+    project.replace_text("topologies/local.toml", "replicas = 3", "count = 1");
+    project.run_cluster_commands(&["up --topology topologies/local.toml"]);
+    project.call_node("shard-0", "put", &json!({ "key": 1 }));
+    project.run_cluster_commands(&["status", "down"]);
+    project.run_shell("rm -r data/nodes data/markers");
+    for _ in 0..10 {
+        project.assert_lost_nodes(&["shard-0"]);
+        project.run_cluster_commands(&["start shard-0"]);
+        let mut backup = create_command(&project.directory, "cluster backup lost --data-dir data");
+        let status = backup.output().unwrap().status;
+        project.run_cluster_commands(&["down"]);
+        assert!(
+            !status.success(),
+            "the backup has succeeded without the data"
+        );
+        project.run_shell("rm -rf lost");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the added node does not start empty")]
+fn node_that_was_added_and_moved_after_the_backup_starts_empty() {
+    let project = Project::create_ledgers("moved_after_backup");
+    project.run_cluster_commands(&["backup saved", "down"]);
+    project.replace_text("topology.toml", "count = 1", "count = 2");
+    let machines = "1.2' }, { name = 'c', host = '127.78.1.3' }";
+    project.replace_text("topology.toml", "1.2' }", machines);
+    project.run_cluster_commands(&[INIT_ARGUMENTS, "up"]);
+    assert_eq!(project.get_node("account-1")["machine"], "c");
+    assert_eq!(project.increment_counter("account-1"), 1);
+    project.replace_text("topology.toml", "127.78.1.3", "127.78.2.3");
+    let data_move = format!("{INIT_ARGUMENTS} --data-moved");
+    project.run_cluster_commands(&["down", &data_move, "up", "down", "restore saved"]);
+    project.run_shell("rm -r data/nodes/account-1 data/markers/account-1.*");
+    project.run_cluster_commands(&["start account-1"]);
+    let node = project.get_node("account-1");
+    assert_eq!(
+        node["problem"],
+        Value::Null,
+        "the added node does not start empty"
+    );
+}

@@ -9,6 +9,7 @@
 
 mod activity;
 mod address;
+mod backup;
 mod boot_nonce;
 mod codec;
 mod context;
@@ -47,6 +48,7 @@ mod watermark;
 
 pub use activity::{Activity, ActivityKind};
 pub use address::{FrameId, GroupName, Name, PartId, RoleId};
+pub use backup::BackupProcedure;
 pub use boot_nonce::BootNonce;
 pub use codec::{
     Codec, Data, MissingEncoding, Value, decode, encode, encode_into, read_slice, write_slice,

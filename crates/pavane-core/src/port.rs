@@ -87,6 +87,11 @@ impl Port {
         (self.host.storage.retention).get_retained_index(self.get_checkpoint_index())
     }
 
+    /// Whether the node's disk has room for a longer log.
+    pub fn has_free_space(&self) -> bool {
+        self.host.storage.retention.free_bytes != Some(0)
+    }
+
     /// Whether the applied entries contain a whole checkpoint, or one whose types this build cannot open.
     pub fn has_checkpoint(&self) -> bool {
         !self.host.storage.is_empty() && self.host.storage.is_whole()

@@ -81,8 +81,10 @@ impl BuildDescription {
                 .any(|program| program.role.is_replicated),
             has_durable_state: kind.has_durable_fields() || !durable_procedures.is_empty(),
             has_unreplicated_data: kind.has_unreplicated_data(system),
-            has_requests: triggers
-                .any(|trigger| matches!(trigger.kind, pavane_core::TriggerKind::Request(_))),
+            has_requests: triggers.any(|trigger| {
+                matches!(trigger.kind, pavane_core::TriggerKind::Request(info)
+                    if !pavane_core::BackupProcedure::is_reserved_name(info.name))
+            }),
             storage: kind.describe_storage(),
             fingerprints: fingerprints.collect(),
             hosted_procedures,

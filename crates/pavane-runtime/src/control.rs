@@ -66,8 +66,8 @@ pub struct NodeDescription {
 /// Sends [`ControlRequest`]s.
 #[derive(Clone)]
 pub struct ControlClient {
-    cluster_id: ClusterId,
-    config: ClientConfig,
+    pub(crate) cluster_id: ClusterId,
+    pub(crate) config: ClientConfig,
 }
 
 impl ControlClient {

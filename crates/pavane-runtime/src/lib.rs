@@ -15,6 +15,7 @@
 
 mod admin;
 mod allocator;
+pub mod backup;
 mod build_description;
 mod channel;
 pub mod client;

@@ -41,6 +41,7 @@ pub(crate) fn recover_node(
         path: path.to_owned(),
         error,
     };
+    crate::backup::import_image(path, &directory, &create_node).map_err(create_error)?;
     let replay_log = |starts_at_checkpoint,
                       repair: Option<&Repair>,
                       history: &mut DiskHistory|
@@ -151,6 +152,9 @@ pub(crate) struct Completion {
 /// which is group commit.
 pub(crate) struct Storage {
     writer: Arc<Mutex<Writer>>,
+    pub reader: pavane_wal::Reader,
+    /// The least offset that a backup has yet to read.
+    pub pinned_offset: Option<u64>,
     history: DiskHistory,
     appends: Option<mpsc::SyncSender<Append>>,
     completions: mpsc::Receiver<Result<Completion, NodeError>>,
@@ -169,6 +173,7 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub fn spawn(writer: Writer, history: DiskHistory, waker: Waker) -> io::Result<Self> {
+        let reader = writer.create_reader();
         let writer = Arc::new(Mutex::new(writer));
         let thread_writer = writer.clone();
         let (appends, append_receiver) = mpsc::sync_channel::<Append>(1);
@@ -184,6 +189,8 @@ impl Storage {
             .spawn(append_records)?;
         Ok(Self {
             writer,
+            reader,
+            pinned_offset: None,
             history,
             appends: Some(appends),
             completions,
@@ -277,7 +284,8 @@ impl Storage {
         self.was_joining =
             node.get_voting() == Some(false) && !self.history.has_unreplicated_data();
         // Read before `take_write`, so that they depend on synced records only.
-        let retained_offset = node.get_retained_offset();
+        let retained_offset =
+            (node.get_retained_offset()).min(self.pinned_offset.unwrap_or(u64::MAX));
         let checkpoint_offset = node.get_checkpoint_offset();
         let Some(write) = node.take_write() else {
             return;

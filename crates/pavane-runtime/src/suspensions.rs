@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::NodeError;
 use crate::config::write_file_atomically;
 
+pub(crate) const SUSPENSION_FILE_NAME: &str = "suspended.json";
 /// Version 1 lacks the `repeats` of a [`Suspension`].
 const FORMAT_VERSION: u32 = 2;
 
@@ -42,7 +43,7 @@ fn read_suspensions(path: &Path) -> io::Result<Suspensions> {
 
 impl SuspensionFile {
     pub fn load(node_directory: &Path) -> Result<Self, NodeError> {
-        let path = node_directory.join("suspended.json");
+        let path = node_directory.join(SUSPENSION_FILE_NAME);
         match read_suspensions(&path) {
             Ok(suspensions) => Ok(Self {
                 path,

@@ -117,6 +117,8 @@ pub(crate) enum Packet {
         header: Header,
         recorded_node_count: u32,
     },
+    /// A `BackupRequest`, on the connection of a client with a node certificate.
+    Backup { id: u64 },
 }
 
 /// The packets with which peers detect a broken link, and find and release a relay.

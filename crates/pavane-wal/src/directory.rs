@@ -18,7 +18,7 @@ const DIRECTORY_MODE: u32 = 0o700;
 /// Holds the lock, which is on the directory itself so that no file can go stale or be copied.
 pub(crate) struct LockedDirectory {
     pub path: PathBuf,
-    handle: File,
+    pub handle: File,
 }
 
 impl LockedDirectory {
@@ -42,8 +42,8 @@ impl LockedDirectory {
 /// The lock lasts until this value and the [`Recovery`] or [`Writer`](crate::Writer) made from it
 /// are dropped, or the process exits.
 pub struct Directory {
-    locked: Arc<LockedDirectory>,
-    identity: Identity,
+    pub(crate) locked: Arc<LockedDirectory>,
+    pub(crate) identity: Identity,
 }
 
 impl Directory {
@@ -152,7 +152,7 @@ impl Directory {
         Ok(destination)
     }
 
-    fn verify_unused(&self) -> Result<()> {
+    pub(crate) fn verify_unused(&self) -> Result<()> {
         if Arc::strong_count(&self.locked) > 1 {
             return Err(Error::Locked {
                 path: self.locked.path.clone(),

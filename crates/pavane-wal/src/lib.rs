@@ -36,6 +36,7 @@ mod reader;
 mod recovery;
 mod search;
 mod segment;
+mod transfer;
 mod writer;
 
 pub use batch::MAX_RECORD_BYTES;

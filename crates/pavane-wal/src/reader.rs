@@ -6,7 +6,8 @@ use std::sync::Mutex;
 use bytes::Bytes;
 
 use crate::Result;
-use crate::block::{BODY_BYTES, BlockState};
+use crate::batch::Records;
+use crate::block::{BODY_BYTES, BatchHeader, BlockState};
 use crate::index::SharedIndex;
 use crate::segment::{BlockReader, Segment};
 
@@ -57,18 +58,46 @@ impl Reader {
         Ok(output.into())
     }
 
-    /// Appends the bytes from `offset` up to `end_offset` or the end of their batch to `output`.
-    fn read_from_batch(
+    /// Returns the offsets that are synced and retained.
+    pub fn get_offsets(&self) -> std::ops::Range<u64> {
+        let index = self.index.lock();
+        index.retained_offset..index.end_offset
+    }
+
+    /// Returns the record that contains the byte at `offset`, after its own offset.
+    pub fn read_record(&self, offset: u64) -> Result<(u64, Bytes)> {
+        let mut cached = self.blocks.lock().expect("no thread panics during a read");
+        let (blocks, mut batch, end_sector_index) = self.open_batch(&mut cached, offset)?;
+        let mut bodies = Vec::new();
+        while bodies.len() < batch.get_encoded_bytes() {
+            let sector_index = batch.get_sector_index(bodies.len() / BODY_BYTES);
+            match blocks.read_block(sector_index, end_sector_index)? {
+                (BlockState::Valid { header, .. }, body) if header.offset == batch.offset => {
+                    batch = header;
+                    bodies.extend_from_slice(body);
+                }
+                _ => return Err(blocks.create_error(sector_index, "fails its checksum")),
+            }
+        }
+        let mut records = Records::decode_batch(batch, bodies.into())
+            .into_iter()
+            .flatten();
+        (records.find(|(start, record)| start + record.len() as u64 > offset)).ok_or_else(|| {
+            blocks.create_error(batch.first_sector_index, "has invalid record lengths")
+        })
+    }
+
+    /// Returns a reader of the segment with `offset`, the batch with it, and the end of the synced sectors.
+    fn open_batch<'a>(
         &self,
-        cached: &mut Option<BlockReader>,
+        cached: &'a mut Option<BlockReader>,
         offset: u64,
-        end_offset: u64,
-        output: &mut Vec<u8>,
-    ) -> Result<()> {
+    ) -> Result<(&'a mut BlockReader, BatchHeader, u32)> {
         let location = self.index.lock().find_batch(offset)?;
+        cached.take_if(|blocks| blocks.segment.sequence != location.sequence);
         let blocks = match cached {
-            Some(blocks) if blocks.segment.sequence == location.sequence => blocks,
-            _ => {
+            Some(blocks) => blocks,
+            None => {
                 let segment = Segment::open(&self.directory, self.log_id, location.sequence)?;
                 cached.insert(BlockReader::new(segment, READ_AHEAD_SECTOR_COUNT))
             }
@@ -77,6 +106,18 @@ impl Reader {
             Some(batch) => batch,
             None => (blocks.find_batch(offset)?, blocks.segment.sector_count),
         };
+        Ok((blocks, batch, end_sector_index))
+    }
+
+    /// Appends the bytes from `offset` up to `end_offset` or the end of their batch to `output`.
+    fn read_from_batch(
+        &self,
+        cached: &mut Option<BlockReader>,
+        offset: u64,
+        end_offset: u64,
+        output: &mut Vec<u8>,
+    ) -> Result<()> {
+        let (blocks, batch, end_sector_index) = self.open_batch(cached, offset)?;
         let mut position = (offset - batch.offset) as usize;
         let end_position = (end_offset.min(batch.get_end_offset()) - batch.offset) as usize;
         while position < end_position {

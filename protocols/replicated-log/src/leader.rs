@@ -281,6 +281,7 @@ impl Leader {
 
     /// Handles the acknowledgement of `round` by a majority.
     pub(crate) fn commit_round(&mut self, round: Round, context: &mut Context) {
+        let is_held = self.is_held();
         let Some(state) = self
             .state
             .as_mut()
@@ -289,7 +290,7 @@ impl Leader {
             return;
         };
         state.quorum_timeout_count = 0;
-        if std::mem::take(&mut state.is_batch_pending) {
+        if !is_held && std::mem::take(&mut state.is_batch_pending) {
             state.committed = Some(state.last);
             // The replica stops the role when it learns of a later leader's commits.
             if context.get_port().is_running() {

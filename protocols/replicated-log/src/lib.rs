@@ -16,6 +16,7 @@
 //! code of its two roles. [`register`] is a small replicated role that the scenarios run.
 
 mod health;
+mod hold;
 mod leader;
 mod messages;
 mod protocol;
@@ -24,6 +25,9 @@ mod replica;
 mod scenarios;
 
 pub use messages::{Elected, Position, Term};
-pub use protocol::{Leader, Replica, ReplicatedLog};
+pub use protocol::{
+    Leader, Replica, ReplicatedLog, confirm_backup_hold, export_backup_entries, hold_for_backup,
+    import_backup_entries, pin_backup_entries,
+};
 pub use register::{describe_system, nodes};
 pub use scenarios::{bootstrap_log, configure_log, list_scenarios};

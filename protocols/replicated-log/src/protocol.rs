@@ -5,15 +5,17 @@
 //! count. Timers drive all retries, and each retry is a new instance.
 
 use crate::health::{Health, HealthReport};
+use crate::hold::Hold;
 use crate::leader::{LeaderState, Round};
 use crate::messages::{
     Append, Ballot, Chunk, DiskReport, Elected, Epoch, EpochStarts, Generations, LeaderMessage,
     Position, Pull, RecoveryProposal, Term, TermEnds, VoteRequest,
 };
 use crate::replica::{
-    Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, PullBackoff, Restore, VotingStatus,
+    Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, Pin, PullBackoff, Restore, VotingStatus,
 };
 use pavane::{ScenarioFlag, prelude::*};
+use std::collections::BTreeMap;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -97,6 +99,10 @@ choreography! {
         apply_timer: Timer,
         /// Starts `announce_commit`.
         announcement_timer: Timer,
+        /// The running backups, by id.
+        pins: BTreeMap<u64, Pin>,
+        /// Starts `expire_pin`.
+        pin_timers: Timers<u64>,
 
         /// The time without a message from the leader after which it is presumed dead.
         parameter election_timeout: Duration = Duration::from_millis(350),
@@ -147,6 +153,10 @@ choreography! {
         stall_count: u32,
         /// The speed of this node and of its peers.
         health: Health,
+        /// The latest hold of a backup.
+        hold: Option<Hold>,
+        /// Starts `expire_hold`.
+        hold_timer: Timer,
 
         /// The least time between two batches. Under load the runtime chooses a longer one.
         parameter batch_interval: Duration = Duration::ZERO,
@@ -333,8 +343,8 @@ choreography! {
         call replicate(heartbeat) at leader;
     }
 
-    /// One round. An acknowledgement leaves a replica only when its log is on disk.
-    procedure replicate(append: Append) at leader: Leader {
+    /// One round, which returns whether a majority has answered. An acknowledgement leaves a replica only when its log is on disk.
+    procedure replicate(append: Append) -> bool at leader: Leader {
         let round: Round = leader.(self.begin_round(context));
         let replicas: [Replica] = leader.(context.list_group());
         leader.(self.create_message(append)) -> replicas.append: LeaderMessage;
@@ -343,6 +353,7 @@ choreography! {
         if leader.(acknowledgements.is_met()) {
             leader.{ self.commit_round(round, context); }
         }
+        return leader.(acknowledgements.is_met());
     }
 
     /// Applies the committed entries that did not fit into the step that learned of them.
@@ -440,5 +451,52 @@ choreography! {
         candidate.(ballot.last.get_next(ballot.term)) -> voters.first_entry: Position;
         voters.{ self.admit(first_entry, context); }
         call become_leader(ballot) at candidate;
+    }
+
+    // Backups. `pavane cluster backup` pins the entries of all groups, holds all leaders, confirms all holds, and
+    // then exports the entries. The runtime offers these requests to no client.
+
+    on request pin_backup_entries(backup_id: u64) at replica: Replica when (self.is_voting()) {
+        replica.{ self.pin_entries(backup_id, context); }
+    }
+
+    on timer expire_pin(backup_id: u64) at replica: Replica from self.pin_timers {
+        replica.{ self.remove_pin(backup_id); }
+    }
+
+    /// Returns the term and index of the last committed entry. Until the hold ends, no round commits a batch.
+    on request hold_for_backup(hold_id: u64, timeout_ms: u64) -> (u64, u64) at leader: Leader when (self.can_hold()) {
+        return leader.(self.begin_hold(hold_id, timeout_ms, context));
+    }
+
+    on timer expire_hold at leader: Leader from self.hold_timer {
+        leader.{ self.handle_hold_timeout(context); }
+    }
+
+    /// Ends a hold, once all groups have begun theirs. As for a read, the round shows that no later leader had
+    /// committed anything by then. It also commits the batch that has waited.
+    on request confirm_backup_hold(hold_id: u64) -> bool at leader: Leader {
+        if leader.(!self.end_hold(hold_id)) {
+            return leader.(false);
+        }
+        let confirmation: Append = leader.(self.create_heartbeat(context));
+        let is_confirmed: bool = call replicate(confirmation) at leader;
+        return leader.(is_confirmed);
+    }
+
+    on request export_backup_entries(backup_id: u64, last: (u64, u64), previous_index: Option<u64>) -> (u64, Vec<u8>)
+        at replica: Replica
+    {
+        match replica.(self.export_entries(backup_id, last, previous_index, context)) {
+            Ok(chunk) => { return replica.(chunk); }
+            Err(refusal) => { refuse replica.(refusal); }
+        }
+    }
+
+    /// Runs before the first start of a restored cluster. All replicas then have the same log.
+    on request import_backup_entries(chunk: Vec<u8>) at replica: Replica {
+        if let Err(refusal) = replica.(self.import_entries(&chunk)) {
+            refuse replica.(refusal);
+        }
     }
 }

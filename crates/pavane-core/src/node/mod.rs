@@ -1,5 +1,6 @@
 //! The node: the roles of one process, as a pure state machine.
 
+mod backup;
 mod checked;
 mod hints;
 mod production;
@@ -9,8 +10,8 @@ pub use production::Write;
 use crate::environment::Environment;
 use crate::host::{Host, Surroundings, read_receiving_role};
 use crate::{
-    Delivery, FrameStatus, Member, Message, NodeConfig, NodeKind, Output, PartId, PartInfo, Port,
-    Recovery, Refusal, RefusalKind, Rejection, RequestInfo, Role,
+    BackupProcedure, Delivery, FrameStatus, Member, Message, NodeConfig, NodeKind, Output, PartId,
+    PartInfo, Port, Recovery, Refusal, RefusalKind, Rejection, RequestInfo, Role,
 };
 use std::{collections::HashMap, io, time::Duration};
 
@@ -59,8 +60,7 @@ impl Node {
         let group = Member::from_group(environment.group_index);
         let port =
             replicated.map(|program| Port::new(Host::new(program.clone(), group, &environment)));
-        let (mut parts, mut requests, mut request_targets) =
-            (HashMap::default(), Vec::new(), Vec::new());
+        let (mut parts, mut requests) = (HashMap::default(), Vec::new());
         for (host_index, host) in hosts
             .iter()
             .chain(port.iter().map(|port| &port.host))
@@ -76,10 +76,11 @@ impl Node {
                 );
             }
             for (trigger_index, info) in host.list_request_triggers() {
-                requests.push(info);
-                request_targets.push((host_index, trigger_index));
+                requests.push((info, (host_index, trigger_index)));
             }
         }
+        requests.sort_by_key(|(info, _)| BackupProcedure::is_reserved_name(info.name));
+        let (requests, request_targets) = requests.into_iter().unzip();
         Self {
             environment,
             hosts,
@@ -109,24 +110,31 @@ impl Node {
             true => crate::RecoveryId::hash_parts(&boot_nonce),
             false => recovery.id,
         };
-        for host_index in 0..self.hosts.len() {
-            let host = &mut self.hosts[host_index];
-            if !host.storage.is_whole() {
-                let name = host.get_program().role.info.name;
-                return Err(crate::codec::create_error(format!(
-                    "the write-ahead log holds no whole checkpoint of role `{name}`"
-                )));
-            }
-            host.finish_recovery();
-            host.services.nonce = boot_nonce;
-            host.services.recovery = Some(Recovery { id, ..recovery });
-            self.run_input(host_index, |host, surroundings| {
-                let result = host.start(surroundings);
-                host.services.recovery = None;
-                result
-            })?;
+        (0..self.hosts.len())
+            .try_for_each(|index| self.start_host(index, boot_nonce, Recovery { id, ..recovery }))
+    }
+
+    fn start_host(
+        &mut self,
+        host_index: usize,
+        boot_nonce: u64,
+        recovery: Recovery,
+    ) -> io::Result<()> {
+        let host = &mut self.hosts[host_index];
+        if !host.storage.is_whole() {
+            let name = host.get_program().role.info.name;
+            return Err(crate::codec::create_error(format!(
+                "the write-ahead log holds no whole checkpoint of role `{name}`"
+            )));
         }
-        Ok(())
+        host.finish_recovery();
+        host.services.nonce = boot_nonce;
+        host.services.recovery = Some(recovery);
+        self.run_input(host_index, |host, surroundings| {
+            let result = host.start(surroundings);
+            host.services.recovery = None;
+            result
+        })
     }
 
     /// Replaces the membership with one that has further nodes of `#[scalable]` kinds at its end.

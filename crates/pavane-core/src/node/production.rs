@@ -24,7 +24,7 @@ pub struct Write {
 #[derive(Default)]
 pub(super) struct ProductionState {
     pub next_deadline: Duration,
-    end_offset: u64,
+    pub end_offset: u64,
     last_write_length: usize,
 }
 
@@ -130,7 +130,7 @@ impl Node {
         for host in self
             .hosts
             .iter_mut()
-            .filter(|host| host.has_changes || !host.storage.is_empty())
+            .filter(|host| host.has_changes || host.is_running && !host.storage.is_empty())
         {
             // An idle role also needs passes, or its old records would keep the log for ever.
             let foreign_bytes = if has_write(host) { 0 } else { last_length };

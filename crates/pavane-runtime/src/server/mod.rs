@@ -3,6 +3,7 @@
 //! Each turn waits, reads the readable connections, runs the node, starts a write to the
 //! log if none is in progress, and flushes. So a turn is a batch on every hop.
 
+mod backup;
 mod clients;
 mod deployment;
 mod input;
@@ -96,6 +97,7 @@ pub(crate) struct Server {
     peers: Peers,
     router: Router,
     clients: Clients,
+    backups: backup::Backups,
     metrics: Metrics,
     /// The application's queue, if the node is embedded.
     pub events: Option<broadcast::Sender<Event>>,
@@ -285,8 +287,9 @@ impl Server {
         } else {
             0
         };
-        self.storage
-            .submit_changes(&mut self.node, max_inline_bytes);
+        if !self.update_record_hold() {
+            (self.storage).submit_changes(&mut self.node, max_inline_bytes);
+        }
         self.record_rounds();
         self.peers.connect_peers(&mut self.connections, self.now);
         self.connections.flush_connections(false);
@@ -303,6 +306,9 @@ impl Server {
             };
             match output {
                 Output::Message(message) => self.send_message(message),
+                Output::Response { token, result } if token >= backup::FIRST_TOKEN => {
+                    self.send_backup_response(token, result)
+                }
                 Output::Response { token, result } => self.clients.queue_response(token, result),
                 Output::Watermark(watermark) => self.clients.watermark = watermark,
                 Output::Event(event) => {
@@ -330,6 +336,7 @@ impl Server {
             self.router.get_next_deadline(),
             self.clients.admission.get_next_deadline(),
             self.peers.get_next_deadline(),
+            self.backups.get_hold_deadline(),
             self.get_drain_deadline(),
         ];
         deadlines.into_iter().flatten().min()

@@ -126,7 +126,11 @@ impl Server {
                 control.waker.clone(),
             ),
             router: Router::new(settings.probe_timeout),
-            clients: Clients::new(node.list_requests(), &settings, control.waker.clone()),
+            clients: Clients::new(
+                node.list_client_requests(),
+                &settings,
+                control.waker.clone(),
+            ),
             node_names: settings.allow_fault_injection.then(|| {
                 manifest
                     .nodes
@@ -145,6 +149,7 @@ impl Server {
             control,
             connections,
             metrics,
+            backups: Default::default(),
             events: None,
             local_packets: Default::default(),
             has_outputs: false,

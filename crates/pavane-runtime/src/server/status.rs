@@ -29,7 +29,7 @@ impl Server {
         Ok(json.expect("an admin result has only string keys"))
     }
 
-    fn get_problem(&self) -> Option<&str> {
+    pub(super) fn get_problem(&self) -> Option<&str> {
         self.stop_time
             .map(|_| "the node is stopping")
             .or((!self.node.is_started()).then_some(LOST_DATA_PROBLEM))
@@ -64,7 +64,7 @@ impl Server {
             problem: self.get_problem().map(str::to_owned),
             procedures: self
                 .node
-                .list_requests()
+                .list_client_requests()
                 .iter()
                 .map(|info| info.name.to_owned())
                 .collect(),

@@ -1,5 +1,6 @@
 //! The local code of the [`Replica`](crate::Replica) role.
 
+mod backup;
 mod catch_up;
 mod checkpoint;
 mod deferral;
@@ -14,6 +15,7 @@ mod replication;
 mod restore;
 mod witness;
 
+pub use backup::Pin;
 pub use catch_up::{Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PullBackoff};
 pub use election::{PLACEMENT_RANK, find_rank};
 pub use rejoin::VotingStatus;

@@ -167,7 +167,8 @@ impl Replica {
             if retained_count > 0 {
                 self.rebuild_base.set(base_index);
             }
-            self.drop_entries(base_index.saturating_sub(retained_count));
+            let index = base_index.saturating_sub(retained_count);
+            self.drop_entries(self.limit_compaction(index, context));
         }
         (context.get_port_mut()).set_first_index(self.log.get_range().start + 1);
     }

@@ -5,6 +5,7 @@ mod bounds;
 mod candidates;
 mod catch_up;
 mod divergence;
+mod holds;
 mod lost_disks;
 mod nightly;
 mod operator;
@@ -38,6 +39,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         candidates::list_scenarios(),
         catch_up::list_scenarios(),
         divergence::list_scenarios(),
+        holds::list_scenarios(),
         lost_disks::list_scenarios(),
         nightly::list_scenarios(),
         operator::list_scenarios(),

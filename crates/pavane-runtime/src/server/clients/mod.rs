@@ -562,6 +562,7 @@ impl Server {
                         send_packet_result(&mut self.connections, connection, id, Err(refusal))
                     }
                 },
+                Packet::Backup { id } => self.handle_backup_request(connection, id, payload),
                 Packet::Admin { id } => {
                     let result =
                         parse_json(payload).and_then(|request| self.handle_admin_request(request));

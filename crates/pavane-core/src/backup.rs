@@ -1,0 +1,40 @@
+//! The requests through which the runtime backs up and restores a replicated log.
+
+/// An `on request` procedure of a role that implements a log. The runtime offers none of them to clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupProcedure {
+    /// `(backup_id: u64)`, on a replica: suspends compaction. The retained entries up to any entry
+    /// that is held later restore the role.
+    Pin,
+    /// `(hold_id: u64, timeout_ms: u64) -> (u64, u64)`, on the leader: releases no further output of the
+    /// role, and returns the term and index of the last committed entry.
+    Hold,
+    /// `(hold_id: u64) -> bool`, on the same node: ends the hold, and returns whether the whole group
+    /// had released no later output when this request arrived.
+    Confirm,
+    /// `(backup_id: u64, last: (u64, u64), previous_index: Option<u64>) -> (u64, Vec<u8>)`, on a replica: returns the
+    /// index at which the next chunk of the entries up to `last` ends, and that chunk.
+    Export,
+    /// `(chunk: Vec<u8>)`, on a node that does not run: stores the next exported chunk.
+    Import,
+}
+
+impl BackupProcedure {
+    const NAMES: [&str; 5] = [
+        "pin_backup_entries",
+        "hold_for_backup",
+        "confirm_backup_hold",
+        "export_backup_entries",
+        "import_backup_entries",
+    ];
+
+    /// Returns the name of the procedure.
+    pub fn get_name(self) -> &'static str {
+        Self::NAMES[self as usize]
+    }
+
+    /// Whether `name` is that of one of these procedures.
+    pub fn is_reserved_name(name: &str) -> bool {
+        Self::NAMES.contains(&name)
+    }
+}

@@ -1,0 +1,55 @@
+//! The node's side of [`BackupProcedure`].
+
+use super::Node;
+use crate::codec::create_error;
+use crate::{BackupProcedure, Output, Recovery, RequestInfo, encode};
+use std::io;
+
+impl Node {
+    /// Returns the prefix of [`Node::list_requests`] that clients may call.
+    pub fn list_client_requests(&self) -> &[RequestInfo] {
+        let count =
+            (self.requests).partition_point(|info| !BackupProcedure::is_reserved_name(info.name));
+        &self.requests[..count]
+    }
+
+    /// Returns the index of `procedure` in [`Node::list_requests`].
+    ///
+    /// # Errors
+    /// If no role of this node has it.
+    pub fn find_backup_request(&self, procedure: BackupProcedure) -> io::Result<usize> {
+        let name = procedure.get_name();
+        (self.requests.iter().position(|info| info.name == name))
+            .ok_or_else(|| create_error(format!("the log of this node has no procedure `{name}`")))
+    }
+
+    /// Returns the offset at which the last result of [`Node::take_write`] ends.
+    pub fn get_end_offset(&self) -> u64 {
+        self.production.end_offset
+    }
+
+    /// Passes `chunk` to [`BackupProcedure::Import`], and each resulting record with its offset to
+    /// `append_record`, which syncs it. It starts only the role of that procedure, so the node cannot serve afterwards.
+    pub fn import_entries(
+        &mut self,
+        chunk: &[u8],
+        mut append_record: impl FnMut(u64, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let request_index = self.find_backup_request(BackupProcedure::Import)?;
+        let (host_index, _) = self.request_targets[request_index];
+        if !self.hosts[host_index].is_running {
+            self.start_host(host_index, 0, Recovery::default())?;
+        }
+        self.handle_request(0, request_index, &encode(chunk));
+        while let Some(write) = self.take_write() {
+            append_record(write.offset, &write.bytes)?;
+            self.handle_synced(self.get_end_offset());
+        }
+        while let Some(output) = self.poll_output() {
+            if let Output::Response { result, .. } = output {
+                return result.map(drop).map_err(io::Error::other);
+            }
+        }
+        Err(create_error("the import of a chunk has no response"))
+    }
+}

@@ -1,0 +1,41 @@
+//! Copying the records of one log into another, at the same offsets.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+
+use crate::directory::LockedDirectory;
+use crate::error::IoContext;
+use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::{Directory, Error, Options, Recovery, Result, Writer};
+
+impl Directory {
+    /// Starts reading the records of the log at `path`, whoever owns it. It takes no lock, and changes no file
+    /// before [`Recovery::finish`].
+    pub fn open_copy(path: &Path) -> Result<Recovery> {
+        let (handle, path) = (File::open(path).add_context("open", path)?, path.to_owned());
+        let directory = Arc::new(LockedDirectory { path, handle });
+        let manifest = Manifest::load(&directory)?.ok_or_else(|| {
+            Error::new_corruption(
+                &directory.path.join(MANIFEST_NAME),
+                "the manifest is missing",
+            )
+        })?;
+        Recovery::open(directory, manifest, Options::default())
+    }
+
+    /// Replaces the log with an empty one, whose first record gets the offset `start_offset`.
+    pub fn create_log(&self, start_offset: u64) -> Result<Writer> {
+        self.verify_unused()?;
+        for (_, path) in self.locked.list_segments()? {
+            std::fs::remove_file(&path).add_context("remove", &path)?;
+        }
+        let mut manifest = Manifest::new(self.identity.clone());
+        (
+            manifest.start.segment_offset,
+            manifest.start.retained_offset,
+        ) = (start_offset, start_offset);
+        manifest.store(&self.locked)?;
+        self.recover(Options::default())?.finish()
+    }
+}

@@ -72,16 +72,21 @@ impl Simulation {
     /// Starts a process on the machine's disk.
     pub fn start_node(&mut self, node_index: usize) {
         let boot_nonce = self.allocate_number();
+        let node = self.create_node(node_index, boot_nonce);
+        self.machines[node_index].start_node(node, self.now, boot_nonce);
+    }
+
+    /// Returns a node that has not read its disk. `seed` selects its random numbers.
+    pub fn create_node(&self, node_index: usize, seed: u64) -> Node {
         let config = NodeConfig {
             membership: self.membership.clone(),
             node_index,
             parameters: self.parameters.clone(),
-            seed: boot_nonce,
+            seed,
             mode: Mode::Production,
             volatile_fields: Vec::new(),
         };
-        let node = Node::new(&self.kinds[node_index], config);
-        self.machines[node_index].start_node(node, self.now, boot_nonce);
+        Node::new(&self.kinds[node_index], config)
     }
 
     /// Ends the process, and loses its unsynced write.

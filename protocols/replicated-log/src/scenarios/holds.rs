@@ -9,32 +9,23 @@ use pavane::checker::prelude::*;
 #[pavane::data]
 #[derive(Default)]
 struct BackupHistory {
-    held_index: Option<u64>,
+    is_write_held: bool,
     is_confirmation_requested: bool,
-    /// Whether a write was acknowledged before the hold.
-    has_earlier_write: bool,
-    /// Whether one was acknowledged between the hold and the request for its confirmation.
-    has_concurrent_write: bool,
+    /// Whether the write was acknowledged before that request.
+    is_write_visible: bool,
 }
 
 /// Another group may be held as late as that request, with the effects of every output until then.
 fn verify_hold(history: &mut BackupHistory, observation: &Observation) -> Result<(), String> {
-    const BOOTSTRAP_INDEX: u64 = 1;
-
-    if let Some((_, (_, index))) = observation.get_response::<hold_for_backup::Request>() {
-        history.held_index = Some(index);
+    if let Some((_, (term, index))) = observation.get_response::<hold_for_backup::Request>() {
+        // Every other entry begins one of the two terms.
+        history.is_write_held = index > term;
     }
     history.is_confirmation_requested |=
         (observation.get_request::<confirm_backup_hold::Request>()).is_some();
-    if observation.get_response::<write::Request>().is_some() && !history.is_confirmation_requested
-    {
-        match history.held_index {
-            Some(_) => history.has_concurrent_write = true,
-            None => history.has_earlier_write = true,
-        }
-    }
-    let lacks_write = history.has_concurrent_write
-        || history.has_earlier_write && history.held_index == Some(BOOTSTRAP_INDEX);
+    history.is_write_visible |= observation.get_response::<write::Request>().is_some()
+        && !history.is_confirmation_requested;
+    let lacks_write = history.is_write_visible && !history.is_write_held;
     match observation.get_response::<confirm_backup_hold::Request>() {
         Some((_, true)) if lacks_write => Err("the held entries lack an acknowledged write".into()),
         _ => Ok(()),

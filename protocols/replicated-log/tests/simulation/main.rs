@@ -2,6 +2,7 @@
 //! election. All times are simulated.
 
 mod accepted_losses;
+mod backups;
 mod broken_link;
 mod catch_up;
 mod cluster;

@@ -1,6 +1,7 @@
 //! Counters and their Prometheus text form. Only the event loop touches them, so they are plain
 //! integers: recording costs no atomic operation and no label lookup.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
 use std::time::Duration;
 
@@ -77,21 +78,53 @@ pub(super) struct Metrics {
 }
 
 #[derive(Default)]
-struct Exposition(String);
+struct Exposition {
+    text: String,
+    /// The names of the families so far, and of their histograms' series.
+    names: BTreeSet<String>,
+}
 
 impl Exposition {
     fn add_family(&mut self, name: &str, kind: &str, help: &str) {
+        self.names.insert(name.to_owned());
+        if kind == "histogram" {
+            (self.names)
+                .extend(["bucket", "sum", "count"].map(|suffix| format!("{name}_{suffix}")));
+        }
         _ = writeln!(
-            self.0,
+            self.text,
             "# HELP pavane_{name} {help}.\n# TYPE pavane_{name} {kind}"
         );
     }
 
     fn add_sample(&mut self, name: &str, labels: &[String], value: impl Display) {
         _ = match labels {
-            [] => writeln!(self.0, "pavane_{name} {value}"),
-            _ => writeln!(self.0, "pavane_{name}{{{}}} {value}", labels.join(",")),
+            [] => writeln!(self.text, "pavane_{name} {value}"),
+            _ => writeln!(self.text, "pavane_{name}{{{}}} {value}", labels.join(",")),
         };
+    }
+
+    /// Follows all other families. A gauge whose name is taken, or is no metric name, becomes a label.
+    fn add_role_gauges(&mut self, gauges: BTreeMap<&str, u64>) {
+        const LABELED_FAMILY: &str = "role_gauge";
+        const HELP: &str = "Published by a role";
+
+        let (plain, labeled): (Vec<_>, Vec<_>) = gauges.into_iter().partition(|(name, _)| {
+            name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_')
+                && !["", LABELED_FAMILY].contains(name)
+                && !self.names.contains(*name)
+        });
+        for (name, value) in plain {
+            self.add_family(name, "gauge", HELP);
+            self.add_sample(name, &[], value);
+        }
+        if !labeled.is_empty() {
+            self.add_family(LABELED_FAMILY, "gauge", HELP);
+        }
+        for (name, value) in labeled {
+            let name = (name.replace('\\', r"\\").replace('"', "\\\"")).replace('\n', r"\n");
+            self.add_sample(LABELED_FAMILY, &[format!("name=\"{name}\"")], value);
+        }
     }
 
     fn add_histogram(&mut self, name: &str, labels: &[String], histogram: &Histogram) {
@@ -294,11 +327,6 @@ impl Server {
             output.add_histogram(name, &[], histogram);
         }
 
-        for (name, value) in self.node.list_gauges() {
-            output.add_family(name, "gauge", "Published by a role");
-            output.add_sample(name, &[], value);
-        }
-
         let list_procedures = || {
             self.clients.procedures.iter().map(|procedure| {
                 (
@@ -325,6 +353,36 @@ impl Server {
         for (label, metrics) in list_procedures() {
             output.add_histogram("request_seconds", &[label], &metrics.durations);
         }
-        output.0.trim_end().to_owned()
+        output.add_role_gauges(self.node.list_gauges());
+        output.text.trim_end().to_owned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gauge_with_a_taken_or_invalid_name_becomes_a_label() {
+        for (name, expected) in [
+            ("sold_seats", "pavane_sold_seats 42"),
+            ("connections", r#"pavane_role_gauge{name="connections"} 42"#),
+            (
+                "turn_seconds_sum",
+                r#"pavane_role_gauge{name="turn_seconds_sum"} 42"#,
+            ),
+            ("role_gauge", r#"pavane_role_gauge{name="role_gauge"} 42"#),
+            (
+                "queue-length",
+                r#"pavane_role_gauge{name="queue-length"} 42"#,
+            ),
+            ("a\"\\\nb", r#"pavane_role_gauge{name="a\"\\\nb"} 42"#),
+        ] {
+            let mut output = Exposition::default();
+            output.add_family("connections", "gauge", "Help");
+            output.add_family("turn_seconds", "histogram", "Help");
+            output.add_role_gauges([(name, 42)].into());
+            assert_eq!(output.text.lines().last(), Some(expected));
+        }
     }
 }

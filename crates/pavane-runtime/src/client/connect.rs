@@ -1,13 +1,13 @@
 //! Opening client connections.
 
 use std::io;
-use std::net::ToSocketAddrs;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::dial::{connect_socket, connect_socket_blocking};
 use super::{Channel, ClientError, codec};
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest};
 use crate::tls::{self, Identity};
@@ -82,7 +82,7 @@ impl ClientConfig {
 
     /// Connects, and completes the TLS handshake.
     pub(crate) async fn open_transport(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let socket = tokio::net::TcpStream::connect(address).await?;
+        let socket = connect_socket(address).await?;
         socket.set_nodelay(true)?;
         // The socket's buffer would otherwise hide the progress of a large request.
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(super::driver::WRITE_BYTES as u32)?;
@@ -129,14 +129,7 @@ impl ClientConfig {
     /// handshake. The result is non-blocking, for a `mio` event loop that uses [`codec`].
     pub fn connect_channel(&self, address: &str) -> Result<Channel, ClientError> {
         let open_channel = || {
-            let mut result = Err(io::Error::other("the host has no address"));
-            for resolved in address.to_socket_addrs()? {
-                result = result.or_else(|_| {
-                    std::net::TcpStream::connect_timeout(&resolved, self.connect_timeout)
-                });
-            }
-            let socket = result?;
-            socket.set_nonblocking(true)?;
+            let socket = connect_socket_blocking(address, self.connect_timeout)?;
             let session = self
                 .tls
                 .as_ref()

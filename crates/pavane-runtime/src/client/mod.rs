@@ -15,6 +15,7 @@
 
 pub mod codec;
 mod connect;
+mod dial;
 mod driver;
 
 use std::io;

@@ -17,6 +17,7 @@ import math
 import os
 import queue
 import random
+import re
 import selectors
 import socket
 import ssl
@@ -437,8 +438,19 @@ def _format_request(gateway: _Gateway, name: str, body: bytes, cluster_id: str |
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
 
+def _parse_address(text: str) -> str:
+    match = re.fullmatch(r"(?:[\w.-]+|\[[\w:.%]+\]):(\d{1,5})", text.strip(), re.ASCII)
+    if not match or not 0 < int(match[1]) < 2**16:
+        raise ValueError(f"the address {text!r} is not of the form HOST:PORT")
+    return match[0]
+
+
 def _load_tls_context(directory: Path) -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=directory / "ca.pem")
+    # As for the nodes, each certificate of that file is a trust anchor, even an intermediate one.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    # Python 3.13 would require extensions that the nodes do not, such as an authority's key usage.
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT
     context.load_cert_chain(directory / "client.pem", directory / "client.key")
     return context
 
@@ -554,6 +566,8 @@ class _TlsConnection(HTTPConnection):
     def _connect_socket(self) -> None:
         resolve_host = partial(socket.getaddrinfo, self.host, self.port, type=socket.SOCK_STREAM)
         entries = _LOOKUP_GUARD.run_operation(resolve_host)
+        # A node whose host is a name listens on IPv4.
+        entries = sorted(entries, key=lambda entry: entry[0] != socket.AF_INET)
         for index, (family, *_, address) in enumerate(entries):
             try:
                 self.sock = socket.socket(family)
@@ -622,7 +636,9 @@ class MetastoreClient:
         """
         if not addresses:
             raise ValueError("`addresses` must name at least one gateway")
-        self._addresses = list(addresses)
+        if isinstance(addresses, str):
+            raise TypeError(f"`addresses` must be a sequence of addresses, such as [{addresses!r}]")
+        self._addresses = [_parse_address(address) for address in addresses]
         self._cluster_id = cluster_id
         self._tls_context = tls_context
         # The source of `_tls_context`, which cannot be pickled.

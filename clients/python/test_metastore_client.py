@@ -37,6 +37,32 @@ PROTOCOL_DIRECTORY = Path(__file__).resolve().parents[2] / "protocols" / "metast
 TIMEOUT_SECONDS = 120
 
 
+class ConfigurationTest(unittest.TestCase):
+    def test_malformed_addresses_are_refused(self) -> None:
+        for address in ("db1", "http://db1:7000", "a:1,b:2", "db1:70000"):
+            self.assertRaisesRegex(ValueError, "HOST:PORT", MetastoreClient, [address])
+        self.assertRaises(TypeError, MetastoreClient, "db1:7000")
+        self.assertEqual(MetastoreClient([" [::1]:7000"])._addresses, ["[::1]:7000"])
+
+    def test_intermediate_authority_is_a_trust_anchor(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        for name, issuer in (("root", None), ("ca", "root"), ("client", "ca")):
+            command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+            command += f" -subj /CN={name} -keyout {name}.key -out {name}.pem"
+            command += f" -CA {issuer}.pem -CAkey {issuer}.key" if issuer else ""
+            subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
+        server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        server_context.load_cert_chain(directory / "client.pem", directory / "client.key")
+        requests, responses = ssl.MemoryBIO(), ssl.MemoryBIO()
+        server = server_context.wrap_bio(requests, responses, server_side=True)
+        client_context = metastore_client._load_tls_context(directory)
+        client = client_context.wrap_bio(responses, requests, server_hostname="client")
+        self.assertRaises(ssl.SSLWantReadError, client.do_handshake)
+        self.assertRaises(ssl.SSLWantReadError, server.do_handshake)
+        client.do_handshake()
+        self.assertIsNotNone(client.getpeercert())
+
+
 class ForkTest(unittest.TestCase):
     def start_handshake(self) -> socket.socket:
         """Return the server's end of a connection on which an attempt runs in the background."""

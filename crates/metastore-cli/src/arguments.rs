@@ -42,6 +42,7 @@ pub struct ConnectionArguments {
         global = true,
         value_name = "HOST:PORT",
         value_delimiter = ',',
+        value_parser = pavane::runtime::config::parse_address,
         env = "METASTORE_ENDPOINTS"
     )]
     pub endpoints: Vec<String>,

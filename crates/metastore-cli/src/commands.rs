@@ -122,15 +122,6 @@ fn find_gateways(arguments: &ConnectionArguments) -> Result<Gateways> {
     if !arguments.endpoints.is_empty() {
         gateways.addresses.clone_from(&arguments.endpoints);
     }
-    for address in &gateways.addresses {
-        let has_port = address
-            .rsplit_once(':')
-            .is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        ensure!(
-            has_port && !address.contains('/'),
-            "the endpoint {address:?} is not of the form HOST:PORT"
-        );
-    }
     if let Some(directory) = &arguments.tls_dir {
         gateways.config = gateways.config.with_tls_directory(directory)?;
     }

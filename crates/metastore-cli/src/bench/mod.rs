@@ -36,6 +36,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use metastore::describe_store;
+use pavane::runtime::config::parse_address;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
@@ -91,19 +92,19 @@ pub struct Options {
     pub process_count: NonZeroU32,
     /// The address at which process 0 listens. The processes share the preload, the leases and the
     /// log reader, and start together.
-    #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["serve_log", "log_source"])]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, conflicts_with_all = ["serve_log", "log_source"])]
     pub coordinator: Option<String>,
     /// Process 0 only follows the log and assigns the leases, and the others share the whole load.
     #[arg(long, requires = "coordinator")]
     pub dedicated_coordinator: bool,
     /// Listen here, and forward a digest of the log to the processes that name it as --log-source.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub serve_log: Option<String>,
     /// Take the log from the process with this --serve-log. Implies --reuse-keys and --without-leases.
-    #[arg(long, value_name = "HOST:PORT", conflicts_with = "serve_log")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, conflicts_with = "serve_log")]
     pub log_source: Option<String>,
     /// Follow the log at this gateway while it is healthy, and send it no load.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub log_endpoint: Option<String>,
     /// The count of load threads [default: from the rate and the connection count].
     #[arg(long)]

@@ -117,7 +117,7 @@ pub fn verify_deployment(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> 
 
 fn verify_port(cluster: &Cluster, node: &NodeEntry) -> Result<()> {
     let NodeEntry { name, address, .. } = node;
-    match TcpListener::bind(address) {
+    match pavane_runtime::config::get_listen_address(address).and_then(TcpListener::bind) {
         Ok(_) => Ok(()),
         Err(error) if error.kind() == io::ErrorKind::AddrInUse => bail!(
             "node `{name}` cannot listen on {address}: the port is in use. Stop the process that holds it (`ss -ltnp` names it), \

@@ -111,6 +111,19 @@ impl Channel {
         })
     }
 
+    /// Ends the TLS session, and returns whether a flush must follow. It does nothing while output is
+    /// queued, since the alert declares the stream complete.
+    pub(crate) fn queue_close_notify(&mut self) -> bool {
+        let is_complete = self.get_queued_bytes() == 0 && !self.has_detached_write();
+        match self.transport.lock_tls() {
+            Some(mut tls) if is_complete && !tls.is_handshaking() => {
+                tls.send_close_notify();
+                tls.wants_write()
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether [`Self::flush_output`] has anything to write. A read can cause TLS output.
     pub fn has_output(&self) -> bool {
         let has_bytes = self.output.len() > self.written_bytes || !self.unsent.is_empty();

@@ -9,6 +9,7 @@ mod former_address;
 mod legacy_directory;
 mod manifest;
 mod markers;
+mod names;
 mod pending_restore;
 mod placement;
 mod port_counter;
@@ -27,8 +28,9 @@ pub(crate) use empty_log::EmptyLogEvidence;
 pub use former_address::FormerAddress;
 pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
 pub use markers::{RestoreMarker, StorageMarker};
+pub(crate) use names::is_loopback_host;
+pub use names::{get_listen_address, parse_address, validate_name};
 pub use settings::{Settings, SettingsOverrides};
-pub(crate) use topology::is_loopback_host;
 pub use topology::{GroupSpec, MAX_NODE_COUNT, MachineSpec, ParameterValue, Topology};
 pub use validation::find_toml_line;
 

@@ -92,6 +92,10 @@ declare_settings! {
     /// answer as if it had never stored anything. Turn it on for a kind that the protocol's scenarios
     /// restart with `Disk::Empty` (journal/lost-history.md).
     allow_lost_disk: bool = false,
+    /// Whether a node without TLS accepts every local user, instead of its own and root. Off by default,
+    /// because they could read and write all data. Turn it on where all users of the network namespace
+    /// are trusted, as are the containers of one pod (journal/local-users.md).
+    allow_other_users: bool = false,
     /// Whether clients may cut the node off from its peers. Off by default, because any client
     /// could stop the cluster; turn it on for fault tests only (journal/transport.md).
     allow_fault_injection: bool = false,

@@ -8,7 +8,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
-use super::{ConfigError, SettingsOverrides};
+use super::names::{
+    Spellings, is_loopback_host, normalize_host, normalize_name, validate_host, validate_name,
+};
+use super::{ConfigError, SettingsOverrides, find_toml_line};
 
 /// The largest number of nodes in a topology.
 pub const MAX_NODE_COUNT: usize = 16_384;
@@ -147,14 +150,6 @@ impl MachineSpec {
     }
 }
 
-/// Decides without resolving `host`, so that every machine reaches the same answer.
-pub(crate) fn is_loopback_host(host: &str) -> bool {
-    host == "localhost"
-        || host
-            .parse::<std::net::IpAddr>()
-            .is_ok_and(|ip| ip.is_loopback())
-}
-
 impl Topology {
     /// Reads and validates the topology at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
@@ -166,18 +161,22 @@ impl Topology {
     /// Validates the topology in `text`. Errors name `path`.
     pub fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-        toml::from_str(text)
-            .map_err(|error| (error.span().unwrap_or_default(), error.message().to_owned()))
-            .and_then(|file| Self::validate_file(file, path))
-            .map_err(|(span, message)| ConfigError::InvalidLine {
-                path: path.to_owned(),
-                line: 1 + text
-                    .bytes()
-                    .take(span.start)
-                    .filter(|&byte| byte == b'\n')
-                    .count(),
-                message,
-            })
+        let create_error = |line, message| ConfigError::InvalidLine {
+            path: path.to_owned(),
+            line,
+            message,
+        };
+        let locate_mistake = |(span, message): Mistake| {
+            let newlines = text.bytes().take(span.start).filter(|&byte| byte == b'\n');
+            create_error(1 + newlines.count(), message)
+        };
+        let file: TopologyFile = toml::from_str(text).map_err(|error| {
+            locate_mistake((error.span().unwrap_or_default(), error.message().to_owned()))
+        })?;
+        validate_spellings(&file.machine).map_err(|(key_path, message)| {
+            create_error(find_toml_line(text, &key_path), message)
+        })?;
+        Self::validate_file(file, path).map_err(locate_mistake)
     }
 
     fn validate_file(file: TopologyFile, path: &Path) -> Result<Self, Mistake> {
@@ -269,6 +268,31 @@ fn validate_groups(
     Ok(())
 }
 
+/// The placement compares names, hosts and domains byte by byte, so each must have one spelling.
+/// Fails with the path of the first mistake, as for [`find_toml_line`], and its cause.
+fn validate_spellings(machines: &[Spanned<MachineSpec>]) -> Result<(), (String, String)> {
+    let [mut names, mut hosts, mut domains] = <[Spellings; 3]>::default();
+    for (index, machine) in machines.iter().map(Spanned::get_ref).enumerate() {
+        for (key, text, spellings) in [
+            ("name", machine.name.as_str(), &mut names),
+            ("host", machine.get_host(), &mut hosts),
+            ("domain", machine.get_domain(), &mut domains),
+        ] {
+            let normalized = match key {
+                "host" => validate_host(text).map(|()| normalize_host(text)),
+                _ => validate_name(text).map(|()| normalize_name(text)),
+            };
+            let result = normalized.and_then(|normalized| spellings.add_spelling(text, normalized));
+            result.map_err(|cause| {
+                let name = machine.name.escape_debug();
+                let message = format!("the {key} {text:?} of machine `{name}` {cause}");
+                (format!("machine.{index}.{key}"), message)
+            })?;
+        }
+    }
+    Ok(())
+}
+
 fn validate_machines(
     machines: &[Spanned<MachineSpec>],
     groups: &[Spanned<GroupSpec>],
@@ -316,6 +340,8 @@ fn flatten_parameter(
     let parsed = value.clone().try_into().map_err(|_| {
         format!("parameter `{name}` is {value}; expected a non-negative integer, a boolean or a duration such as \"250ms\"")
     })?;
-    output.insert(name, parsed);
-    Ok(())
+    match output.insert(name.clone(), parsed) {
+        Some(_) => Err(format!("parameter `{name}` is set twice")),
+        None => Ok(()),
+    }
 }

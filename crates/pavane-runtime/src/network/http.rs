@@ -186,6 +186,13 @@ impl SharedBuffers {
     }
 }
 
+/// Appends the only response to a client whose requests are not read.
+pub(crate) fn encode_forbidden_response(output: &mut Vec<u8>, message: &str) {
+    let body = serde_json::json!({ "kind": "invalid", "message": message }).to_string() + "\n";
+    let head = "HTTP/1.1 403 Forbidden\r\ncontent-type: application/json\r\nconnection: close";
+    output.extend(format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).bytes());
+}
+
 fn validate_headers(headers: &HeaderMap) -> Result<(), HttpError> {
     for (name, value) in headers {
         if name == header::ORIGIN {

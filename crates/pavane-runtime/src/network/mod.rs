@@ -3,6 +3,7 @@
 mod connections;
 mod forwarder;
 pub(crate) mod http;
+mod local_user;
 mod pacer;
 mod peers;
 mod relay_candidates;

@@ -377,6 +377,14 @@ impl Peers {
     ) -> io::Result<ConnectionId> {
         connections.reserve_descriptor();
         let stream = connections.listener.connect_stream(address)?;
+        // A hop of a tunnel does not pass `complete_connect`. On loopback it is usually connected by now.
+        if !matches!(protocol, Protocol::Connecting(_))
+            && let Some(verifier) = &connections.user_verifier
+            && let Err(error) = verifier.verify_stream(&stream, true)
+            && error.kind() == io::ErrorKind::PermissionDenied
+        {
+            return Err(error);
+        }
         let session = self.tls.as_ref().map(tls::create_client_session);
         let id = connections.add_connection(stream, session.transpose()?, protocol)?;
         connections.set_write_timeout(id, WRITE_TIMEOUT);
@@ -442,10 +450,10 @@ impl Peers {
         if self.abandoned_ids.contains(&id) {
             return connections.close_connection(id, None);
         }
-        let Some(channel) = connections.prepare_output(id) else {
+        let Some(connection) = connections.find_connection(id) else {
             return;
         };
-        let socket = SockRef::from(channel.get_socket());
+        let socket = SockRef::from(connection.channel.get_socket());
         if let Some(error) = socket
             .take_error()
             .unwrap_or_else(Some)
@@ -453,6 +461,13 @@ impl Peers {
         {
             return connections.close_connection(id, Some(error));
         }
+        // Another user can listen on the address of a node that is down.
+        if let Err(error) = connections.verify_user(id, true) {
+            return connections.close_connection(id, Some(error));
+        }
+        let Some(channel) = connections.prepare_output(id) else {
+            return;
+        };
         let pair = PeerPair {
             source: self.node_index as u32,
             destination: index as u32,

@@ -107,7 +107,7 @@ fn create_unix_address(_: SocketAddr) -> Option<UnixAddress> {
 
 /// The listening sockets of a node.
 pub(crate) struct Listener {
-    address: SocketAddr,
+    pub address: SocketAddr,
     tcp: TcpListener,
     unix: Option<UnixListener>,
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::Server;
 use crate::channel::ReadState;
-use crate::network::http::Session;
+use crate::network::http::{Session, encode_forbidden_response};
 use crate::network::{ConnectionId, Protocol};
 use crate::wire::{
     MAX_HANDSHAKE_BYTES, MAX_PAYLOAD_BYTES, PREAMBLE, Packet, PeerPair, WIRE_VERSION, WireError,
@@ -114,10 +114,13 @@ impl Server {
     /// Handles the complete packets or requests in `buffer`, and returns their length.
     fn handle_input(&mut self, id: ConnectionId, buffer: &mut Vec<u8>) -> io::Result<usize> {
         let mut offset = 0;
-        if self.get_protocol(id) == Some(Protocol::Undetermined) {
-            offset = self
-                .handle_handshake(id, buffer)
-                .unwrap_or_else(|reason| self.reject_connection(id, reason));
+        if self.get_protocol(id) == Some(Protocol::Undetermined) && !buffer.is_empty() {
+            offset = match self.connections.verify_user(id, false) {
+                Ok(()) => (self.handle_handshake(id, buffer))
+                    .unwrap_or_else(|reason| self.reject_connection(id, reason)),
+                Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+                Err(error) => self.send_rejection(id, error.to_string(), buffer[0] != PREAMBLE[0]),
+            };
         }
         offset += match self.get_protocol(id) {
             Some(Protocol::Peer(index)) => self
@@ -145,10 +148,17 @@ impl Server {
 
     /// Sends `reason` and ends the connection. Returns the number of consumed bytes, 0.
     fn reject_connection(&mut self, id: ConnectionId, reason: String) -> usize {
+        self.send_rejection(id, reason, false)
+    }
+
+    fn send_rejection(&mut self, id: ConnectionId, reason: String, is_http: bool) -> usize {
         self.metrics.rejected_connection_count += 1;
         self.log_warning(format_args!("rejected a connection: {reason}"));
         if let Some(channel) = self.connections.prepare_output(id) {
-            encode_packet(channel.get_output(), &Packet::Rejection(reason), &[]);
+            match is_http {
+                true => encode_forbidden_response(channel.get_output(), &reason),
+                false => encode_packet(channel.get_output(), &Packet::Rejection(reason), &[]),
+            }
         }
         self.connections.finish_connection(id, false);
         0

@@ -1,6 +1,5 @@
 //! Builds a server from the manifest and the node's stored data.
 
-use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,9 +10,10 @@ use super::deployment::{Deployment, create_membership};
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
 use crate::config::{
-    ClusterDirectory, ConfigError, DiskHistory, EmptyLogEvidence, Manifest, is_loopback_host,
+    ClusterDirectory, ConfigError, DiskHistory, EmptyLogEvidence, Manifest, get_listen_address,
+    is_loopback_host,
 };
-use crate::network::{Connections, Peers, Share, resolve_addresses};
+use crate::network::{Connections, Peers, Share};
 use crate::repair::Repair;
 use crate::storage::{Storage, recover_node};
 use crate::suspensions::SuspensionFile;
@@ -207,19 +207,4 @@ fn create_node_config(
         mode: Mode::Production,
         volatile_fields: Vec::new(),
     })
-}
-
-/// A machine's own name often resolves to a loopback or translated address on that machine, so a
-/// node whose host is a name listens on all interfaces. TLS is required in that case.
-fn get_listen_address(address: &str) -> std::io::Result<SocketAddr> {
-    let host = tls::get_host(address);
-    match address
-        .rsplit_once(':')
-        .and_then(|(_, port)| port.parse().ok())
-    {
-        Some(port) if !is_loopback_host(host) && address.parse::<SocketAddr>().is_err() => {
-            Ok((Ipv4Addr::UNSPECIFIED, port).into())
-        }
-        _ => Ok(resolve_addresses(address)?[0]),
-    }
 }

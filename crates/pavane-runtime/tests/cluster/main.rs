@@ -3,6 +3,7 @@
 //! This executable is also the node program: the tests start it with `--data-dir`.
 
 mod announcements;
+mod authentication;
 mod connections;
 mod drain;
 mod fixture;
@@ -46,6 +47,11 @@ fn main() {
     let trials = list_trials![
         announcements::{
             idle_node_repeats_a_lost_announcement_of_its_address,
+        },
+        authentication::{
+            other_local_user_is_refused_by_default,
+            other_user_on_the_address_of_a_stopped_node_receives_nothing,
+            tls_session_ends_with_close_notify,
         },
         connections::{
             http_follows_the_standard,

@@ -136,7 +136,10 @@ impl Connections {
         }
         let connection = &mut self.slots[id.key as usize];
         self.call_counts.writes += 1;
-        let result = connection.channel.flush_output();
+        let mut result = connection.channel.flush_output();
+        if connection.protocol == Protocol::Closing && connection.channel.queue_close_notify() {
+            result = result.and_then(|_| connection.channel.flush_output());
+        }
         self.record_output(id, true);
         let connection = &mut self.slots[id.key as usize];
         match result {

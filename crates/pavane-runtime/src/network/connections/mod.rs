@@ -29,6 +29,7 @@ use self::limits::{Limits, Usage};
 use self::writer::Writer;
 use super::Waker;
 use super::http::Session;
+use super::local_user::UserVerifier;
 use super::pacer::{Pacer, Share};
 use super::schedule::Schedules;
 use super::stream::{Listener, Stream};
@@ -123,6 +124,8 @@ pub(crate) struct Connections {
     waker: Waker,
     pub listener: Listener,
     pub tls: Option<Arc<rustls::ServerConfig>>,
+    /// Absent if certificates authenticate the connections, or every user is allowed.
+    pub(super) user_verifier: Option<UserVerifier>,
     pub limits: Limits,
     accept_time: Option<Duration>,
     slots: Slab<Connection>,
@@ -182,6 +185,9 @@ impl Connections {
             is_poll_skipped: false,
             writer: Writer::new(settings.writer_thread_load_percent, waker.clone()),
             waker,
+            user_verifier: (tls.is_none() && !settings.allow_other_users)
+                .then(|| UserVerifier::new(listener.address))
+                .transpose()?,
             listener,
             tls,
             limits: Limits::new(settings),
@@ -224,6 +230,16 @@ impl Connections {
 
     pub fn find_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
         find_slot(&mut self.slots, id)
+    }
+
+    /// Verifies the user at the other side of `id`, as [`UserVerifier::verify_stream`] does.
+    pub fn verify_user(&mut self, id: ConnectionId, is_outgoing: bool) -> io::Result<()> {
+        match (&self.user_verifier, find_slot(&mut self.slots, id)) {
+            (Some(verifier), Some(connection)) => {
+                verifier.verify_stream(connection.channel.get_socket(), is_outgoing)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the channel of `id` for appending output, and schedules its flush.
@@ -367,7 +383,10 @@ impl Connections {
 
     pub fn close_connection(&mut self, id: ConnectionId, error: Option<io::Error>) {
         if self.find_connection(id).is_some() {
-            let connection = self.slots.remove(id.key as usize);
+            let mut connection = self.slots.remove(id.key as usize);
+            if connection.channel.queue_close_notify() {
+                _ = connection.channel.flush_output();
+            }
             self.limits.release_usage(&connection.usage);
             if connection.channel.has_detached_write() {
                 // The socket stays open until that write returns, and its token is reused before.

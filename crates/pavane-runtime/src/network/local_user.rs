@@ -1,0 +1,256 @@
+//! Authenticates connections without TLS, which are on loopback, by the user who owns their other socket.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::OwnedFd;
+
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
+
+use super::stream::Stream;
+
+/// A TCP socket in the kernel's table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct SocketEntry {
+    user_id: u32,
+    /// False before `accept` and after `close`. The kernel may then report user 0.
+    has_process: bool,
+}
+
+/// A way to read the kernel's table of TCP sockets.
+enum SocketTable {
+    /// sock_diag(7), which takes one hash lookup.
+    Netlink(OwnedFd),
+    /// `/proc/net/tcp`, which takes a scan. It serves where netlink is missing or forbidden.
+    Procfs,
+}
+
+/// Returns the remote address of a socket that listens on `local`.
+fn get_wildcard_address(local: SocketAddr) -> SocketAddr {
+    match local {
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+    }
+}
+
+fn get_octets(ip: IpAddr) -> Vec<u8> {
+    match ip {
+        IpAddr::V4(ip) => ip.octets().into(),
+        IpAddr::V6(ip) => ip.octets().into(),
+    }
+}
+
+fn query_netlink(
+    socket: &OwnedFd,
+    local: SocketAddr,
+    remote: SocketAddr,
+) -> io::Result<Option<SocketEntry>> {
+    const SOCK_DIAG_BY_FAMILY: u16 = 20;
+    const NLM_F_REQUEST: u16 = 1;
+    const IPPROTO_TCP: u8 = 6;
+    const LOOPBACK_INTERFACE_INDEX: u32 = 1;
+    const REQUEST_BYTES: u32 = 72;
+
+    let family = match local {
+        SocketAddr::V4(_) => AddressFamily::INET,
+        SocketAddr::V6(_) => AddressFamily::INET6,
+    };
+    // An `nlmsghdr` and an `inet_diag_req_v2`, for all states and any cookie.
+    let mut request = [0; REQUEST_BYTES as usize];
+    let fields: [(usize, &[u8]); 11] = [
+        (0, &REQUEST_BYTES.to_ne_bytes()),
+        (4, &SOCK_DIAG_BY_FAMILY.to_ne_bytes()),
+        (6, &NLM_F_REQUEST.to_ne_bytes()),
+        (16, &[family.as_raw() as u8, IPPROTO_TCP]),
+        (20, &[u8::MAX; 4]),
+        (24, &local.port().to_be_bytes()),
+        (26, &remote.port().to_be_bytes()),
+        (28, &get_octets(local.ip())),
+        (44, &get_octets(remote.ip())),
+        (60, &LOOPBACK_INTERFACE_INDEX.to_ne_bytes()),
+        (64, &[u8::MAX; 8]),
+    ];
+    for (offset, bytes) in fields {
+        request[offset..][..bytes.len()].copy_from_slice(bytes);
+    }
+    // The kernel queues its one response during this call.
+    rustix::net::send(socket, &request, SendFlags::empty())?;
+    // An `nlmsghdr`, and an `inet_diag_msg` or a negated error number.
+    let mut response = [0; 88];
+    rustix::net::recv(socket, &mut response, RecvFlags::DONTWAIT)?;
+    let read_word = |offset: usize| u32::from_ne_bytes(response.as_chunks().0[offset / 4]);
+    if response[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
+        let error = io::Error::from_raw_os_error(read_word(16).wrapping_neg() as i32);
+        return match Errno::from_io_error(&error) {
+            Some(Errno::NOENT) => Ok(None),
+            _ => Err(error),
+        };
+    }
+    // Without such a connection the kernel describes a listener on `local`, whose remote port is 0.
+    Ok((response[24..28] == request[24..28]).then(|| SocketEntry {
+        user_id: read_word(80),
+        has_process: read_word(84) != 0,
+    }))
+}
+
+fn scan_procfs(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<SocketEntry>> {
+    for (path, is_ipv6) in [("/proc/net/tcp", false), ("/proc/net/tcp6", true)] {
+        let expected = [local, remote].map(|address| {
+            let octets = get_octets(match address.ip() {
+                IpAddr::V4(ip) if is_ipv6 => ip.to_ipv6_mapped().into(),
+                ip => ip,
+            });
+            let words = octets.as_chunks().0.iter();
+            let words = words.map(|word| format!("{:08X}", u32::from_ne_bytes(*word)));
+            format!("{}:{:04X}", String::from_iter(words), address.port())
+        });
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            result => result?,
+        };
+        for line in BufReader::new(file).lines() {
+            if let [_, local, remote, _, _, _, _, user_id, _, inode, ..] =
+                Vec::from_iter(line?.split_whitespace())[..]
+                && expected == [local, remote]
+            {
+                return Ok(Some(SocketEntry {
+                    user_id: user_id.parse().map_err(io::Error::other)?,
+                    has_process: inode != "0",
+                }));
+            }
+        }
+    }
+    Ok(None)
+}
+
+impl SocketTable {
+    fn open_netlink() -> io::Result<Self> {
+        Ok(Self::Netlink(rustix::net::socket_with(
+            AddressFamily::NETLINK,
+            SocketType::DGRAM,
+            SocketFlags::CLOEXEC,
+            Some(netlink::SOCK_DIAG),
+        )?))
+    }
+
+    fn find_socket(
+        &self,
+        local: SocketAddr,
+        remote: SocketAddr,
+    ) -> io::Result<Option<SocketEntry>> {
+        match self {
+            Self::Netlink(socket) => query_netlink(socket, local, remote),
+            Self::Procfs => scan_procfs(local, remote),
+        }
+    }
+
+    fn find_listener(&self, address: SocketAddr) -> io::Result<Option<SocketEntry>> {
+        self.find_socket(address, get_wildcard_address(address))
+    }
+
+    /// Returns the owner of the other socket of `stream`. Fails if that socket is closed.
+    fn get_remote_user_id(&self, stream: &Stream, is_outgoing: bool) -> io::Result<u32> {
+        let Stream::Tcp(stream) = stream else {
+            return Ok(rustix::net::sockopt::socket_peercred(stream)?.uid.as_raw());
+        };
+        let remote = stream.peer_addr()?;
+        let entry = match self.find_socket(remote, stream.local_addr()?)? {
+            Some(entry) if entry.has_process => Some(entry),
+            // The other side has yet to accept the connection.
+            _ if is_outgoing => self.find_listener(remote)?,
+            _ => None,
+        };
+        // After a reset, the entry could be that of a later connection with the same addresses.
+        stream.peer_addr()?;
+        Ok(entry.ok_or(ErrorKind::NotConnected)?.user_id)
+    }
+}
+
+/// Accepts the connections of the node's user and of root, who can both read its files.
+pub(crate) struct UserVerifier {
+    user_id: u32,
+    table: SocketTable,
+}
+
+impl UserVerifier {
+    /// Creates the verifier of a node that listens on `listen_address`.
+    pub fn new(listen_address: SocketAddr) -> io::Result<Self> {
+        let table = match SocketTable::open_netlink() {
+            Ok(table) if matches!(table.find_listener(listen_address), Ok(Some(_))) => table,
+            _ if File::open("/proc/net/tcp").is_ok() => SocketTable::Procfs,
+            _ => {
+                return Err(io::Error::other(
+                    "neither netlink nor /proc/net/tcp identifies the users of local connections; set `tls = true` in the topology",
+                ));
+            }
+        };
+        let user_id = rustix::process::geteuid().as_raw();
+        Ok(Self { user_id, table })
+    }
+
+    /// Fails with [`ErrorKind::PermissionDenied`] if another user owns the other socket of `stream`, and
+    /// with another kind if its owner is unknown.
+    pub fn verify_stream(&self, stream: &Stream, is_outgoing: bool) -> io::Result<()> {
+        match self.table.get_remote_user_id(stream, is_outgoing)? {
+            user_id if user_id == self.user_id || user_id == 0 => Ok(()),
+            user_id => Err(io::Error::new(
+                ErrorKind::PermissionDenied,
+                format!(
+                    "the cluster belongs to user {}, and refuses user {user_id}; to share it, set `tls = true` in the topology and issue client certificates",
+                    self.user_id
+                ),
+            )),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Shutdown, TcpListener, TcpStream};
+
+    use super::*;
+
+    fn wrap_stream(stream: TcpStream) -> Stream {
+        Stream::Tcp(mio::net::TcpStream::from_std(stream))
+    }
+
+    #[test]
+    fn owner_is_known_while_a_process_holds_the_socket() {
+        let expected = rustix::process::geteuid().as_raw();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        for table in [
+            UserVerifier::new(address).unwrap().table,
+            SocketTable::Procfs,
+        ] {
+            let client = wrap_stream(TcpStream::connect(address).unwrap());
+            assert_eq!(table.get_remote_user_id(&client, true).unwrap(), expected);
+            let server = wrap_stream(listener.accept().unwrap().0);
+            assert_eq!(table.get_remote_user_id(&client, true).unwrap(), expected);
+            (socket2::SockRef::from(&client).shutdown(Shutdown::Write)).unwrap();
+            assert_eq!(table.get_remote_user_id(&server, false).unwrap(), expected);
+
+            // The kernel attributes a closed socket to root.
+            drop(client);
+            let error = table.get_remote_user_id(&server, false).unwrap_err();
+            assert_eq!(error.kind(), ErrorKind::NotConnected);
+        }
+    }
+
+    #[test]
+    fn socket_of_another_user_is_refused() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut verifier = UserVerifier::new(address).unwrap();
+        let client = TcpStream::connect(address).unwrap();
+        let server = wrap_stream(listener.accept().unwrap().0);
+        verifier.verify_stream(&server, false).unwrap();
+        match verifier.user_id {
+            0 => std::os::unix::fs::fchown(&client, Some(1), None).unwrap(),
+            _ => verifier.user_id += 1,
+        }
+        let error = verifier.verify_stream(&server, false).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::PermissionDenied);
+    }
+}

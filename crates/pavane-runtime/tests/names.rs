@@ -1,0 +1,123 @@
+//! The names, hosts and addresses that users type.
+
+use std::path::Path;
+
+use pavane_runtime::config::{Topology, parse_address};
+
+/// Parses two machines that have `values` for `key`. That of the second is on line 7.
+fn parse_machines(key: &str, values: [&str; 2]) -> Result<(), String> {
+    let mut text = "group = [{ kind = 'a' }]\n".to_owned();
+    for (index, value) in values.iter().enumerate() {
+        text += &format!("[[machine]]\n{key} = '{value}'\n");
+        for other_key in ["name", "host", "domain"]
+            .iter()
+            .filter(|other| **other != key)
+        {
+            text += &format!("{other_key} = 'other{index}'\n");
+        }
+    }
+    let result = Topology::parse(&text, Path::new("t.toml"));
+    result.map(drop).map_err(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_refused(key: &str, values: [&str; 2], expected: &str) {
+    let error = parse_machines(key, values).unwrap_err();
+    let prefix = format!("t.toml:7: the {key} {:?}", values[1]);
+    assert!(
+        error.starts_with(&prefix) && error.contains(expected),
+        "{error}"
+    );
+}
+
+#[test]
+fn second_spelling_of_a_name_or_domain_is_refused() {
+    for key in ["name", "domain"] {
+        for (value, expected) in [
+            ("zone-a1 ", "ends with a space"),
+            ("", "is empty"),
+            ("zone-a1\u{200b}", "U+200B"),
+            ("zone-a1\u{a0}", "U+00A0"),
+            ("zone\u{2013}a1", "U+2013"),
+            ("Zone-A1", "another spelling of \"zone-a1\""),
+            ("zone_a1", "another spelling"),
+            ("zone a-01", "another spelling"),
+        ] {
+            assert_refused(key, ["zone-a1", value], expected);
+        }
+        for values in [
+            ["rack-1-11", "rack-11-1"],
+            ["m0", "m"],
+            ["m1", "m10"],
+            ["Zürich 1", "東京"],
+        ] {
+            parse_machines(key, values).unwrap();
+        }
+    }
+}
+
+#[test]
+fn malformed_host_and_second_spelling_of_a_host_are_refused() {
+    for host in [
+        "db1.test:7000",
+        "https://db1.test",
+        "db1.test ",
+        "db1,db2",
+        "root@db1",
+        "db1..test",
+        "10.0.0.1/24",
+        "10.0.0.256",
+        "10.0.0.010",
+        "10.0.1",
+        "[fd00::1]",
+        "",
+    ] {
+        assert_refused("host", ["db0", host], "neither an IP address nor");
+    }
+    for host in ["0.0.0.0", "::", "224.0.0.1"] {
+        assert_refused("host", ["db0", host], "not the address of one machine");
+    }
+    assert_refused("host", ["db0", "LocalHost"], "written as \"localhost\"");
+    for hosts in [
+        ["db1", "DB1"],
+        ["db1.test", "db1.test."],
+        ["fd00::1", "fd00:0::1"],
+    ] {
+        assert_refused("host", hosts, "another spelling");
+    }
+    for host in ["DB_1.test.", "10.0.0.1", "fd00::1"] {
+        parse_machines("host", ["db0", host]).unwrap();
+    }
+}
+
+#[test]
+fn parameter_with_two_values_is_refused() {
+    let text = "group = [{ kind = 'a' }]\n[parameters]\nRole.field = 1\n'Role.field' = 2\n";
+    let error = Topology::parse(text, Path::new("t.toml")).unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "t.toml:4: parameter `Role.field` is set twice"
+    );
+}
+
+#[test]
+fn address_is_a_host_and_a_port() {
+    for text in ["db1:7000", " 10.0.0.1:7000\r", "[fd00::1]:7000"] {
+        assert_eq!(parse_address(text).unwrap(), text.trim());
+    }
+    for text in [
+        "",
+        "db1",
+        ":7000",
+        "db1:0",
+        "a:1 b:2",
+        "a:1;b:2",
+        "fd00::1",
+        "http://db1:7000",
+    ] {
+        assert!(
+            parse_address(text).unwrap_err().contains("HOST:PORT"),
+            "{text}"
+        );
+    }
+}

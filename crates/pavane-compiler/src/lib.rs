@@ -25,7 +25,7 @@ mod program;
 mod project;
 mod source_text;
 
-pub use emit::{deny_unknown_fields, derive_schema};
+pub use emit::{deny_unknown_fields, derive_schema, has_encoded_type};
 pub use program::MAX_PART_COUNT;
 pub use project::MAX_PROJECTION_STEP_COUNT;
 

@@ -11,6 +11,7 @@ mod activity;
 mod address;
 mod backup;
 mod boot_nonce;
+mod byte_string;
 mod codec;
 mod context;
 mod durable;
@@ -50,6 +51,7 @@ pub use activity::{Activity, ActivityKind};
 pub use address::{FrameId, GroupName, Name, PartId, RoleId};
 pub use backup::BackupProcedure;
 pub use boot_nonce::BootNonce;
+pub use byte_string::ByteString;
 pub use codec::{
     Codec, Data, MissingEncoding, Value, decode, encode, encode_into, read_slice, write_slice,
 };
@@ -89,8 +91,9 @@ pub use role::{
     RoleState,
 };
 pub use schema::{
-    DurableType, KeyProbe, KeyType, LegacyDifference, OpaqueKey, OpaqueType, RoleSchema, Schema,
-    SchemaHash, SchemaHasher, StorageConflict, StorageDescription, TypeProbe, convert_stored,
+    DurableSchema, DurableType, EncodeAs, KeyProbe, KeyType, LegacyDifference, MissingDecoder,
+    MissingKeyDecoder, RoleSchema, Schema, SchemaHash, SchemaHasher, StorageConflict,
+    StorageDescription, TypeProbe, convert_stored,
 };
 pub use settings::DEFAULT_MAILBOX_LIMIT;
 pub use signal::{Condition, Signal};

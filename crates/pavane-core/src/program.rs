@@ -333,17 +333,13 @@ impl PartInfo {
     }
 
     /// Lists the ids that the part accepts. Version 0.1.0 stored and sent [`Self::id`], 0.2.0 added
-    /// the schema, 0.3.0 the fingerprint, 0.4.0 the samples of types without a schema, and 0.5.0 further samples.
-    pub fn list_accepted_ids(&self) -> [PartId; 5] {
-        let [_, sampled_schema, schema] = self.procedure.schema.get_hashes();
-        let fingerprint = self.procedure.fingerprint;
-        [
-            self.get_wire_id(),
-            self.id.add_schema(sampled_schema ^ fingerprint),
-            self.id.add_schema(schema ^ fingerprint),
-            self.id.add_schema(schema),
-            self.id,
-        ]
+    /// the schema, and 0.3.0 the fingerprint. The others are those that `legacy_types` declares.
+    pub fn list_accepted_ids(&self) -> impl Iterator<Item = PartId> {
+        let (wire_id, schema) = (self.get_wire_id(), &self.procedure.schema);
+        let differences = schema.list_legacy_differences();
+        [wire_id, self.id.add_schema(schema.get()), self.id]
+            .into_iter()
+            .chain(differences.map(move |difference| wire_id.add_schema(difference)))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Requests that outlive their frames, so that one step can answer many of them.
 
-use crate::{BootNonce, Context, Data, Output, PartId, Refusal, Schema, SchemaHasher, encode_into};
+use crate::{BootNonce, Context, Data, Output, PartId, Refusal, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, fmt, io, marker::PhantomData};
@@ -108,12 +108,6 @@ pub(crate) fn list_responders(bytes: &[u8], origin: &[u8]) -> impl Iterator<Item
 impl<T> fmt::Debug for Responder<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "Responder({})", self.counter)
-    }
-}
-
-impl<T> Schema for Responder<T> {
-    fn describe_schema(hasher: &mut SchemaHasher) {
-        hasher.add_text("Responder");
     }
 }
 

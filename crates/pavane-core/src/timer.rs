@@ -3,24 +3,13 @@
 use crate::codec::{Data, decode, encode};
 use crate::{Context, RoleState, TimingReads, TimingSample};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, io, marker::PhantomData, panic::RefUnwindSafe, time::Duration};
 
 /// Keeps a timer from being `UnwindSafe`, which is required of each stored or sent type, since the
-/// encoding omits the deadlines. Rustc's error shows this name.
+/// encoding omits the deadlines. Rustc's error shows this name. The marker has no effect inside a
+/// `BTreeMap`, `Rc` or `Arc`, so a starting node also searches its schemas.
 trait OnlyInVolatileField: Send + Sync + Unpin + RefUnwindSafe {}
-
-thread_local! {
-    static HAS_DECODED_TIMER: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Returns the result of `run`, and whether it has decoded a timer. The marker has no effect inside a
-/// `BTreeMap`, `Rc` or `Arc`, so only the samples of a type show such a timer.
-pub(crate) fn detect_decoded_timer<T>(run: impl FnOnce() -> T) -> (T, bool) {
-    HAS_DECODED_TIMER.set(false);
-    (run(), HAS_DECODED_TIMER.get())
-}
 
 /// Evaluates the duration of an early timeout. Its statement evaluates it again, or lies on another path.
 #[doc(hidden)]
@@ -97,7 +86,6 @@ impl<K: BorshSerialize> BorshSerialize for Timers<K> {
 
 impl<K: BorshDeserialize + Ord + Clone> BorshDeserialize for Timers<K> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        HAS_DECODED_TIMER.set(true);
         let mut timers = Self::default();
         for _ in 0..u32::deserialize_reader(reader)? {
             timers.set_deadline(K::deserialize_reader(reader)?, Duration::ZERO);
@@ -132,7 +120,6 @@ fn evaluate_all_samples<T>(context: &mut Context, compute: impl Fn(&Context) -> 
 
 /// A single timer.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-#[borsh(init = note_decoding)]
 pub struct Timer {
     is_set: bool,
     #[borsh(skip)]
@@ -142,10 +129,6 @@ pub struct Timer {
 }
 
 impl Timer {
-    fn note_decoding(&mut self) {
-        HAS_DECODED_TIMER.set(true);
-    }
-
     /// Arms the timer to expire after `duration`, replacing an earlier deadline.
     pub fn set(&mut self, duration: Duration, context: &Context) {
         *self = Self {

@@ -19,38 +19,50 @@ pub fn choreography(input: TokenStream) -> TokenStream {
 
 /// Derives what a field, variable or message needs: `Clone`, `Debug`, `PartialEq`, `Eq`, `Schema` and
 /// the traits of Borsh. `#[pavane::data(json)]` adds those of serde, for requests and their results,
-/// with which the type refuses unknown fields.
+/// with which the type refuses unknown fields. `#[pavane::data(volatile)]` omits `Schema`, for a type
+/// that is never stored or sent.
 ///
 /// The attributes `#[pavane(added)]`, `#[pavane(renamed_from = "NAME")]` and
-/// `#[pavane(migrate_from = OLD_TYPE)]` open stored data of an earlier definition. See `docs/library.md`.
+/// `#[pavane(migrate_from = OLD_TYPE)]` open stored data of an earlier definition.
+/// `#[pavane(encode_as = TYPE)]` encodes the type through another one. See `docs/library.md`.
 #[proc_macro_attribute]
 pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
     let arguments = proc_macro2::TokenStream::from(arguments);
     let mut item = proc_macro2::TokenStream::from(item);
     let (mut error, mut serde) = (None, None);
+    let mut schema = Some(quote!(::pavane::Schema));
     if arguments.to_string() == "json" {
         item = pavane_compiler::deny_unknown_fields(item);
         serde = Some(quote! {
             #[derive(::pavane::serde::Serialize, ::pavane::serde::Deserialize)]
             #[serde(crate = "::pavane::serde")]
         });
+    } else if arguments.to_string() == "volatile" {
+        schema = None;
     } else if let Some(argument) = arguments.into_iter().next() {
         error = Some(quote_spanned! {argument.span()=>
-            ::core::compile_error!("expected `#[pavane::data]` or `#[pavane::data(json)]`");
+            ::core::compile_error!("expected `#[pavane::data]`, `#[pavane::data(json)]` or `#[pavane::data(volatile)]`");
         });
     }
+    let borsh = (!pavane_compiler::has_encoded_type(item.clone())).then(|| {
+        quote! {
+            #[derive(::pavane::borsh::BorshSerialize, ::pavane::borsh::BorshDeserialize)]
+            #[borsh(crate = "::pavane::borsh")]
+        }
+    });
     quote! {
         #error
-        #[derive(Clone, Debug, PartialEq, Eq, ::pavane::borsh::BorshSerialize, ::pavane::borsh::BorshDeserialize, ::pavane::Schema)]
-        #[borsh(crate = "::pavane::borsh")]
+        #[derive(Clone, Debug, PartialEq, Eq, #schema)]
+        #borsh
         #serde
         #item
     }
     .into()
 }
 
-/// Derives `pavane::Schema`, for a type that derives the traits of Borsh without `#[pavane::data]`.
-#[proc_macro_derive(Schema, attributes(borsh, pavane))]
+/// Derives `pavane::Schema`, for a type that derives the traits of Borsh without `#[pavane::data]`,
+/// with `#[borsh(crate = "pavane::borsh")]`. With `#[pavane(encode_as = TYPE)]` it implements those traits too.
+#[proc_macro_derive(Schema, attributes(pavane))]
 pub fn derive_schema(item: TokenStream) -> TokenStream {
     pavane_compiler::derive_schema(item.into()).into()
 }

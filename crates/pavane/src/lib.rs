@@ -41,12 +41,12 @@
 pub use pavane_checker as checker;
 pub use pavane_core::Watermark;
 pub use pavane_core::{
-    BootNonce, Call, Cell, Changeable, Condition, Context, Data, Durable, Event, Gauge, Gauges,
-    Join, Joined, Logged, Max, Member, MemberMap, MemberSet, Min, NodeKind, Ordered, PHASE_COUNT,
-    Port, Recovery, RecoveryId, Refusal, RefusalKind, Replies, Responder, Role, Schema,
-    SchemaHasher, Sequence, Signal, SpillSequence, System, Table, Timer, Timers, borsh, bytes,
-    convert_stored, decode, encode, encode_into, prefetch_range, prefetch_value, read_slice, serde,
-    write_slice,
+    BootNonce, ByteString, Call, Cell, Changeable, Condition, Context, Data, Durable,
+    DurableSchema, EncodeAs, Event, Gauge, Gauges, Join, Joined, Logged, Max, Member, MemberMap,
+    MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Port, Recovery, RecoveryId, Refusal,
+    RefusalKind, Replies, Responder, Role, Schema, Sequence, Signal, SpillSequence, System, Table,
+    Timer, Timers, borsh, bytes, convert_stored, decode, encode, encode_into, prefetch_range,
+    prefetch_value, read_slice, serde, write_slice,
 };
 pub use pavane_macros::*;
 #[doc(inline)]
@@ -65,9 +65,9 @@ mod scenario_flag;
 pub mod prelude {
     pub use pavane_core::bytes::Bytes;
     pub use pavane_core::{
-        BootNonce, Cell, Changeable, Condition, Context, Durable, Join, Joined, Logged, Max,
-        Member, MemberMap, MemberSet, Min, Recovery, RecoveryId, Refusal, RefusalKind, Replies,
-        Responder, Sequence, Signal, SpillSequence, Table, Timer, Timers,
+        BootNonce, Cell, Changeable, Condition, Context, Durable, DurableSchema, EncodeAs, Join,
+        Joined, Logged, Max, Member, MemberMap, MemberSet, Min, Recovery, RecoveryId, Refusal,
+        RefusalKind, Replies, Responder, Sequence, Signal, SpillSequence, Table, Timer, Timers,
     };
     pub use pavane_macros::*;
     pub use std::time::Duration;

@@ -44,7 +44,7 @@ enum Stage {
 
 /// The progress of a pass.
 #[pavane::data]
-struct Cursor {
+pub struct Cursor {
     stage: Stage,
     /// The rest of the pass writes the queues below these ends, from the newest element.
     transaction_end: u64,
@@ -56,7 +56,7 @@ struct Cursor {
 
 /// The header of one element of a chunk. New variants go last: the tags are the stored format.
 #[pavane::data]
-enum Element {
+pub enum Element {
     /// Written by version 0.1.0, whose passes had no phases. An entry follows.
     LegacyEntry,
     /// Written by versions before 0.3.0. A chunk of their queue follows.

@@ -7,7 +7,6 @@ mod apply;
 mod archive;
 mod arena;
 mod attempt;
-mod byte_string;
 mod checkpoint;
 mod clients;
 mod compression;
@@ -31,12 +30,12 @@ mod types;
 
 pub use archive::{Archive, ArchiveLimits, ArchiveReader, ArchiveWriter, EarlyBlock, LogState};
 pub use attempt::{Action, Attempt, Header, Part};
-pub use byte_string::ByteString;
 pub use content_hash::combine_hashes;
 pub use entry::Entry;
 pub use history::History;
 pub use outcomes::RequestStatus;
 pub use parts::LegacyPart;
+pub use pavane::ByteString;
 pub use record::Payload;
 pub use retries::RetryLimits;
 pub use types::{
@@ -266,10 +265,8 @@ impl Store {
 }
 
 /// Changes and chunks begin with a tag, and the store reads those of every earlier version.
-impl pavane::Schema for Store {
-    fn describe_schema(hasher: &mut pavane::SchemaHasher) {
-        hasher.add_text("Store, version 1");
-    }
+impl pavane::DurableSchema for Store {
+    type Records = (Record, checkpoint::Element, checkpoint::Cursor);
 }
 
 impl Durable for Store {

@@ -4,9 +4,8 @@
 //! would stall its other requests for milliseconds with each page (journal/gateway-turns.md).
 
 use crate::LogResponse;
-use pavane::borsh::{BorshDeserialize, BorshSerialize};
 use pavane::serde::{Deserialize, Serialize};
-use pavane::{Context, Responder, Schema, SchemaHasher, encode, encode_into};
+use pavane::{Context, EncodeAs, Responder, Schema, encode, encode_into};
 use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::{Deref, Range};
@@ -249,14 +248,18 @@ fn join_fragments<'a>(
 
 /// Consecutive entries of the global log. It dereferences to a slice of them, and is encoded like a
 /// `Vec<LogEntry>`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[borsh(crate = "pavane::borsh")]
+#[derive(Clone, Debug, PartialEq, Eq, Schema, Serialize, Deserialize)]
+#[pavane(encode_as = Vec<LogEntry>)]
 #[serde(crate = "pavane::serde")]
 pub struct LogEntries(Vec<LogEntry>);
 
-impl Schema for LogEntries {
-    fn describe_schema(hasher: &mut SchemaHasher) {
-        Vec::<LogEntry>::describe_schema(hasher);
+impl EncodeAs<Vec<LogEntry>> for LogEntries {
+    fn to_encoded(&self) -> impl std::borrow::Borrow<Vec<LogEntry>> {
+        &self.0
+    }
+
+    fn from_encoded(entries: Vec<LogEntry>) -> std::io::Result<Self> {
+        Ok(Self(entries))
     }
 }
 

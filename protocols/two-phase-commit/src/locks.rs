@@ -150,7 +150,7 @@ impl Default for Waiter {
 }
 
 /// The locks of a shard. They are rebuilt from the prepared transactions at each start.
-#[pavane::data]
+#[pavane::data(volatile)]
 #[derive(Default)]
 pub struct Locks {
     /// Each held lock, with `next_mark` at the prepare of its holder.

@@ -49,7 +49,7 @@ impl Selection<'_> {
 }
 
 /// A volatile queue, in the order of application. A new leader starts with an empty one.
-#[pavane::data]
+#[pavane::data(volatile)]
 #[derive(Default)]
 pub struct UndoQueue {
     elements: VecDeque<Element>,

@@ -91,7 +91,9 @@ impl Visit<'_> for Types {
         let get_name = |path: &syn::Path| Some(path.segments.last()?.ident.to_string());
         let implementers = match get_name(trait_path).as_deref() {
             Some("Debug") => &mut self.debug_implementers,
-            Some("BorshSerialize" | "BorshDeserialize") => &mut self.codec_implementers,
+            Some("BorshSerialize" | "BorshDeserialize" | "EncodeAs") => {
+                &mut self.codec_implementers
+            }
             _ => return,
         };
         implementers.extend(get_name(&implementer.path));
@@ -173,6 +175,7 @@ mod tests {
                 "#[cfg(test)] mod tests { impl BorshSerialize for Inner {} }",
                 true,
             ),
+            ("impl EncodeAs<u8> for Inner {}", false),
             ("impl borsh::BorshSerialize for Inner {}", false),
             (
                 "const _: () = { impl BorshDeserialize for Inner {} };",

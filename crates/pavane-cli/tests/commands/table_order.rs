@@ -103,6 +103,8 @@ fn the_order_is_rejected_inside_a_crate_that_is_not_local() {
         "[dependencies]\nid-set.git = 'file:///id-set'",
     );
     let source = SOURCE.replace("type Ids =", "use id_set::Ids; //");
+    // The type has no schema, so no frame can hold it.
+    let source = source.replace("yield server;", "");
     assert_verdicts(
         &project,
         &source,

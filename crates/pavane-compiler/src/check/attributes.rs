@@ -12,7 +12,7 @@ pub(crate) fn check_attributes(choreography: &Choreography, diagnostics: &mut Di
         let is_request = matches!(procedure.trigger, Trigger::Request);
         for attribute in &procedure.attributes {
             let is_used = match format_tokens(attribute.path()).as_str() {
-                "doc" | "allow" | "warn" | "deny" => true,
+                "doc" | "allow" | "warn" | "deny" | "pavane" => true,
                 "await_labels" | "never_shed" | "resume_legacy_frames" => {
                     matches!(attribute.meta, Meta::Path(_))
                 }

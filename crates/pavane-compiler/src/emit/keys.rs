@@ -89,7 +89,7 @@ impl PartEmitter<'_> {
             },
             body: code! {
                 #[allow(unused_imports)]
-                use pavane_core::OpaqueKey as _;
+                use pavane_core::MissingKeyDecoder as _;
                 #declarations
                 if let ::core::option::Option::Some((frame, #context, wake)) = step_arguments { #steps }
                 #(#descriptions)*

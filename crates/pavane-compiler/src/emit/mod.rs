@@ -32,8 +32,8 @@ mod step;
 mod type_check;
 
 pub use json::deny_unknown_fields;
-pub use schema::derive_schema;
 pub(crate) use schema::find_previous_name;
+pub use schema::{derive_schema, has_encoded_type};
 
 use crate::ast::Choreography;
 use crate::check::Roles;

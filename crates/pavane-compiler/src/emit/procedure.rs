@@ -2,7 +2,7 @@
 
 use super::naming::{ItemNames, PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
 use super::outside_code::OutsideCodeEmitter;
-use super::schema::{emit_result_schema_hash, emit_schema_hash};
+use super::schema::{emit_result_schema_hash, emit_schema_hash, reject_custom_encoding};
 use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
@@ -96,11 +96,15 @@ fn emit_request_module(
 ) -> TokenStream {
     let (name, name_text) = (&source.name, source.name.unraw().to_string());
     let parameters = &source.participants[0].parameters;
+    let get_checked_type = |parameter: &ast::Parameter| {
+        let ty = parameter.variable.ty.as_ref()?;
+        Some(match has_derived_encoding(parameter) {
+            true => type_checks.wrap_type(ty),
+            false => ty.clone(),
+        })
+    };
     let fields = parameters.iter().map(|parameter| {
-        let (name, mut ty) = (&parameter.variable.name, parameter.variable.ty.clone());
-        if has_derived_encoding(parameter) {
-            ty = ty.map(|ty| type_checks.wrap_type(&ty));
-        }
+        let (name, ty) = (&parameter.variable.name, get_checked_type(parameter));
         let ty = emit_in_child_module(&ty, "Request");
         let attributes = emit_documented(
             &parameter.attributes,
@@ -125,11 +129,19 @@ fn emit_request_module(
         format_tokens(&result)
     );
     let fingerprint = xxhash_rust::xxh3::xxh3_64(signature.as_bytes());
-    let schema = emit_schema_hash(types.chain(&source.result));
+    let checked_types = (parameters.iter().filter_map(get_checked_type))
+        .chain(source.result.iter().map(|ty| type_checks.wrap_type(ty)));
+    let schema = emit_schema_hash(types.chain(&source.result).zip(checked_types), &[]);
+    let errors = parameters.iter().filter_map(|parameter| {
+        let error =
+            reject_custom_encoding(&parameter.attributes, &parameter.variable.name).err()?;
+        Some(error.into_compile_error())
+    });
     let result =
         (source.result.as_ref()).map_or(result, |ty| type_checks.wrap_type(ty).into_token_stream());
     let request_text = format!("The parameters of `{name}`.");
     code! {@name =>
+        #(#errors)*
         #documentation
         pub mod #name {
             #[allow(unused_imports)]
@@ -219,11 +231,12 @@ impl<'a> ProcedureEmitter<'a> {
         item_names: &mut ItemNames,
         is_broadcast: bool,
     ) -> Self {
-        // The schema covers the user's spelling of each type.
-        let schema = emit_schema_hash(list_encoded_types(projection));
         let header = &projection.procedure.header;
+        let types = list_encoded_types(projection).map(|ty| (ty, type_checks.wrap_type(ty)));
+        let schema = emit_schema_hash(types, &header.attributes);
         let is_callable = matches!(header.trigger, Trigger::Call);
-        let result_schema = emit_result_schema_hash(header.result.as_ref().filter(|_| is_callable));
+        let result_schema =
+            emit_result_schema_hash(header.result.as_ref().filter(|_| is_callable), type_checks);
         // It reads the types of variables as the user spelled them.
         let outside_code =
             outside_code.emit_for_procedure(&projection.procedure, projection.fingerprint);

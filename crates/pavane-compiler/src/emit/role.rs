@@ -95,7 +95,7 @@ pub(super) fn emit_role(
             Some(code!(impl pavane_core::Ordered for #name {})),
         ),
     };
-    let describe_fields = emit_describe_fields(role, outside_code);
+    let describe_fields = emit_describe_fields(role, type_checks, outside_code);
     let implementations = code! {
         impl pavane_core::Role for #name {
             const INFO: pavane_core::RoleInfo = pavane_core::RoleInfo {

@@ -1,15 +1,17 @@
 //! The code that describes the structure of types, against `pavane-core`'s `schema` module.
 
 use super::outside_code::OutsideCodeEmitter;
+use super::type_check::TypeChecks;
 use crate::ast::{FieldKind, Role};
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
 use quote::ToTokens;
 use std::collections::BTreeMap;
 use syn::ext::IdentExt;
+use syn::parse::Parse;
 use syn::{
-    Attribute, Data, DeriveInput, Expr, Fields, GenericArgument, Ident, LitStr, PathArguments,
-    Token, Type,
+    Attribute, Data, DeriveInput, Expr, Fields, GenericArgument, Ident, LitInt, LitStr,
+    PathArguments, Token, Type,
 };
 
 /// Lists the types that `ty` is spelled with.
@@ -61,21 +63,10 @@ fn emit_decoders(ty: &Type) -> TokenStream {
     code!(<::pavane::__private::TypeProbe<#ty>>::add_decoder(hasher); #(#arguments)*)
 }
 
-/// Adds `ty` to `hasher`: its schema or, if it has none, its spelling and its arguments.
-fn emit_type(ty: &Type) -> TokenStream {
-    let (spelling, name) = (format_tokens(ty), get_type_name(ty));
-    let arguments = list_type_arguments(ty).map(emit_type);
-    code! {
-        if !<::pavane::__private::TypeProbe<#ty>>::add_type(hasher) {
-            hasher.hash_text(#spelling);
-            hasher.add_opaque::<#ty>(#name, |#[allow(unused_variables)] hasher| { #(#arguments)* });
-        }
-    }
-}
-
-/// Like [`emit_type`], with the decoders that conversions and samples need.
+/// Adds `ty` to `hasher`, with the decoders that conversions need.
 fn emit_stored_type(ty: &Type) -> TokenStream {
-    [emit_decoders(ty), emit_type(ty)].into_iter().collect()
+    let decoders = emit_decoders(ty);
+    code!(#decoders hasher.add_type::<#ty>();)
 }
 
 /// Rejects a `SpillSequence` in the spelling of `ty`. Only a durable field retains its payloads.
@@ -108,42 +99,23 @@ fn emit_assertions(ty: &Type) -> TokenStream {
 }
 
 /// Returns a closure that adds the types that a durable field of the type `ty` stores.
-fn emit_durable_type(ty: &Type) -> TokenStream {
-    if let Type::Group(group) = ty {
-        return emit_durable_type(&group.elem);
-    }
-    let name = get_type_name(ty);
-    let mut arguments: Vec<Type> = list_arguments(ty).into_iter().cloned().collect();
-    let is_container = matches!(
-        (name.as_str(), arguments.len()),
-        ("Cell" | "Sequence" | "SpillSequence" | "Logged", 1) | ("Table", 2)
-    );
-    if let ("Logged", [value]) = (name.as_str(), &arguments[..]) {
-        arguments.push(syn::parse_quote!(<#value as ::pavane::Changeable>::Change));
-    }
-    // The probe fails if an argument has no schema, and the spelling if the type is an alias.
-    let (decoders, fallback) = if is_container {
-        let types = arguments.iter().map(emit_type);
-        (
-            arguments.iter().map(emit_decoders).collect(),
-            code!(hasher.add_container(#name, |hasher| { #(#types)* });),
-        )
-    } else {
-        (emit_decoders(ty), emit_type(ty))
-    };
-    let (assertion, errors) = (
-        code!(@ty => <::pavane::__private::TypeProbe<#ty>>::verify_durable_type();),
-        arguments
-            .iter()
-            .map(reject_spill_sequences)
-            .chain([reject_timers(ty)]),
-    );
+fn emit_durable_type(ty: &Type, checked: &Type) -> TokenStream {
+    let assertion = code!(@ty => <::pavane::__private::TypeProbe<#ty>>::verify_durable_type(););
+    let arguments = list_arguments(strip_group(ty));
+    let errors = (arguments.into_iter().map(reject_spill_sequences)).chain([reject_timers(ty)]);
+    let decoders = list_type_arguments(strip_group(ty)).map(emit_decoders);
     emit_closure(code! {
-        #assertion #(#errors)* #decoders
-        let is_added = <::pavane::__private::TypeProbe<#ty>>::add_container(hasher);
-        if is_added { return; }
-        #fallback
+        #assertion #(#errors)* #(#decoders)*
+        <#checked as ::pavane::DurableSchema>::describe_records(hasher);
     })
+}
+
+/// Removes the invisible delimiters around a type that is the argument of a macro.
+fn strip_group(ty: &Type) -> &Type {
+    match ty {
+        Type::Group(group) => strip_group(&group.elem),
+        ty => ty,
+    }
 }
 
 /// The options of the `pavane` attributes of one item.
@@ -155,6 +127,8 @@ struct Options {
     has_explicit_value: bool,
     renamed_from: Option<LitStr>,
     migrate_from: Option<Type>,
+    encode_as: Option<Type>,
+    legacy_ids: Vec<u32>,
     /// The name and type of each retired field, and the function that takes its value.
     migrations: Vec<(Ident, Type, Expr)>,
 }
@@ -189,6 +163,14 @@ impl Options {
                     }
                     "renamed_from" => options.renamed_from = Some(meta.value()?.parse()?),
                     "migrate_from" => options.migrate_from = Some(meta.value()?.parse()?),
+                    "encode_as" => options.encode_as = Some(meta.value()?.parse()?),
+                    "legacy_types" => {
+                        let content;
+                        syn::parenthesized!(content in meta.input);
+                        for id in content.parse_terminated(LitInt::parse, Token![,])? {
+                            options.legacy_ids.push(id.base10_parse()?);
+                        }
+                    }
                     _ => {
                         let content;
                         syn::parenthesized!(content in meta.input);
@@ -215,6 +197,8 @@ impl Options {
 }
 
 const RENAMED_SYNTAX: &str = "renamed_from = \"NAME\"";
+const LEGACY_SYNTAX: &str = "legacy_types(ID, ...)";
+const TYPE_SYNTAX: [&str; 2] = ["migrate_from = OLD_TYPE", "encode_as = TYPE"];
 
 /// Returns the `renamed_from` among the `attributes` of a variant.
 pub(crate) fn find_previous_name(attributes: &[Attribute]) -> Option<String> {
@@ -262,7 +246,11 @@ pub(super) fn list_rust_attributes(attributes: &[Attribute]) -> Vec<Attribute> {
 }
 
 /// Returns the method `RoleState::describe_fields` of `role`.
-pub(super) fn emit_describe_fields(role: &Role, outside_code: &OutsideCodeEmitter) -> TokenStream {
+pub(super) fn emit_describe_fields(
+    role: &Role,
+    type_checks: &TypeChecks,
+    outside_code: &OutsideCodeEmitter,
+) -> TokenStream {
     let qualify = |name: String| {
         if name.contains('.') {
             name
@@ -285,7 +273,7 @@ pub(super) fn emit_describe_fields(role: &Role, outside_code: &OutsideCodeEmitte
             FieldKind::Durable => {
                 let (name, describe) = (
                     qualify(name.unraw().to_string()),
-                    emit_durable_type(&field.ty),
+                    emit_durable_type(&field.ty, &type_checks.wrap_type(&field.ty)),
                 );
                 let previous_name = match options.renamed_from.map(|name| qualify(name.value())) {
                     Some(name) => code!(::core::option::Option::Some(#name)),
@@ -297,16 +285,23 @@ pub(super) fn emit_describe_fields(role: &Role, outside_code: &OutsideCodeEmitte
         })
     };
     let emit_migration = |(name, ty, function): (Ident, Type, Expr)| {
-        let (name, describe) = (qualify(name.unraw().to_string()), emit_durable_type(&ty));
+        let (name, describe) = (
+            qualify(name.unraw().to_string()),
+            emit_durable_type(&ty, &ty),
+        );
         let replay_code = match outside_code.emit_for_field(&ty) {
             Some(description) => code!(::core::option::Option::Some(#description)),
             None => code!(::core::option::Option::None),
         };
         code!(schema.add_migration::<Self, #ty>(#name, #describe, #replay_code, #function);)
     };
-    let options = Options::parse(&role.attributes, &["migrate(FIELD: OLD_TYPE => FUNCTION)"]);
-    let migrations =
-        options.map(|options| options.migrations.into_iter().map(emit_migration).collect());
+    let syntax = ["migrate(FIELD: OLD_TYPE => FUNCTION)", LEGACY_SYNTAX];
+    let migrations = Options::parse(&role.attributes, &syntax).map(|options| {
+        let (ids, migrations) = (options.legacy_ids, options.migrations.into_iter());
+        let declaration =
+            (!ids.is_empty()).then(|| code!(schema.declare_legacy_types(&[#(#ids),*]);));
+        migrations.map(emit_migration).chain(declaration).collect()
+    });
     let items = role
         .fields
         .iter()
@@ -330,25 +325,38 @@ fn emit_closure(statements: TokenStream) -> TokenStream {
     code! {
         |#[allow(unused_variables)] hasher| {
             #[allow(unused_imports)]
-            use ::pavane::__private::{DurableType as _, OpaqueType as _};
+            use ::pavane::__private::{DurableType as _, MissingDecoder as _};
             #statements
         }
     }
 }
 
-/// Returns a constant expression of the type `SchemaHash`.
-pub(super) fn emit_schema_hash<'a>(types: impl Iterator<Item = &'a Type>) -> TokenStream {
-    let closure = emit_closure(
-        types
-            .flat_map(|ty| [emit_assertions(ty), reject_timers(ty), emit_stored_type(ty)])
-            .collect(),
-    );
+/// Returns a constant expression of the type `SchemaHash`, for `types` of a procedure with `attributes`.
+/// Each has the user's spelling, and that of [`TypeChecks::wrap_type`].
+pub(super) fn emit_schema_hash<'a>(
+    types: impl Iterator<Item = (&'a Type, Type)>,
+    attributes: &[Attribute],
+) -> TokenStream {
+    let declaration = match Options::parse(attributes, &[LEGACY_SYNTAX]) {
+        Ok(Options { legacy_ids, .. }) => (!legacy_ids.is_empty())
+            .then(|| code!(hasher.declare_legacy_types(&[#(#legacy_ids),*]);)),
+        Err(error) => Some(error.into_compile_error()),
+    };
+    let statements = types.flat_map(|(ty, checked)| {
+        [
+            emit_assertions(ty),
+            reject_timers(ty),
+            code!(<#checked as ::pavane::Schema>::describe_schema(hasher);),
+        ]
+    });
+    let closure = emit_closure(statements.chain(declaration).collect());
     code!(::pavane::__private::SchemaHash::new(#closure))
 }
 
-/// Like [`emit_schema_hash`], for the result type of a call. It rejects no type.
-pub(super) fn emit_result_schema_hash(ty: Option<&Type>) -> TokenStream {
-    let closure = emit_closure(ty.map(emit_stored_type).unwrap_or_default());
+/// Like [`emit_schema_hash`], for the result type of a call.
+pub(super) fn emit_result_schema_hash(ty: Option<&Type>, type_checks: &TypeChecks) -> TokenStream {
+    let checked = ty.map(|ty| type_checks.wrap_type(ty)).into_iter();
+    let closure = emit_closure(code!(#(<#checked as ::pavane::Schema>::describe_schema(hasher);)*));
     code!(::pavane::__private::SchemaHash::new(#closure))
 }
 
@@ -360,6 +368,21 @@ fn list_borsh_options(attributes: &[Attribute]) -> Vec<String> {
         .filter_map(|attribute| attribute.meta.require_list().ok());
     let options = lists.map(|list| format_tokens(&list.tokens));
     options.filter(|text| !text.starts_with("crate")).collect()
+}
+
+/// Rejects `serialize_with` and `deserialize_with` among the `attributes` of the field or parameter `item`.
+pub(super) fn reject_custom_encoding(
+    attributes: &[Attribute],
+    item: impl ToTokens,
+) -> syn::Result<()> {
+    let message = "a hand-written encoding has no schema; wrap the type in a struct with `#[pavane(encode_as = TYPE)]`";
+    match list_borsh_options(attributes)
+        .concat()
+        .contains("serialize_with")
+    {
+        true => Err(syn::Error::new_spanned(item, message)),
+        false => Ok(()),
+    }
 }
 
 /// With `has_initializer`, a method of the type computes its skipped fields after decoding.
@@ -395,10 +418,8 @@ fn emit_fields(fields: &Fields, has_initializer: bool) -> syn::Result<TokenStrea
             .map_or(format!("{prefix}{count}"), |name| name.unraw().to_string());
         *count += 1;
         let text = format!("field {} {borsh_options}", format_tokens(&field.ident));
-        let mut describe = emit_stored_type(ty);
-        if borsh_options.contains("_with") {
-            describe = code!(hasher.add_custom_encoding(#borsh_options, |hasher| { #describe }););
-        }
+        reject_custom_encoding(&field.attrs, field)?;
+        let describe = emit_stored_type(ty);
         let (previous_name, default) = (options.emit_previous_name(), options.added.iter());
         let (errors, is_explicit) = (reject_spill_sequences(ty), options.has_explicit_value);
         output.extend(code! {
@@ -449,6 +470,22 @@ fn emit_variants(
 
 /// Returns the body of `Schema::describe_schema`.
 fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
+    let options = Options::parse(&input.attrs, &TYPE_SYNTAX)?;
+    if let Some(ty) = &options.encode_as {
+        if let Some(source) = options.migrate_from {
+            let message = "put `migrate_from` on the type that `encode_as` names";
+            return Err(syn::Error::new_spanned(source, message));
+        }
+        let statements = emit_stored_type(ty);
+        return Ok(
+            code!(#[allow(unused_imports)] use ::pavane::__private::MissingDecoder as _; #statements),
+        );
+    }
+    // Only a derive of Borsh declares this attribute, so it proves that the encoding follows the definition.
+    if !(input.attrs.iter()).any(|attribute| attribute.path().is_ident("borsh")) {
+        let message = "`Schema` describes a derived encoding: derive the traits of Borsh and add `#[borsh(crate = \"pavane::borsh\")]`, or replace a hand-written encoding by `#[pavane(encode_as = TYPE)]`";
+        return Err(syn::Error::new_spanned(&input.ident, message));
+    }
     let borsh_options = list_borsh_options(&input.attrs).join(",");
     let has_initializer = borsh_options
         .split(',')
@@ -463,7 +500,6 @@ fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
             ));
         }
     };
-    // A parameter that only types without a schema use counts too.
     let parameters = input
         .generics
         .type_params()
@@ -473,7 +509,6 @@ fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
         #(hasher.add_parameter::<#parameters>();)*
         #contents
     });
-    let options = Options::parse(&input.attrs, &["migrate_from = OLD_TYPE"])?;
     let migration = options.migrate_from.map(|ty| {
         let describe = emit_closure(emit_stored_type(&ty));
         code!(hasher.set_migration::<#ty, Self>(#describe);)
@@ -486,6 +521,47 @@ fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
     })
 }
 
+fn find_encoded_type(input: &DeriveInput) -> Option<Type> {
+    Options::parse(&input.attrs, &TYPE_SYNTAX).ok()?.encode_as
+}
+
+/// Returns whether the struct or enum `item` has `#[pavane(encode_as = TYPE)]`.
+pub fn has_encoded_type(item: TokenStream) -> bool {
+    syn::parse2(item).is_ok_and(|input| find_encoded_type(&input).is_some())
+}
+
+/// Implements the traits of Borsh for `input` by its conversions to and from `ty`.
+fn emit_encoding(input: &DeriveInput, ty: &Type) -> TokenStream {
+    let mut generics = input.generics.clone();
+    if generics.type_params().next().is_some() {
+        let bound = syn::parse_quote!(Self: ::pavane::EncodeAs<#ty>);
+        generics.make_where_clause().predicates.push(bound);
+    }
+    for parameter in generics.type_params_mut() {
+        parameter.bounds.push(syn::parse_quote!(::pavane::Data));
+    }
+    let (name, (parameters, arguments, where_clause)) = (&input.ident, generics.split_for_impl());
+    let conversions = code!(@ty => <Self as ::pavane::EncodeAs<#ty>>);
+    code! {
+        #[automatically_derived]
+        impl #parameters ::pavane::borsh::BorshSerialize for #name #arguments #where_clause {
+            #[inline]
+            fn serialize<__W: ::std::io::Write>(&self, writer: &mut __W) -> ::std::io::Result<()> {
+                let value = #conversions::to_encoded(self);
+                <#ty as ::pavane::borsh::BorshSerialize>::serialize(::core::borrow::Borrow::borrow(&value), writer)
+            }
+        }
+
+        #[automatically_derived]
+        impl #parameters ::pavane::borsh::BorshDeserialize for #name #arguments #where_clause {
+            #[inline]
+            fn deserialize_reader<__R: ::std::io::Read>(reader: &mut __R) -> ::std::io::Result<Self> {
+                #conversions::from_encoded(::pavane::borsh::BorshDeserialize::deserialize_reader(reader)?)
+            }
+        }
+    }
+}
+
 /// Returns the implementation of `Schema` for a struct or an enum. The names of fields and variants
 /// count, so that a swap of two with the same type is a change. The name of the type does not.
 pub fn derive_schema(item: TokenStream) -> TokenStream {
@@ -494,6 +570,7 @@ pub fn derive_schema(item: TokenStream) -> TokenStream {
         Err(error) => return error.into_compile_error(),
     };
     let body = emit_definition(&input).unwrap_or_else(syn::Error::into_compile_error);
+    let encoding = find_encoded_type(&input).map(|ty| emit_encoding(&input, &ty));
     let fields: Vec<_> = match &input.data {
         Data::Struct(data) => data.fields.iter().collect(),
         Data::Enum(data) => data
@@ -521,7 +598,8 @@ pub fn derive_schema(item: TokenStream) -> TokenStream {
         #[automatically_derived]
         #[allow(unused_variables, unused_braces)]
         impl #parameters ::pavane::Schema for #name #arguments #where_clause {
-            fn describe_schema(hasher: &mut ::pavane::SchemaHasher) { #body }
+            fn describe_schema(hasher: &mut ::pavane::__private::SchemaHasher) { #body }
         }
+        #encoding
     }
 }

@@ -77,14 +77,12 @@ impl Channels {
     pub fn verify_versions(&self, parts: &[&PartInfo]) -> io::Result<()> {
         for id in self.list_addressed_parts() {
             // The sending and the receiving part differ only in their index, the last byte.
-            let has_version = |part: &&PartInfo| {
-                part.list_accepted_ids()
-                    .iter()
-                    .any(|own| own.0 >> 8 == id.0 >> 8)
-            };
+            let has_version =
+                |part: &&PartInfo| part.list_accepted_ids().any(|own| own.0 >> 8 == id.0 >> 8);
             if parts.iter().any(has_version) {
                 continue;
             }
+            let suggestion = crate::schema::suggest_part_id(parts, id);
             let procedure = match parts.iter().find(|part| part.id.has_same_procedure(id)) {
                 Some(part) => format!(
                     "procedure `{}`, since this build has another version of it",
@@ -93,7 +91,7 @@ impl Channels {
                 None => "a procedure that this build lacks".to_owned(),
             };
             return Err(create_error(format!(
-                "cannot deliver a stored message of {procedure}; start the previous build on all nodes, and stop it once none has `has_durable_work` in its status; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure"
+                "cannot deliver a stored message of {procedure}; start the previous build on all nodes, and stop it once none has `has_durable_work` in its status; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure{suggestion}"
             )));
         }
         Ok(())

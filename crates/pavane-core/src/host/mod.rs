@@ -260,11 +260,17 @@ impl Host {
     pub fn reject_encoded_timers(&self) -> io::Result<()> {
         let schema = self.role.state.schema.as_ref();
         let mut parts = self.get_program().parts.iter();
-        let holder = (schema.and_then(|schema| schema.find_timer_holder()))
-            .or_else(|| parts.find_map(|part| part.procedure.schema.find_timer_holder()));
+        let holder = (schema.and_then(|schema| schema.timer_field)).or_else(|| {
+            Some(
+                parts
+                    .find(|part| part.procedure.schema.has_timer())?
+                    .procedure
+                    .name,
+            )
+        });
         holder.map_or(Ok(()), |name| {
             Err(crate::codec::create_error(format!(
-                "the stored or sent type `{name}` contains a `Timer` or `Timers`, which would lose its deadline; keep timers in volatile fields, and set them again in an `on start` procedure"
+                "a stored or sent type in `{name}` contains a `Timer` or `Timers`, which would lose its deadline; keep timers in volatile fields, and set them again in an `on start` procedure"
             )))
         })
     }

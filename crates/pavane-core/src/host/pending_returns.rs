@@ -5,6 +5,7 @@
 use super::entry::Entry;
 use super::{Host, Surroundings};
 use crate::codec::create_error;
+use crate::schema::suggest_legacy_id;
 use crate::{PartId, PartInfo, Wake};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
@@ -66,15 +67,18 @@ impl Host {
         procedure: &str,
         pending: &PendingReturn,
     ) -> io::Result<()> {
-        let has_same_type = self.get_program().parts.iter().any(|part| {
-            part.id.has_same_procedure(pending.callee)
-                && part.procedure.result_schema.get() == pending.result_schema
-        });
-        if has_same_type {
-            return Ok(());
+        let mut parts = self.get_program().parts.iter();
+        let mut suggestion = String::new();
+        if let Some(part) = parts.find(|part| part.id.has_same_procedure(pending.callee)) {
+            let (callee, stored) = (part.procedure, pending.result_schema);
+            let current = callee.result_schema.get();
+            if callee.schema.is_same_hash(stored, current) {
+                return Ok(());
+            }
+            suggestion = suggest_legacy_id(stored, current, callee.name);
         }
         Err(create_error(format!(
-            "cannot resume a stored instance of procedure `{procedure}`: the result type of its finished keyed call has changed; start the previous build, and end the suspension with `pavane cluster resolve`"
+            "cannot resume a stored instance of procedure `{procedure}`: the result type of its finished keyed call has changed; start the previous build, and end the suspension with `pavane cluster resolve`{suggestion}"
         )))
     }
 }

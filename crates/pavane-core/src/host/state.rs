@@ -4,6 +4,7 @@ use super::entry::{Child, Entries, Entry, Timeout};
 use super::mailbox::Mailbox;
 use super::{Host, Surroundings};
 use crate::codec::create_error;
+use crate::schema::suggest_part_id;
 use crate::{FrameId, Lineage, Message, PartId, PartInfo, Wait, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::BTreeMap, io, time::Duration};
@@ -181,9 +182,11 @@ impl Host {
             for (_, deadline_us) in saved.timeouts.iter_mut().filter(|_| !has_durations) {
                 *deadline_us = self.uptime.restore_deadline(*deadline_us);
             }
+            let stored_id = saved.part;
             let entry = self.restore_entry(surroundings, saved).map_err(|error| {
+let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
                 create_error(format!(
-                    "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure"
+                    "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure{suggestion}"
                 ))
             })?;
             self.entries.slots[entry.0].add_lineage(&lineage);
@@ -280,7 +283,7 @@ impl Host {
 
     fn find_part(&self, id: PartId) -> Option<&'static PartInfo> {
         let mut parts = self.get_program().parts.iter().copied();
-        parts.find(|part| part.list_accepted_ids().contains(&id))
+        parts.find(|part| part.list_accepted_ids().any(|own| own == id))
     }
 
     /// Returns the frame's slot for [`Self::watch_condition`], and its links for [`Self::restore_links`].

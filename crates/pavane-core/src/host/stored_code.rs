@@ -212,13 +212,26 @@ impl Host {
                 && let Some(ty) = code.list_key_types(entry.part.procedure).next()
             {
                 let row = code.rows.get(ty.callee);
-                let current_key = match row.and_then(|row| row.key_type) {
-                    Some(hash) => (hash == ty.get_hash()).then(|| key.clone()),
+                let (procedure, stored_hash) =
+                    (entry.part.procedure, row.and_then(|row| row.key_type));
+                let current_key = match stored_hash {
+                    Some(hash) => procedure
+                        .schema
+                        .is_same_hash(hash, ty.get_hash())
+                        .then(|| key.clone()),
                     None => code.convert_untyped_key(entry.part.procedure, key),
                 };
-                let cause = "its key type has changed, so no call would join it; restore that type";
-                let current_key =
-                    current_key.ok_or_else(|| refuse_procedure(entry.part.procedure, cause))?;
+                let current_key = current_key.ok_or_else(|| {
+                    let suggestion = stored_hash.map(|hash| {
+                        crate::schema::suggest_legacy_id(hash, ty.get_hash(), procedure.name)
+                    });
+                    let cause =
+                        "its key type has changed, so no call would join it; restore that type";
+                    refuse_procedure(
+                        procedure,
+                        &format!("{cause}{}", suggestion.unwrap_or_default()),
+                    )
+                })?;
                 converted_keys.extend((current_key != *key).then_some((slot, current_key)));
             }
         }

@@ -45,6 +45,28 @@ enum Step {
     Rename(usize, Decisions),
 }
 
+impl Step {
+    /// Whether its output equals its input, provided that this holds for the steps that it runs.
+    fn preserves_bytes(&self) -> bool {
+        match self {
+            Self::Copy(_) | Self::Repeat { .. } | Self::Rename(..) => true,
+            Self::WidenInteger {
+                old_bytes,
+                new_bytes,
+                ..
+            } => old_bytes == new_bytes,
+            Self::Record { sources, .. } => (sources.iter().enumerate()).all(
+                |(index, source)| matches!(*source, Source::Stored(stored) if stored == index),
+            ),
+            Self::Variants(variants) => variants.iter().all(|variant| variant.0 == variant.1),
+            Self::Migrate(..) => false,
+        }
+    }
+}
+
+const ROLE_MIGRATION_HINT: &str =
+    "declare `#[pavane(migrate(FIELD: OLD_TYPE => FUNCTION))]` on the role";
+
 /// The conversions of the types that one durable field stores.
 #[doc(hidden)]
 #[derive(Debug, Default)]
@@ -129,7 +151,6 @@ impl ReorderingHasher<'_> {
 
 impl Conversion {
     /// Plans the conversion of a field of the type `stored` to node `root` of `current`.
-    /// `migrated_types` has the [`TypeGraph::list_migration_sources`] of the builds that wrote it.
     ///
     /// # Errors
     /// The first difference that has no conversion.
@@ -137,19 +158,28 @@ impl Conversion {
         stored: &TypeGraph,
         current: &TypeGraph,
         root: usize,
-        migrated_types: &BTreeSet<Vec<u8>>,
     ) -> Result<Self, String> {
         if current.is_same_type(stored, 0, root) {
             return Ok(Self::default());
         }
         let mut planner = Planner::new(stored, current);
-        planner.migrated_types.clone_from(migrated_types);
         let (old, new) = (&stored.nodes[0], &current.nodes[root]);
+        if old.is_legacy_type(new) {
+            return Err(current.describe_legacy_type(stored, 0, root));
+        }
         if (old.kind, new.kind) != (Kind::Container, Kind::Container) || old.name != new.name {
             return Err(format!(
-                "{}; declare `#[pavane(migrate(FIELD: OLD_TYPE => FUNCTION))]` on the role",
+                "{}; {ROLE_MIGRATION_HINT}",
                 planner.describe_change(0, root)
             ));
+        }
+        if new.name == super::CUSTOM_CONTAINER {
+            return match planner.plan_children(0, root) {
+                Ok(_) if planner.steps.iter().all(Step::preserves_bytes) => Ok(Self::default()),
+                _ => Err(format!(
+                    "the `Records` of its `DurableSchema` have changed, and they may only gain variants with new tags; {ROLE_MIGRATION_HINT}"
+                )),
+            };
         }
         let roots = planner.plan_children(0, root)?;
         let mut hasher = ReorderingHasher {
@@ -253,7 +283,7 @@ impl Conversion {
         match &self.steps[index] {
             Step::Copy(decode) => {
                 let start = *input;
-                decode(input, None)?;
+                decode(input)?;
                 output.extend_from_slice(&start[..start.len() - input.len()]);
             }
             &Step::WidenInteger {
@@ -326,8 +356,6 @@ struct Planner<'a> {
     steps: Vec<Step>,
     /// The stored and the current node of each step.
     pairs: Vec<(usize, usize)>,
-    /// The own structure of each type from which the stored data has been migrated.
-    migrated_types: BTreeSet<Vec<u8>>,
 }
 
 /// Returns what follows a value of the type at `index` in `input`, or `None` if nothing decodes that type.
@@ -369,7 +397,6 @@ impl<'a> Planner<'a> {
             current,
             steps: Vec::new(),
             pairs: Vec::new(),
-            migrated_types: BTreeSet::new(),
         }
     }
 
@@ -404,44 +431,24 @@ impl<'a> Planner<'a> {
         self.steps.len() - 1
     }
 
-    /// Converts `old` to the version of `new` as which it was written, and migrates it from there.
+    /// Migrates `old` from the version of `new` that it equals. If there is none, converts it to `new`.
     fn create_step(&mut self, old: usize, new: usize) -> Result<Step, String> {
         let (stored, current) = (self.stored, self.current);
         let chain = Vec::from_iter(current.list_versions(new));
-        let (mut plans, mut first_error) = (Vec::new(), None);
-        for (position, &version) in chain.iter().enumerate() {
-            let is_same = current.is_same_type(stored, old, version);
-            let plan = match current.find_decoder(version).filter(|_| is_same) {
-                Some(decode) => Ok(Step::Copy(decode)),
-                None => self.convert_structure(old, version),
-            };
-            match plan {
-                Ok(step) => plans.push((position, step)),
-                Err(error) if is_same => return Err(error),
-                Err(error) => _ = first_error.get_or_insert(error),
-            }
-            if is_same {
-                break;
-            }
-        }
-        if let Some(error) = first_error.take_if(|_| plans.is_empty()) {
-            return Err(error);
-        }
-        let versions = Vec::from_iter(plans.iter().map(|plan| chain[plan.0]));
-        let selected = current.select_version(stored, old, &versions)?;
-        let (position, mut step) = plans.swap_remove(selected);
+        let is_equal = |&version: &usize| current.is_same_type(stored, old, version);
+        let Some(position) = chain.iter().position(is_equal) else {
+            let step = self.convert_structure(old, new);
+            let sources = chain[1..].iter();
+            let sources =
+                sources.map(|&source| (source, self.convert_structure(old, source).err()));
+            return current.reject_inexact_sources(stored, old, Some(step), sources.collect());
+        };
+        let mut step = match current.find_decoder(chain[position]) {
+            Some(decode) => Step::Copy(decode),
+            None => self.convert_structure(old, chain[position])?,
+        };
         let description = (old, current.encode_own_structure(chain[position]));
-        // The data is of a later version, whose conversion has failed.
-        if let Some(error) = first_error
-            && position > selected
-            && self.migrated_types.contains(&description.1)
-            && !current.is_same_type(stored, old, chain[position])
-        {
-            return Err(error);
-        }
         let mut decisions = Decisions::new(&description, true);
-        decisions.is_reinterpreted =
-            selected > 0 && !current.is_same_type(stored, old, chain[position]);
         for &version in chain[..position].iter().rev() {
             let (_, migrate) = (current.nodes[version].code.migration).expect("a version follows");
             let previous = self.add_step(NO_PAIR, step);
@@ -452,6 +459,9 @@ impl<'a> Planner<'a> {
 
     fn convert_structure(&mut self, old: usize, new: usize) -> Result<Step, String> {
         let (old_node, new_node) = (&self.stored.nodes[old], &self.current.nodes[new]);
+        if old_node.is_legacy_type(new_node) {
+            return Err(self.current.describe_legacy_type(self.stored, old, new));
+        }
         let step = match new_node.kind {
             kind if kind != old_node.kind => None,
             Kind::Struct | Kind::Enum if self.current.is_exchanged(self.stored, old, new) => None,
@@ -471,10 +481,6 @@ impl<'a> Planner<'a> {
                         is_signed,
                     })
                 }),
-            // Nothing converts such a type, but an argument may show the difference.
-            Kind::Opaque if old_node.name == new_node.name => {
-                self.plan_children(old, new).map(|_| None)?
-            }
             Kind::Opaque | Kind::Container | Kind::Field => None,
         };
         let step = step.map(|step| self.add_renamings(old, new_node, step));
@@ -663,10 +669,8 @@ pub fn convert_stored<Old: Data + Schema, New: Data + Schema>(old: &Old) -> io::
         stored.describe_type::<Old>(),
         current.describe_type::<New>(),
     );
-    let migrated_types = stored.graph.list_migration_sources(old_root);
     let stored = stored.graph.extract_type(old_root, false);
     let mut planner = Planner::new(&stored, &current.graph);
-    planner.migrated_types = migrated_types;
     let roots = vec![planner.plan_type(0, root).map_err(create_error)?];
     Conversion {
         steps: planner.steps,

@@ -1,31 +1,22 @@
 //! The structure of a type as a graph, in which a recursive type is a cycle.
 
-use super::samples::{SampleInput, describe_zeros, hash_samples};
 use crate::codec::create_error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-/// Advances the input past one value, and stores its `Debug` text in the string, if there is one.
-pub(crate) type Decoder = fn(&mut &[u8], Option<&mut String>) -> io::Result<()>;
+/// Advances the input past one value.
+pub(crate) type Decoder = fn(&mut &[u8]) -> io::Result<()>;
 /// Appends the encoding of a value, given that of its previous type.
 pub(crate) type Migrator = fn(&[u8], &mut Vec<u8>) -> io::Result<()>;
-
-/// Returns the `Debug` text of the value that the input begins with.
-pub(crate) type Sampler = fn(&mut SampleInput) -> io::Result<String>;
-
-/// Precedes the hash of all samples in the detail of an opaque type. Version 0.3.0 stored no hash.
-const HASH_SEPARATOR: &str = ", with sample hash ";
-/// Follows that hash if the extended search finds other samples. Version 0.4.0 had no such search.
-const EXTENDED_HASH_SEPARATOR: &str = " and extended sample hash ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Kind {
     /// A type whose name determines its encoding. The children are its arguments.
     Named,
-    /// A type without a `Schema`. The children are its arguments, and the detail is its sample.
+    /// Only stored by versions up to 0.5.0: a type without a schema. The children are its arguments, and the detail is a sample.
     Opaque,
-    /// One of the library's durable types. The children are the types that it stores.
+    /// The type of a durable field. The children are the types that it stores.
     Container,
     /// The children are fields.
     Struct,
@@ -66,25 +57,16 @@ impl TypeNode {
     }
 }
 
-fn strip_hash(detail: &str) -> &str {
-    detail
-        .rsplit_once(HASH_SEPARATOR)
-        .map_or(detail, |pair| pair.0)
-}
-
-fn is_same_detail(stored: &str, current: &str) -> bool {
-    stored == current
-        || stored == strip_hash(current)
-        || (current.rsplit_once(EXTENDED_HASH_SEPARATOR)).is_some_and(|pair| pair.0 == stored)
-}
-
 /// The types of a build, or the stored type of one field. The root of the latter is node 0.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TypeGraph {
     pub nodes: Vec<TypeNode>,
     /// By [`Code::rust_name`].
     #[borsh(skip)]
-    pub decoders: BTreeMap<&'static str, (Decoder, Sampler)>,
+    pub decoders: BTreeMap<&'static str, Decoder>,
+    /// The arguments of the `legacy_types` attributes.
+    #[borsh(skip)]
+    pub legacy_ids: BTreeSet<u32>,
 }
 
 impl TypeGraph {
@@ -114,7 +96,7 @@ impl TypeGraph {
             let code = std::mem::take(&mut node.code);
             if is_original {
                 // Version 0.3.0 stored a hash of this form.
-                node.detail.truncate(strip_hash(&node.detail).len());
+                node.detail.truncate(node.get_plain_detail().len());
                 (node.children).retain(|&child| self.nodes[child].code.encode_default.is_none());
                 node.name = code.previous_name.map_or(node.name, str::to_owned);
                 if node.is_definition() {
@@ -143,32 +125,13 @@ impl TypeGraph {
     }
 
     pub fn find_decoder(&self, index: usize) -> Option<Decoder> {
-        Some(self.decoders.get(self.nodes[index].code.rust_name)?.0)
+        self.decoders.get(self.nodes[index].code.rust_name).copied()
     }
 
-    pub fn find_sampler(&self, index: usize) -> Option<Sampler> {
-        Some(self.decoders.get(self.nodes[index].code.rust_name)?.1)
-    }
-
-    /// Returns the detail that the type at `index` has without a `Schema`, or an empty text.
-    pub fn create_sample(&self, index: usize) -> String {
-        self.find_sampler(index)
-            .map_or_else(String::new, |sampler| {
-                let (hash, extended_hash) = hash_samples(sampler);
-                let suffix =
-                    extended_hash.map(|hash| format!("{EXTENDED_HASH_SEPARATOR}{hash:016x}"));
-                format!(
-                    "{}{HASH_SEPARATOR}{hash:016x}{}",
-                    describe_zeros(sampler),
-                    suffix.unwrap_or_default()
-                )
-            })
-    }
-
-    /// Returns whether the stored type `bytes` has the hash of an extended search for samples.
-    pub fn has_extended_hash(bytes: &[u8]) -> bool {
-        let has_hash = |node: &TypeNode| node.detail.contains(EXTENDED_HASH_SEPARATOR);
-        Self::decode_stored(bytes).is_ok_and(|graph| graph.nodes.iter().any(has_hash))
+    /// Returns whether a node is a `Timer` or `Timers`.
+    pub fn has_timer(&self) -> bool {
+        let mut named = self.nodes.iter().filter(|node| node.kind == Kind::Named);
+        named.any(|node| matches!(&*node.name, "Timer" | "Timers"))
     }
 
     /// Returns the name of the type at `index` and of its arguments, for messages.
@@ -176,10 +139,10 @@ impl TypeGraph {
         let TypeNode {
             kind,
             name,
-            detail,
             children,
             ..
         } = &self.nodes[index];
+        let detail = self.nodes[index].get_plain_detail();
         let arguments = Vec::from_iter(
             children
                 .iter()
@@ -193,6 +156,7 @@ impl TypeGraph {
         match kind {
             Kind::Struct => format!("struct `{name}`"),
             Kind::Enum => format!("enum `{name}`"),
+            Kind::Container if name == super::CUSTOM_CONTAINER => "your `Durable` type".to_owned(),
             _ if arguments.is_empty() => format!("`{name}`{sample}"),
             _ => format!("`{name}<{}>`", arguments.join(", ")),
         }
@@ -200,52 +164,26 @@ impl TypeGraph {
 
     /// Returns whether the bytes of node `old` of `stored` mean the same as those of node `new`.
     pub fn is_same_type(&self, stored: &Self, old: usize, new: usize) -> bool {
-        self.is_same_apart_from(stored, old, new, &BTreeSet::new())
-    }
-
-    /// Like [`Self::is_same_type`]. Below `new`, the nodes in `ignored` equal any stored node.
-    pub fn is_same_apart_from(
-        &self,
-        stored: &Self,
-        old: usize,
-        new: usize,
-        ignored: &BTreeSet<usize>,
-    ) -> bool {
         let (mut pending, mut visited) = (vec![(old, new)], BTreeSet::new());
         while let Some(pair) = pending.pop() {
             let (old, new) = (&stored.nodes[pair.0], &self.nodes[pair.1]);
-            let has_same_arity = old.children.len() == new.children.len();
-            let is_same = match old.kind {
-                // The type has gained a `Schema`.
-                Kind::Opaque if new.kind != Kind::Opaque => {
-                    let has_same_shape = match old.children.is_empty() {
-                        true => new.is_definition() && old.name == new.name,
-                        false => has_same_arity,
-                    };
-                    has_same_shape
-                        && !old.detail.is_empty()
-                        && is_same_detail(&old.detail, &self.create_sample(pair.1))
-                }
-                _ if old.kind != new.kind
-                    || !is_same_detail(&old.detail, &new.detail)
-                    || !has_same_arity =>
-                {
-                    false
-                }
-                Kind::Struct | Kind::Enum => !self.is_exchanged(stored, pair.0, pair.1),
+            if old.is_legacy_type(new)
+                && (self.legacy_ids).contains(&self.compute_legacy_id(stored, pair.0, pair.1))
+            {
+                continue;
+            }
+            let is_same = match (old.kind, new.kind) {
+                // A type of the library, such as `NonZeroU32`, that had no schema in version 0.5.0.
+                (Kind::Opaque, Kind::Named) => old.name == new.name,
+                _ if old.kind != new.kind || old.detail != new.detail => false,
+                _ if old.is_definition() => !self.is_exchanged(stored, pair.0, pair.1),
                 _ => old.name == new.name,
             };
-            if !is_same {
+            if !is_same || old.children.len() != new.children.len() {
                 return false;
             }
             if visited.insert(pair) {
-                pending.extend(
-                    old.children
-                        .iter()
-                        .copied()
-                        .zip(new.children.iter().copied())
-                        .filter(|pair| !ignored.contains(&pair.1)),
-                );
+                pending.extend((old.children.iter().copied()).zip(new.children.iter().copied()));
             }
         }
         true

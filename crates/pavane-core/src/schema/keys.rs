@@ -12,8 +12,11 @@ use std::marker::PhantomData;
 #[doc(hidden)]
 pub struct KeyProbe<T: ?Sized>(pub PhantomData<T>);
 
-impl<T: Schema + ?Sized> KeyProbe<T> {
-    pub fn add_type(&self, hasher: &mut SchemaHasher) {
+impl<T: ?Sized> KeyProbe<T> {
+    pub fn add_type(&self, hasher: &mut SchemaHasher)
+    where
+        T: Schema,
+    {
         hasher.add_type::<T>();
     }
 }
@@ -24,24 +27,13 @@ impl<T: Data> KeyProbe<T> {
     }
 }
 
-/// The fallbacks of [`KeyProbe`].
+/// The fallback of `KeyProbe::add_decoder`, for a key that borrows.
 #[doc(hidden)]
-pub trait OpaqueKey {
-    fn add_type(&self, hasher: &mut SchemaHasher);
-
+pub trait MissingKeyDecoder {
     fn add_decoder(&self, _hasher: &mut SchemaHasher) {}
 }
 
-impl<T: ?Sized> OpaqueKey for KeyProbe<T> {
-    fn add_type(&self, hasher: &mut SchemaHasher) {
-        // The modules in the name depend on the version of rustc.
-        let is_separator = |character: char| !character.is_alphanumeric() && character != '_';
-        let words = std::any::type_name::<T>().split_inclusive(is_separator);
-        let name = String::from_iter(words.filter(|word| !word.ends_with([':', '&'])));
-        hasher.hash_text(&name);
-        hasher.add_opaque::<T>(&name, |_| {});
-    }
-}
+impl<T: ?Sized> MissingKeyDecoder for KeyProbe<T> {}
 
 /// The type of the key of one call.
 #[derive(Debug)]
@@ -57,7 +49,7 @@ pub struct KeyType {
 impl KeyType {
     /// Returns the hash of the structure of the type.
     pub fn get_hash(&self) -> u64 {
-        self.hasher.get_hashes()[0]
+        self.hasher.hash
     }
 
     /// Reads a key that was stored without its type. Version 0.4.0 and earlier ones encoded each key with

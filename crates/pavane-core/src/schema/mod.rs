@@ -8,65 +8,87 @@ mod conversion;
 mod graph;
 mod keys;
 mod legacy;
+mod legacy_types;
+mod library_types;
 mod role;
-mod samples;
 mod unnamed_fields;
 mod versions;
 
 pub use conversion::{Conversion, convert_stored};
-pub use keys::{KeyProbe, KeyType, OpaqueKey};
+pub use keys::{KeyProbe, KeyType, MissingKeyDecoder};
 pub use legacy::LegacyDifference;
+pub(crate) use legacy_types::{suggest_legacy_id, suggest_part_id};
 pub(crate) use role::{ConsumedTypes, Mismatch, RetiredValue, StoredTypes};
 pub use role::{RoleSchema, StorageConflict, StorageDescription};
 pub(crate) use versions::Decisions;
 
-use crate::timer::detect_decoded_timer;
-use crate::{BootNonce, Data, RecoveryId, decode, encode_into};
-use crate::{Joined, Max, Member, MemberMap, MemberSet, Min, Refusal, RefusalKind, Replies};
+use crate::{Data, decode, encode_into};
 use graph::{Code, Kind, TypeGraph, TypeNode};
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
-use std::io;
+use std::collections::BTreeSet;
 use std::panic::{RefUnwindSafe, UnwindSafe};
-use std::{marker::PhantomData, ops::Range, rc::Rc, sync::Arc, sync::OnceLock};
+use std::{borrow::Borrow, io, marker::PhantomData, sync::OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A type whose encoding has a known structure. `#[pavane::data]` derives it.
-///
-/// A type without it counts by its spelling, its type arguments and samples of its values. Implement it for a
-/// type with a hand-written encoding, and change the text that it adds whenever that encoding changes.
+/// A type whose encoding has a known structure, as each stored or sent type must. It is only derived,
+/// usually by `#[pavane::data]`.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` has no schema, which each stored or sent type and each field of a `#[pavane::data]` type needs",
+    label = "this type has no schema",
+    note = "put `#[pavane::data]` before its definition",
+    note = "wrap a type of another crate in a struct with `#[pavane(encode_as = TYPE)]`, and implement `pavane::EncodeAs<TYPE>` for it",
+    note = "a type that only volatile fields hold can have `#[pavane::data(volatile)]`, which needs no schemas"
+)]
 pub trait Schema {
-    /// Adds everything that determines the meaning of the encoded bytes to `hasher`.
+    /// Adds one node to `hasher`.
+    #[doc(hidden)]
     fn describe_schema(hasher: &mut SchemaHasher);
 }
+
+/// The conversions of a type with `#[pavane(encode_as = T)]`, which has the encoding and the schema of `T`.
+pub trait EncodeAs<T>: Sized {
+    /// Returns the value to encode. A reference avoids a copy.
+    fn to_encoded(&self) -> impl Borrow<T>;
+
+    /// Converts a decoded value. An error refuses the request, message or record that holds it.
+    fn from_encoded(value: T) -> io::Result<Self>;
+}
+
+/// Names what a [`Durable`](crate::Durable) type stores. The type of each `durable` field implements it.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be the type of a `durable` field",
+    label = "this type does not declare what it stores",
+    note = "use `Cell<{Self}>` for a small value, or implement `pavane::Durable` and `pavane::DurableSchema`"
+)]
+pub trait DurableSchema {
+    /// A tuple of the types that the changes, chunks and cursors encode. A build refuses data that was
+    /// stored with other types, unless enums have only gained variants with new tags.
+    type Records: Schema;
+
+    /// Adds one container to `hasher`.
+    #[doc(hidden)]
+    fn describe_records(hasher: &mut SchemaHasher) {
+        hasher.add_container(CUSTOM_CONTAINER, SchemaHasher::add_type::<Self::Records>);
+    }
+}
+
+/// The name of each container that is not the library's. Nothing converts its records.
+const CUSTOM_CONTAINER: &str = "Durable";
 
 /// Collects and hashes the descriptions of [`Schema`] types.
 #[derive(Debug, Default)]
 pub struct SchemaHasher {
     hash: u64,
-    /// A hash of the samples of the types without a schema, or 0 if there are none.
-    sample_hash: u64,
-    /// The same for the samples that version 0.4.0 did not find.
-    extended_sample_hash: u64,
     /// The Rust name and the node of each visited definition. The names depend on the version of
     /// rustc, so only their indices are hashed.
     definitions: Vec<(&'static str, usize)>,
     graph: TypeGraph,
     /// The nodes that the innermost description has added so far.
     children: Vec<usize>,
-    /// The type parameters of the innermost definition.
-    parameters: Vec<usize>,
-    /// Whether the graph is for stored fields, which adds samples and previous types to it.
+    /// Whether the graph is for stored fields, which adds previous types to it.
     is_for_storage: bool,
-    /// The name of the first type whose samples contain a timer.
-    timer_holder: Option<String>,
 }
 
 impl SchemaHasher {
-    /// Adds `text`, such as the name of a field or the version of an encoding.
-    pub fn add_text(&mut self, text: &str) {
-        self.add_named(text, |_| {});
-    }
-
     /// Calls `describe` at the first occurrence of `T`, and adds a back reference at later ones.
     pub fn add_definition<T: ?Sized>(&mut self, describe: impl FnOnce(&mut Self)) {
         let name = std::any::type_name::<T>();
@@ -74,12 +96,10 @@ impl SchemaHasher {
             self.hash_text(&format!("#{index}"));
             return self.children.push(self.definitions[index].1);
         }
-        let index = self.add_node(Kind::Named, CUSTOM_NAME, |_| {});
+        let index = self.add_node(Kind::Struct, "", |_| {});
         self.graph.nodes[index].code.rust_name = name;
         self.definitions.push((name, index));
-        let outer_parameters = std::mem::take(&mut self.parameters);
         self.graph.nodes[index].children = self.collect_children(describe);
-        self.parameters = outer_parameters;
         self.hash_text("}");
     }
 
@@ -96,16 +116,9 @@ impl SchemaHasher {
         std::mem::replace(&mut self.children, outer_children)
     }
 
-    /// Returns the one node for all that `describe` adds.
+    /// Returns the node that `describe` adds.
     fn collect_node(&mut self, describe: fn(&mut Self)) -> usize {
-        let children = self.collect_children(describe);
-        if let [index] = children[..] {
-            return index;
-        }
-        self.add_node(Kind::Named, CUSTOM_NAME, |hasher| {
-            hasher.children = children
-        });
-        self.children.pop().expect("a node was added")
+        self.collect_children(describe)[0]
     }
 
     fn describe_type<T: Schema + ?Sized>(&mut self) -> usize {
@@ -117,7 +130,8 @@ impl SchemaHasher {
         index
     }
 
-    fn add_type<T: Schema + ?Sized>(&mut self) {
+    /// Adds the schema of `T`.
+    pub fn add_type<T: Schema + ?Sized>(&mut self) {
         let index = self.describe_type::<T>();
         self.children.push(index);
     }
@@ -142,7 +156,7 @@ impl SchemaHasher {
     }
 
     fn add_leaf<T: Data>(&mut self, name: &str) {
-        self.add_text(name);
+        self.add_named(name, |_| {});
         self.get_last_node().code.rust_name = std::any::type_name::<T>();
         TypeProbe::<T>::add_decoder(self);
     }
@@ -159,44 +173,13 @@ impl SchemaHasher {
         self.hash = xxh3_64_with_seed(text.as_bytes(), self.hash);
     }
 
+    /// Hashes a type parameter of the definition.
     pub fn add_parameter<T: Schema + ?Sized>(&mut self) {
-        let index = self.describe_type::<T>();
-        self.parameters.push(index);
+        self.describe_type::<T>();
     }
 
-    /// Adds the type `T`, which has no schema and may contain any parameter of the definition.
-    pub fn add_opaque<T: ?Sized>(&mut self, name: &str, describe_arguments: fn(&mut Self)) {
-        let index = self.add_node(Kind::Opaque, name, describe_arguments);
-        self.graph.nodes[index].children.extend(&self.parameters);
-        self.graph.nodes[index].code.rust_name = std::any::type_name::<T>();
-        let ((), has_timer) = detect_decoded_timer(|| self.add_samples(index));
-        if has_timer {
-            self.timer_holder.get_or_insert_with(|| name.to_owned());
-        }
-    }
-
-    fn add_samples(&mut self, index: usize) {
-        if self.is_for_storage {
-            self.graph.nodes[index].detail = self.graph.create_sample(index);
-        } else if let Some(sampler) = self.graph.find_sampler(index) {
-            let (hash, extended_hash) = samples::hash_samples(sampler);
-            self.sample_hash = xxh3_64_with_seed(&hash.to_le_bytes(), self.sample_hash);
-            if let Some(hash) = extended_hash {
-                let seed = self.extended_sample_hash ^ self.sample_hash;
-                self.extended_sample_hash = xxh3_64_with_seed(&hash.to_le_bytes(), seed);
-            }
-        }
-    }
-
-    /// See [`SchemaHash::get_hashes`].
-    fn get_hashes(&self) -> [u64; 3] {
-        let sampled = self.hash ^ self.sample_hash;
-        [sampled ^ self.extended_sample_hash, sampled, self.hash]
-    }
-
-    /// Adds a type that the Borsh `options` of its field encode differently.
-    pub fn add_custom_encoding(&mut self, options: &str, describe: fn(&mut Self)) {
-        self.add_node(Kind::Named, options, describe);
+    pub fn declare_legacy_types(&mut self, ids: &[u32]) {
+        self.graph.legacy_ids.extend(ids);
     }
 
     pub fn add_container(&mut self, name: &str, describe_arguments: fn(&mut Self)) {
@@ -235,30 +218,27 @@ impl SchemaHasher {
             |bytes, output| decode::<Old>(bytes).map(|old| encode_into(&New::from(old), output));
         // The placeholder ends the recursion if the previous type contains this one.
         self.get_last_node().code.migration = Some((0, migrate));
-        let timer_holder = self.timer_holder.take();
         let previous = self.collect_node(describe_old);
-        self.timer_holder = timer_holder;
         self.get_last_node().code.migration = Some((previous, migrate));
     }
 }
 
-/// The name of a type whose hand-written description has several parts.
-const CUSTOM_NAME: &str = "custom";
+fn decode_type<T: Data>(input: &mut &[u8]) -> io::Result<()> {
+    T::deserialize(input).map(drop)
+}
 
-fn decode_type<T: Data>(input: &mut &[u8], text: Option<&mut String>) -> io::Result<()> {
-    let value = T::deserialize(input)?;
-    if let Some(text) = text {
-        *text = format!("{value:?}");
-    }
-    Ok(())
+#[derive(Debug)]
+struct SchemaSummary {
+    hash: u64,
+    has_timer: bool,
+    legacy_ids: BTreeSet<u32>,
 }
 
 /// The hash of a list of types, which is computed once.
 #[derive(Debug)]
 pub struct SchemaHash {
     describe: fn(&mut SchemaHasher),
-    /// The results of [`Self::get_hashes`] and [`Self::find_timer_holder`].
-    summary: OnceLock<([u64; 3], Option<String>)>,
+    summary: OnceLock<SchemaSummary>,
 }
 
 impl SchemaHash {
@@ -273,53 +253,56 @@ impl SchemaHash {
     /// Returns the hash.
     #[inline]
     pub fn get(&self) -> u64 {
-        self.get_hashes()[0]
+        self.get_summary().hash
     }
 
-    /// Returns the hash, the one that version 0.4.0 stored, and the one without samples that versions 0.2.0 and 0.3.0 stored.
+    /// Returns whether one of the types contains a timer.
+    pub(crate) fn has_timer(&self) -> bool {
+        self.get_summary().has_timer
+    }
+
+    /// Lists the exclusive or of each pair of hashes that the procedure's `legacy_types` declares equal.
+    pub(crate) fn list_legacy_differences(&self) -> impl Iterator<Item = u64> {
+        (self.get_summary().legacy_ids.iter()).map(|&id| u64::from(id) << 8)
+    }
+
+    /// Returns whether two hashes of the procedure's key or result are equal, or declared so.
+    pub(crate) fn is_same_hash(&self, stored: u64, current: u64) -> bool {
+        let id = legacy_types::compute_legacy_id(stored, current);
+        stored == current || self.get_summary().legacy_ids.contains(&id)
+    }
+
     #[inline]
-    pub(crate) fn get_hashes(&self) -> [u64; 3] {
-        self.get_summary().0
-    }
-
-    /// Returns the name of a type that contains a timer.
-    pub(crate) fn find_timer_holder(&self) -> Option<&String> {
-        self.get_summary().1.as_ref()
-    }
-
-    #[inline]
-    fn get_summary(&self) -> &([u64; 3], Option<String>) {
+    fn get_summary(&self) -> &SchemaSummary {
         self.summary.get_or_init(|| {
             let mut hasher = SchemaHasher::default();
             (self.describe)(&mut hasher);
-            (hasher.get_hashes(), hasher.timer_holder)
+            SchemaSummary {
+                hash: hasher.hash,
+                has_timer: hasher.graph.has_timer(),
+                legacy_ids: hasher.graph.legacy_ids,
+            }
         })
     }
 }
 
-/// `<TypeProbe<T>>::add_type` resolves to the inherent function if `T` implements [`Schema`], and
-/// otherwise to that of [`OpaqueType`]. Generated code therefore accepts the types of any crate.
+/// Lets generated code test the traits of `T`.
 pub struct TypeProbe<T: ?Sized>(PhantomData<T>);
-
-impl<T: Schema + ?Sized> TypeProbe<T> {
-    /// Adds the schema of `T`, and returns true.
-    pub fn add_type(hasher: &mut SchemaHasher) -> bool {
-        hasher.add_type::<T>();
-        true
-    }
-}
 
 impl<T: Data> TypeProbe<T> {
     /// Lets conversions copy the values of `T`.
     pub fn add_decoder(hasher: &mut SchemaHasher) {
-        hasher.graph.decoders.insert(
-            std::any::type_name::<T>(),
-            (decode_type::<T>, |input| {
-                Ok(format!("{:?}", T::deserialize_reader(input)?))
-            }),
-        );
+        (hasher.graph.decoders).insert(std::any::type_name::<T>(), decode_type::<T>);
     }
 }
+
+/// The fallback of `TypeProbe::add_decoder`, for an unsized or generic type.
+pub trait MissingDecoder {
+    /// Adds nothing.
+    fn add_decoder(_hasher: &mut SchemaHasher) {}
+}
+
+impl<T: ?Sized> MissingDecoder for TypeProbe<T> {}
 
 impl<T: ?Sized> TypeProbe<T> {
     /// Compiles only if `T` has no `RefCell` or the like. Such a value changes without a log record,
@@ -358,121 +341,3 @@ pub trait DurableType<T: ?Sized> {
 }
 
 impl<T: ?Sized> DurableType<T> for TypeProbe<T> {}
-
-macro_rules! implement_containers {
-    ($($name:ident<$($parameter:ident $(: $bound:path)?),*> $(, $extra:ty)?;)*) => {$(
-        impl<$($parameter: Schema $(+ $bound)?),*> TypeProbe<crate::$name<$($parameter),*>> $(where $extra: Schema)? {
-            /// Adds the types that a durable field of this type stores, and returns true.
-            pub fn add_container(hasher: &mut SchemaHasher) -> bool {
-                hasher.add_container(stringify!($name), |hasher| {
-                    $(hasher.add_type::<$parameter>();)*
-                    $(hasher.add_type::<$extra>();)?
-                });
-                true
-            }
-        }
-    )*};
-}
-
-implement_containers! {
-    Cell<T>;
-    Table<K, V>;
-    Sequence<T>;
-    SpillSequence<M>;
-    Logged<T: crate::Changeable>, T::Change;
-}
-
-/// The fallbacks of [`TypeProbe`].
-pub trait OpaqueType {
-    /// Adds nothing, and returns false.
-    fn add_type(_hasher: &mut SchemaHasher) -> bool {
-        false
-    }
-
-    /// Adds nothing, and returns false.
-    fn add_container(_hasher: &mut SchemaHasher) -> bool {
-        false
-    }
-
-    /// Adds nothing.
-    fn add_decoder(_hasher: &mut SchemaHasher) {}
-}
-
-impl<T: ?Sized> OpaqueType for TypeProbe<T> {}
-
-/// Types with the same text have the same encoding, given the same arguments.
-macro_rules! implement_schema {
-    ($($text:expr => $(<$($parameter:ident),*> $type:ty),+;)*) => {$($(
-        impl<$($parameter: Schema),*> Schema for $type {
-            fn describe_schema(hasher: &mut SchemaHasher) {
-                hasher.add_named($text, |hasher| { $(hasher.add_type::<$parameter>();)* });
-            }
-        }
-    )+)*};
-}
-
-macro_rules! implement_leaves {
-    ($($type:ty),*) => { $(implement_leaves!($type => $type, stringify!($type));)* };
-    ($type:ty => $decoded:ty, $text:expr) => {
-        impl Schema for $type {
-            fn describe_schema(hasher: &mut SchemaHasher) {
-                hasher.add_leaf::<$decoded>($text);
-            }
-        }
-    };
-}
-
-macro_rules! implement_tuples {
-    () => {};
-    ($first:ident $($rest:ident)*) => {
-        implement_schema! {
-            concat!("tuple ", stringify!($first)) => <$first $(, $rest)*> ($first, $($rest,)*);
-        }
-        implement_tuples!($($rest)*);
-    };
-}
-
-macro_rules! implement_pointers {
-    ($($type:ty),*) => {$(
-        impl<T: Schema + ?Sized> Schema for $type {
-            fn describe_schema(hasher: &mut SchemaHasher) {
-                hasher.add_type::<T>();
-            }
-        }
-    )*};
-}
-
-implement_leaves!(u8, u16, u32, u64, u128, usize, f32, bool);
-implement_leaves!(i8, i16, i32, i64, i128, isize, f64, ());
-implement_leaves!(
-    BootNonce,
-    Member,
-    MemberSet,
-    RecoveryId,
-    Refusal,
-    RefusalKind
-);
-implement_tuples!(A B C D E F G H I J K L);
-implement_pointers!(Box<T>, Rc<T>, Arc<T>, &T);
-implement_leaves!(String => String, "string");
-implement_leaves!(str => String, "string");
-implement_leaves!(bytes::Bytes => bytes::Bytes, "bytes");
-implement_schema! {
-    "sequence" => <T> Vec<T>, <T> VecDeque<T>, <T> [T];
-    "set" => <T> BTreeSet<T>, <T> HashSet<T>;
-    "map" => <K, V> BTreeMap<K, V>, <K, V> HashMap<K, V>;
-    "Option" => <T> Option<T>;
-    "Result" => <T, E> Result<T, E>;
-    "Range" => <T> Range<T>;
-    "MemberMap" => <T> MemberMap<T>;
-    "Max" => <T> Max<T>;
-    "Min" => <T> Min<T>;
-    "Joined" => <T> Joined<T>;
-    "Replies" => <T> Replies<T>;
-}
-
-impl<T: Schema, const LENGTH: usize> Schema for [T; LENGTH] {
-    fn describe_schema(hasher: &mut SchemaHasher) {
-        hasher.add_named(&format!("array {LENGTH}"), SchemaHasher::add_type::<T>);
-    }
-}

@@ -9,24 +9,13 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The encoded [`TypeGraph`] of each durable field of a role, by `Role.field`.
 pub(crate) type StoredTypes = BTreeMap<String, Vec<u8>>;
 
 /// The name and the encoded [`TypeGraph`] of each field that a migration of a role consumes.
-/// The [`TypeGraph::list_migration_sources`] of a field are under [`format_sources_name`].
 pub(crate) type ConsumedTypes = BTreeSet<(String, Vec<u8>)>;
-
-fn format_sources_name(field_name: &str) -> String {
-    format!("migrate_from in {field_name}")
-}
-
-fn list_consumed_types<'a>(
-    consumed_types: &'a ConsumedTypes,
-    name: &'a str,
-) -> impl Iterator<Item = &'a Vec<u8>> {
-    (consumed_types.iter()).filter_map(move |entry| (entry.0 == name).then_some(&entry.1))
-}
 
 /// The value of a field that only an earlier build has.
 pub(crate) trait RetiredValue: Durable + Any {}
@@ -72,6 +61,8 @@ pub struct RoleSchema {
     pub(super) hasher: SchemaHasher,
     pub(crate) targets: Vec<Target>,
     pub(crate) types: StoredTypes,
+    /// The first field of this build that contains a timer.
+    pub(crate) timer_field: Option<&'static str>,
     pub(crate) consumed_types: ConsumedTypes,
     /// By field, the code that applies its changes if it is a [`crate::Logged`].
     pub(crate) replay_code: BTreeMap<&'static str, OutsideCode>,
@@ -83,11 +74,21 @@ impl RoleSchema {
             hasher: SchemaHasher::for_storage(),
             targets: Vec::new(),
             types: StoredTypes::new(),
+            timer_field: None,
             consumed_types: ConsumedTypes::new(),
             replay_code: BTreeMap::new(),
         };
         state.describe_fields(&mut schema);
         schema
+    }
+
+    /// Adds the arguments of the role's `legacy_types` attribute.
+    pub fn declare_legacy_types(&mut self, ids: &[u32]) {
+        self.hasher.declare_legacy_types(ids);
+    }
+
+    pub(crate) fn has_legacy_ids(&self) -> bool {
+        !self.hasher.graph.legacy_ids.is_empty()
     }
 
     /// Adds the field `name`, whose type `describe` adds.
@@ -98,13 +99,9 @@ impl RoleSchema {
         describe: fn(&mut SchemaHasher),
     ) {
         let root = self.hasher.collect_node(describe);
-        for source in self.hasher.graph.list_migration_sources(root) {
-            (self.consumed_types).insert((format_sources_name(name), source));
-        }
-        self.types.insert(
-            name.to_owned(),
-            encode(&self.hasher.graph.extract_type(root, false)),
-        );
+        let stored_type = self.hasher.graph.extract_type(root, false);
+        self.timer_field = (self.timer_field).or(stored_type.has_timer().then_some(name));
+        self.types.insert(name.to_owned(), encode(&stored_type));
         self.targets.push(Target {
             name,
             previous_name,
@@ -140,10 +137,7 @@ impl RoleSchema {
             run: Box::new(run),
             replay_code: replay_code.unwrap_or_default(),
         });
-        // A migration is the way to remove a timer that an earlier build has stored.
-        let timer_holder = self.hasher.timer_holder.take();
         let root = self.hasher.collect_node(describe);
-        self.hasher.timer_holder = timer_holder;
         let stored_type = encode(&self.hasher.graph.extract_type(root, false));
         self.consumed_types.insert((name.to_owned(), stored_type));
         self.targets.push(Target {
@@ -154,17 +148,18 @@ impl RoleSchema {
         });
     }
 
-    /// Returns the name of a type that contains a timer, in a field of this build.
-    pub(crate) fn find_timer_holder(&self) -> Option<&String> {
-        self.hasher.timer_holder.as_ref()
-    }
-
-    /// Returns whether `types` lack a hash of samples that this build has, as those of version 0.4.0 can.
-    pub(crate) fn has_unstored_hashes(&self, types: &StoredTypes) -> bool {
-        self.types.iter().any(|(name, current)| {
-            TypeGraph::has_extended_hash(current)
-                && (types.get(name)).is_some_and(|stored| !TypeGraph::has_extended_hash(stored))
-        })
+    /// Returns whether a build that stored `written_type` has read records without a schema as
+    /// `assumed_type`. `original_hash` is its hash of the type that it assumed.
+    pub(crate) fn is_same_original_type(
+        &self,
+        written_type: Option<&Vec<u8>>,
+        original_hash: u64,
+        assumed_type: &[u8],
+    ) -> bool {
+        original_hash == xxh3_64(assumed_type)
+            || written_type.is_some_and(|written_type| {
+                (self.hasher.graph).is_same_original_type(written_type, original_hash, assumed_type)
+            })
     }
 
     /// Returns the types of data without a schema: those before every change that the build declares.
@@ -197,7 +192,6 @@ impl RoleSchema {
     pub(crate) fn find_target(
         &self,
         types: &StoredTypes,
-        consumed_types: &ConsumedTypes,
         name: &str,
     ) -> Result<(usize, Conversion), Mismatch> {
         let create_error = |difference| Mismatch::Changed(name.to_owned(), difference);
@@ -219,30 +213,11 @@ impl RoleSchema {
         candidates.extend(list_targets(&|target| {
             target.name == name && target.migration.is_some()
         }));
-        let (graph, mut plans, mut first_error) = (&self.hasher.graph, Vec::new(), None);
-        let sources_name = format_sources_name(name);
-        let sources = list_consumed_types(consumed_types, &sources_name)
-            .cloned()
-            .collect();
-        for index in candidates {
-            match Conversion::plan_field(&stored, graph, self.targets[index].root, &sources) {
-                // The data is of a later version, whose conversion has failed.
-                Ok(conversion)
-                    if first_error.is_some()
-                        && !conversion.is_identity()
-                        && self.is_migration_complete(index, consumed_types) => {}
-                Ok(conversion) => plans.push((index, conversion)),
-                Err(error) => _ = first_error.get_or_insert(error),
-            }
+        if candidates.is_empty() {
+            return Err(Mismatch::Unknown(name.to_owned()));
         }
-        if plans.is_empty() {
-            return Err(
-                first_error.map_or_else(|| Mismatch::Unknown(name.to_owned()), create_error)
-            );
-        }
-        let roots = Vec::from_iter(plans.iter().map(|plan| self.targets[plan.0].root));
-        let position = graph.select_version(&stored, 0, &roots);
-        let (index, mut conversion) = plans.swap_remove(position.map_err(create_error)?);
+        let (index, mut conversion) =
+            (self.select_target(&stored, &candidates)).map_err(create_error)?;
         let target = &self.targets[index];
         let code = match &target.migration {
             Some(migration) => Some(&migration.replay_code),
@@ -253,13 +228,26 @@ impl RoleSchema {
         Ok((index, conversion))
     }
 
-    /// Returns whether the target at `index` is a migration that data with `consumed_types` has completed.
-    fn is_migration_complete(&self, index: usize, consumed_types: &ConsumedTypes) -> bool {
-        let target = &self.targets[index];
-        target.migration.is_some()
-            && list_consumed_types(consumed_types, target.name)
-                .flat_map(|bytes| TypeGraph::decode_stored(bytes))
-                .any(|consumed| self.hasher.graph.is_same_type(&consumed, 0, target.root))
+    /// Selects the first of `candidates` whose type equals `stored`, or else converts `stored` to the
+    /// field of this build.
+    fn select_target(
+        &self,
+        stored: &TypeGraph,
+        candidates: &[usize],
+    ) -> Result<(usize, Conversion), String> {
+        let (graph, targets) = (&self.hasher.graph, &self.targets);
+        let is_equal = |&&index: &&usize| graph.is_same_type(stored, 0, targets[index].root);
+        if let Some(&index) = candidates.iter().find(is_equal) {
+            return Ok((index, Conversion::default()));
+        }
+        let plan_conversion =
+            |index: usize| Conversion::plan_field(stored, graph, targets[index].root);
+        let (fields, migrations): (Vec<usize>, Vec<usize>) =
+            (candidates.iter()).partition(|&&index| targets[index].migration.is_none());
+        let current = (fields.first()).map(|&index| Ok((index, plan_conversion(index)?)));
+        let sources = (migrations.into_iter())
+            .map(|index| (targets[index].root, plan_conversion(index).err()));
+        graph.reject_inexact_sources(stored, 0, current, sources.collect())
     }
 
     /// Returns the index in `targets` of this build's field `name`.
@@ -298,7 +286,7 @@ impl RoleSchema {
             if !types.contains_key(name) {
                 return !self.is_renaming_pending(types, field);
             }
-            let is_converted_back = (self.find_target(types, consumed_types, name))
+            let is_converted_back = (self.find_target(types, name))
                 .is_ok_and(|(target, conversion)| target == index && !conversion.is_identity());
             is_converted_back
                 && TypeGraph::decode_stored(bytes)
@@ -385,10 +373,9 @@ impl NodeKind {
                     message: mismatch.to_string(),
                 })
             };
-            let consumed = other.consumed_types.get(role).cloned().unwrap_or_default();
             for field in types.keys() {
                 let mismatch = match schema {
-                    Some((_, _, schema)) => schema.find_target(types, &consumed, field).err(),
+                    Some((_, _, schema)) => schema.find_target(types, field).err(),
                     None => Some(Mismatch::Unknown(field.clone())),
                 };
                 if let Some(mismatch) = mismatch {

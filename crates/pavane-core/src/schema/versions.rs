@@ -1,4 +1,4 @@
-//! Decides which version of a type the stored data has, and describes such decisions.
+//! The decisions with which a build reads stored data of another version of a type.
 
 use super::graph::TypeGraph;
 use crate::{encode, encode_into};
@@ -33,60 +33,32 @@ impl Decisions {
 }
 
 impl TypeGraph {
-    /// Returns the position in `versions` of the one as which node `old` of `stored` was written.
-    /// The data converts to each of them, and the first of several equal ones is preferred.
-    ///
-    /// # Errors
-    /// If there are several, and neither the whole type nor its own definitions identify one.
-    pub fn select_version(
+    /// Decides on node `old` of `stored`, which equals no version of its type. `current` is its conversion
+    /// to the type of this build, if there is one. `sources` has the old type of each migration, with the
+    /// error of a conversion to it. Without an error, nothing shows whether the data precedes that migration.
+    pub fn reject_inexact_sources<T>(
         &self,
         stored: &Self,
         old: usize,
-        versions: &[usize],
-    ) -> Result<usize, String> {
-        let mut candidates = versions.iter();
-        let equal = candidates.position(|&version| self.is_same_type(stored, old, version));
-        if let Some(position) = equal.or((versions.len() == 1).then_some(0)) {
-            return Ok(position);
-        }
-        // A type that all versions contain changes with the build, and identifies none of them.
-        let contained = versions
-            .iter()
-            .map(|&version| self.list_definitions(version));
-        let shared = contained.reduce(|all, next| &all & &next);
-        let shared = shared.unwrap_or_default();
-        let is_match =
-            |&position: &usize| self.is_same_apart_from(stored, old, versions[position], &shared);
-        match Vec::from_iter((0..versions.len()).filter(is_match))[..] {
-            [position] => Ok(position),
-            _ => Err(format!(
-                "the stored {} converts to several versions ({}) and equals none; delete the migrations that the data has completed, or deploy the migration and the other changes in separate builds",
-                stored.describe_type(old),
-                Vec::from_iter(versions.iter().map(|&version| self.describe_type(version)))
-                    .join(", ")
-            )),
-        }
-    }
-
-    /// Returns the [`Self::encode_own_structure`] of each type that a `migrate_from` at or below `root` names.
-    pub fn list_migration_sources(&self, root: usize) -> BTreeSet<Vec<u8>> {
-        let definitions = self.list_definitions(root).into_iter().chain([root]);
-        let sources = definitions.flat_map(|index| self.list_versions(index).skip(1));
-        sources
-            .map(|index| self.encode_own_structure(index))
-            .collect()
-    }
-
-    /// Lists the structs and enums that the type at `root` contains, at any depth.
-    fn list_definitions(&self, root: usize) -> BTreeSet<usize> {
-        let (mut pending, mut visited) = (self.nodes[root].children.clone(), BTreeSet::new());
-        while let Some(index) = pending.pop() {
-            if visited.insert(index) {
-                pending.extend(&self.nodes[index].children);
+        current: Option<Result<T, String>>,
+        sources: Vec<(usize, Option<String>)>,
+    ) -> Result<T, String> {
+        let current_error = match current {
+            Some(Ok(plan)) if sources.iter().all(|source| source.1.is_some()) => return Ok(plan),
+            current => current.and_then(Result::err),
+        };
+        let source_errors = sources.into_iter().map(|(source, error)| {
+            let name = self.describe_type(source);
+            match error {
+                Some(error) => format!("the data does not have the old type {name}: {error}"),
+                None => format!(
+                    "a migration runs only from exactly the stored type, and the old type {name} resembles the stored {} without being equal; restore the stored definitions in it at every depth, or delete the migration if the data has completed it",
+                    stored.describe_type(old)
+                ),
             }
-        }
-        visited.retain(|&index| self.nodes[index].is_definition());
-        visited
+        });
+        let first = current_error.unwrap_or_else(|| "no migration applies".to_owned());
+        Err(source_errors.fold(first, |text, error| format!("{text}; {error}")))
     }
 
     /// Encodes the type at `root` without the names of definitions, and without the contents of nested ones.

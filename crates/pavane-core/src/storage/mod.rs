@@ -197,7 +197,7 @@ impl Storage {
             Some(error) => Err(create_error(error)),
             None => Ok(self.routes.run_migrations(instance)
                 || self.routes.is_assumed()
-                || self.routes.has_unstored_hashes()
+                || self.routes.has_legacy_types()
                 || self.routes.has_declared_decisions()),
         }
     }

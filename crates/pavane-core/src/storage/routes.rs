@@ -98,7 +98,7 @@ impl Routes {
     ) -> (Self, Option<String>) {
         let (mut routes, mut error) = (Self::default(), None);
         for name in types.keys() {
-            match schema.find_target(&types, &consumed_types, name) {
+            match schema.find_target(&types, name) {
                 Ok((target, conversion)) => {
                     let route = Route {
                         target,
@@ -161,9 +161,9 @@ impl Routes {
         (self.by_name.values()).any(|route| route.is_used && route.decisions.is_declared)
     }
 
-    /// See [`RoleSchema::has_unstored_hashes`].
-    pub fn has_unstored_hashes(&self) -> bool {
-        (self.schema.as_ref()).is_some_and(|schema| schema.has_unstored_hashes(&self.types))
+    /// Whether the data may need a `legacy_types` attribute, until a record has stated this build's types.
+    pub fn has_legacy_types(&self) -> bool {
+        !self.is_current && (self.schema.as_ref()).is_some_and(|schema| schema.has_legacy_ids())
     }
 
     /// Whether the next record must state the types of this build.
@@ -256,7 +256,9 @@ impl Routes {
                 continue;
             };
             if previous.is_assumed
-                && section.original_hashes.get(name) != Some(&xxh3_64(stored_type))
+                && !(section.original_hashes.get(name)).is_some_and(|&hash| {
+                    schema.is_same_original_type(self.types.get(name), hash, stored_type)
+                })
             {
                 return Err(format!(
                     "the oldest records of `{name}` have no schema, and its type has changed since; run the previous build until it has completed a checkpoint"

@@ -41,6 +41,17 @@ fn compile_source(source: &str) -> String {
 
 #[track_caller]
 fn assert_one_error(attribute: &str, fields: &str, procedure: &str, expected: &str) {
+    assert_one_error_within(25, attribute, fields, procedure, expected);
+}
+
+#[track_caller]
+fn assert_one_error_within(
+    line_limit: usize,
+    attribute: &str,
+    fields: &str,
+    procedure: &str,
+    expected: &str,
+) {
     let errors = compile_source(&format!(
         "use pavane::prelude::*;
         {attribute} pub struct Order {{ pub count: u32 }}
@@ -53,7 +64,7 @@ fn assert_one_error(attribute: &str, fields: &str, procedure: &str, expected: &s
     ));
     assert_eq!(errors.matches("error[").count(), 1, "{errors}");
     assert!(
-        errors.contains(expected) && errors.lines().count() <= 25,
+        errors.contains(expected) && errors.lines().count() <= line_limit,
         "{errors}"
     );
 }
@@ -76,6 +87,46 @@ fn a_missing_data_attribute_gives_one_error_that_names_it() {
         "on start begin at a: Peer { emit a.(Order { count: 1 }); }",
         expected,
     );
+}
+
+#[test]
+fn a_stored_or_sent_type_without_a_derived_schema_is_an_error() {
+    let borsh = "#[derive(Clone, Debug, Default, pavane::borsh::BorshSerialize, pavane::borsh::BorshDeserialize)]
+        #[borsh(crate = \"pavane::borsh\")]";
+    let create = "let order: Order = a.(Order::default());";
+    let send = "procedure send() at a: Peer with b: Peer { a.(Order::default()) -> b._: Order; }";
+    let hold = format!("procedure hold() at a: Peer {{ {create} yield a; a.{{ drop(order); }} }}");
+    let key = "durable procedure pack() at a: Peer { yield a; }
+        procedure ship() at a: Peer { call pack() at a key (Order::default()); }";
+    for (fields, procedure) in [
+        ("durable orders: Table<u8, Vec<Order>>", ""),
+        ("", send),
+        ("", &hold),
+        ("", key),
+    ] {
+        assert_one_error_within(40, borsh, fields, procedure, "`Order` has no schema");
+    }
+    for (source, expected) in [
+        (
+            "#[pavane::data] struct Job(std::ops::RangeFrom<u8>);",
+            "encode_as = TYPE",
+        ),
+        (
+            "#[derive(pavane::Schema)] struct Job(u8);",
+            "describes a derived encoding",
+        ),
+        (
+            "#[derive(pavane::Schema)] #[borsh(crate = \"pavane::borsh\")] struct Job(u8);",
+            "cannot find attribute `borsh`",
+        ),
+        (
+            "#[pavane::data] struct Job(#[borsh(serialize_with = \"write\")] u8);",
+            "a hand-written encoding has no schema",
+        ),
+    ] {
+        let errors = compile_source(source);
+        assert!(errors.contains(expected), "{errors}");
+    }
 }
 
 #[test]

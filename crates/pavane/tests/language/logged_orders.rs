@@ -267,7 +267,8 @@ fn a_migration_of_the_role_takes_no_value_that_was_replayed_with_reordered_varia
     let recover = |logs| {
         Cluster::recover(retired::describe_system(), retired::nodes::queue(), logs).map(drop)
     };
-    recover(take_job(true)).unwrap();
-    let error = recover(take_job(false)).expect_err("the build must refuse");
-    assert!(error.to_string().contains("types of Queue.jobs"), "{error}");
+    for logs in [take_job(true), take_job(false)] {
+        let error = recover(logs).expect_err("the build must refuse");
+        assert!(error.to_string().contains("exactly the stored"), "{error}");
+    }
 }

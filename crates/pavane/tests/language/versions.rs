@@ -1,7 +1,7 @@
 //! A node refuses the bytes of a type whose definition has changed, and opens those of 0.1.0.
 
 use crate::cluster::{ABANDON_TIMEOUT, Cluster, Log};
-use pavane::{Call, Schema, SchemaHasher, decode};
+use pavane::{Call, Schema, decode};
 
 /// Defines one build of a protocol. The builds differ only in the definition of `Order`.
 macro_rules! define_build {
@@ -194,7 +194,7 @@ fn frames_and_messages_of_version_0_1_0_resume() {
 macro_rules! hash_field {
     ($type:ty; $($definitions:item)*) => {{
         $(#[allow(dead_code)] $definitions)*
-        #[derive(Schema)]
+        #[pavane::data]
         #[allow(dead_code)]
         struct Outer($type);
         pavane::__private::SchemaHash::new(Outer::describe_schema).get()
@@ -203,7 +203,7 @@ macro_rules! hash_field {
 
 #[test]
 fn each_change_of_a_nested_definition_changes_the_hash() {
-    const LENGTH: usize = 2;
+    use std::num::NonZeroU64;
     let hashes = [
         hash_field!(Inner; type Inner = u32;),
         hash_field!(Inner; type Inner = i32;),
@@ -217,17 +217,13 @@ fn each_change_of_a_nested_definition_changes_the_hash() {
         hash_field!(Inner<u8>; #[pavane::data] struct Inner<T>(Vec<T>);),
         hash_field!(Inner<u8>; #[pavane::data] struct Inner<T>(Option<T>);),
         // Two types that refer to each other.
-        hash_field!(Inner; #[derive(Schema)] struct Inner(Vec<Outer>);),
-        hash_field!(Inner; #[derive(Schema)] struct Inner(Vec<Inner>);),
-        // A type without a schema counts by its spelling and its arguments.
-        hash_field!(Opaque<Inner, LENGTH>; struct Opaque<T, const N: usize>(T); type Inner = u8;),
-        hash_field!(Opaque<Inner, LENGTH>; struct Opaque<T, const N: usize>(T); type Inner = i8;),
-        hash_field!(Opaque; struct Opaque;),
-        hash_field!(Opaque; struct Opaque; impl Schema for Opaque {
-            fn describe_schema(hasher: &mut SchemaHasher) {
-                hasher.add_text("Opaque, version 2");
-            }
-        }),
+        hash_field!(Inner; #[pavane::data] struct Inner(Vec<Outer>);),
+        hash_field!(Inner; #[pavane::data] struct Inner(Vec<Inner>);),
+        // Edits beside a large or a validated field.
+        hash_field!(Inner; #[pavane::data] struct Inner { a: u8, b: u8, page: [u8; 4096] }),
+        hash_field!(Inner; #[pavane::data] struct Inner { b: u8, a: u8, page: [u8; 4096] }),
+        hash_field!(Inner; #[pavane::data] struct Inner { a: u8, b: u8, extent: [NonZeroU64; 2] }),
+        hash_field!(Inner; #[pavane::data] struct Inner { b: u8, a: u8, extent: [NonZeroU64; 2] }),
     ];
     let distinct = std::collections::BTreeSet::from(hashes);
     assert_eq!(distinct.len(), hashes.len(), "{hashes:?}");

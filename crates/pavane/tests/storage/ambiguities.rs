@@ -20,19 +20,19 @@ define_build!(accounts {
 
 /// Defines a build in which `Tier` has another variant, and `Account` a wider `quota`.
 macro_rules! define_wide_accounts {
-    ($name:ident [$($type_attribute:tt)*] [$($role_attribute:tt)*]) => {
+    ($name:ident $old_tier:ty [$($type_attribute:tt)*] [$($role_attribute:tt)*]) => {
         define_build!($name {
             #[pavane::data]
             pub enum Tier { Free, Paid }
             #[pavane::data]
-            pub struct AccountV1 { pub quota: u32, pub tier: Tier }
+            pub struct AccountV1 { pub quota: u32, pub tier: $old_tier }
             #[pavane::data]
             $($type_attribute)*
             pub struct Account { pub quota: u64, pub tier: Tier }
 
             impl From<AccountV1> for Account {
                 fn from(old: AccountV1) -> Self {
-                    Self { quota: u64::from(old.quota) * 100, tier: old.tier }
+                    Self { quota: u64::from(old.quota) * 100, tier: Tier::Free }
                 }
             }
 
@@ -49,15 +49,21 @@ macro_rules! define_wide_accounts {
     };
 }
 
-define_wide_accounts!(type_migration [#[pavane(migrate_from = AccountV1)]] []);
-define_wide_accounts!(role_migration [] [#[pavane(migrate(accounts: Table<u8, AccountV1> => migrate_accounts))]]);
-define_wide_accounts!(no_migration [] []);
+define_wide_accounts!(type_migration super::accounts::Tier [#[pavane(migrate_from = AccountV1)]] []);
+define_wide_accounts!(role_migration super::accounts::Tier [] [#[pavane(migrate(accounts: Table<u8, AccountV1> => migrate_accounts))]]);
+define_wide_accounts!(inexact_type_migration Tier [#[pavane(migrate_from = AccountV1)]] []);
+define_wide_accounts!(inexact_role_migration Tier [] [#[pavane(migrate(accounts: Table<u8, AccountV1> => migrate_accounts))]]);
+define_wide_accounts!(no_migration Tier [] []);
 
 #[test]
-fn a_migration_runs_although_a_nested_type_has_changed_and_can_then_be_deleted() {
-    for run in [type_migration::run, role_migration::run] {
+fn a_migration_runs_only_from_the_exact_type_and_can_then_be_deleted() {
+    for [run, run_inexact] in [
+        [type_migration::run, inexact_type_migration::run],
+        [role_migration::run, inexact_role_migration::run],
+    ] {
         let log = &mut Log::new();
         accounts::run(log, &[3]).unwrap();
+        assert_refused(run_inexact(log, &[]), "only from exactly the stored type");
         for run in [run, run, no_migration::run] {
             let expected = "{0: Account { quota: 300, tier: Free }}";
             assert_eq!(run(log, &[]).unwrap(), expected);
@@ -89,7 +95,7 @@ fn data_that_fits_two_versions_equally_is_refused() {
         }
     }
     let error = convert_stored::<_, Current>(&Stored { count: 1 }).unwrap_err();
-    assert!(error.to_string().contains("converts to several"), "{error}");
+    assert!(error.to_string().contains("only from exactly"), "{error}");
 }
 
 define_build!(two_cells {} {

@@ -78,11 +78,13 @@ define_build!(unrecorded {
     role Store { durable invoice: Cell<Invoice> }
 } |store, amount| store.invoice.total += u64::from(amount));
 
-/// An open bug. Like version 0.4.0, `unrecorded` stores the migrated type without its `migrate_from`.
+/// Like version 0.4.0, `unrecorded` stores the migrated type without its `migrate_from`.
 #[test]
-#[should_panic(expected = "total: 110")]
 fn data_that_0_4_0_has_migrated_is_not_migrated_again() {
     let log = &mut Log::new();
     unrecorded::run(log, &[105]).unwrap();
-    undeclared_type::run(log, &[]).expect_err("the build must refuse");
+    for run in [undeclared_type::run, undeclared_role::run] {
+        let error = run(log, &[]).expect_err("the build must refuse");
+        assert!(error.contains("lacks field `is_paid`"), "{error}");
+    }
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 type Expiries = BTreeMap<u32, Timer>;
 
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize, Schema)]
 #[borsh(crate = "pavane::borsh")]
 pub struct Lease {
     holder: String,
@@ -29,15 +29,21 @@ macro_rules! find_start_error {
 #[test]
 fn a_hidden_timer_is_refused_unless_its_field_is_volatile() {
     let error = find_start_error!(role Server { durable expiries: Cell<Expiries> });
-    assert!(error.contains("`Expiries` contains a `Timer`"), "{error:?}");
+    assert!(
+        error.contains("`Server.expiries` contains a `Timer`"),
+        "{error:?}"
+    );
     let error = find_start_error!(role Server { durable leases: Table<u8, Lease> });
-    assert!(error.contains("`Lease` contains a `Timer`"), "{error:?}");
+    assert!(
+        error.contains("`Server.leases` contains a `Timer`"),
+        "{error:?}"
+    );
     let error = find_start_error!(role Server { lease: Lease } on request hold() at a: Server {
         let lease: Lease = a.(Lease::default());
         yield a;
         a.{ self.lease = lease; }
     });
-    assert!(error.contains("`Lease` contains a `Timer`"), "{error:?}");
+    assert!(error.contains("`hold` contains a `Timer`"), "{error:?}");
     assert_eq!(
         find_start_error!(role Server { expiries: Expiries, lease: Lease }),
         ""

@@ -1,8 +1,8 @@
 //! Migrations whose records exceed 32 bits. Run them with `--ignored --test-threads 1`.
 
 use crate::cluster::Cluster;
-use pavane::borsh::{BorshDeserialize, BorshSerialize};
-use std::io;
+use pavane::EncodeAs;
+use std::{borrow::Borrow, io};
 
 macro_rules! define_build {
     ($name:ident { $($role:tt)* }) => {
@@ -22,19 +22,16 @@ const ROW_BYTES: usize = 1 << 20;
 
 /// Its encoding repeats the byte.
 #[derive(Debug, pavane::Schema)]
+#[pavane(encode_as = Vec<u8>)]
 pub struct Row(u8);
 
-impl BorshSerialize for Row {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&vec![self.0; ROW_BYTES])
+impl EncodeAs<Vec<u8>> for Row {
+    fn to_encoded(&self) -> impl Borrow<Vec<u8>> {
+        vec![self.0; ROW_BYTES]
     }
-}
 
-impl BorshDeserialize for Row {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut bytes = vec![0; ROW_BYTES];
-        reader.read_exact(&mut bytes)?;
-        Ok(Self(bytes[0]))
+    fn from_encoded(value: Vec<u8>) -> io::Result<Self> {
+        Ok(Self(value[0]))
     }
 }
 

@@ -1,8 +1,7 @@
 //! Each change of a stored type is converted or refused with the difference.
 
-use pavane::borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{Data, Schema, convert_stored};
-use std::collections::BTreeMap;
+use pavane::{Data, EncodeAs, Schema, convert_stored};
+use std::{borrow::Borrow, collections::BTreeMap, io, time::Duration};
 
 /// Defines the modules `old` and `new`, each with `#[pavane::data]` on its items.
 macro_rules! define_versions {
@@ -156,76 +155,63 @@ fn migrations_form_a_chain() {
 }
 
 #[test]
-fn a_type_without_a_schema_is_copied_unless_its_fields_change() {
-    macro_rules! define_foreign {
-        ($($module:ident $foreign:tt $outer:tt)*) => {$(
-            mod $module {
-                #[derive(Clone, Debug, Default, PartialEq, Eq, super::BorshSerialize, super::BorshDeserialize)]
-                #[borsh(crate = "pavane::borsh")]
-                pub struct Foreign $foreign
-                #[pavane::data]
-                #[derive(Default)]
-                pub struct Outer $outer
+fn a_foreign_type_has_the_schema_of_the_type_that_encodes_it() {
+    define_versions! {
+        old { pub struct Parts { pub nanoseconds: u32, pub seconds: u32 } }
+        new { pub struct Parts { pub seconds: u64, pub nanoseconds: u32 } }
+    }
+    #[pavane::data]
+    #[pavane(encode_as = new::Parts)]
+    struct Timeout(Duration);
+
+    impl EncodeAs<new::Parts> for Timeout {
+        fn to_encoded(&self) -> impl Borrow<new::Parts> {
+            new::Parts {
+                seconds: self.0.as_secs(),
+                nanoseconds: self.0.subsec_nanos(),
             }
-        )*};
+        }
+
+        fn from_encoded(value: new::Parts) -> io::Result<Self> {
+            let is_valid = value.nanoseconds < 1_000_000_000;
+            let timeout = is_valid.then(|| Self(Duration::new(value.seconds, value.nanoseconds)));
+            timeout.ok_or_else(|| io::Error::other("`nanoseconds` exceeds one second"))
+        }
     }
-    define_foreign! {
-        old { pub a: u8, pub b: u8 } { pub items: Vec<Foreign>, pub count: u8 }
-        moved { pub a: u8, pub b: u8 } { pub count: u8, pub items: Vec<Foreign> }
-        changed { pub b: u8, pub a: u8 } { pub items: Vec<Foreign>, pub count: u8 }
-    }
-    assert_converts(
-        old::Outer {
-            items: vec![old::Foreign { a: 1, b: 2 }],
-            count: 3,
-        },
-        moved::Outer {
-            items: vec![moved::Foreign { a: 1, b: 2 }],
-            count: 3,
-        },
+
+    let create_stored = |nanoseconds| {
+        vec![old::Parts {
+            nanoseconds,
+            seconds: 2,
+        }]
+    };
+    let expected = vec![Timeout(Duration::new(2, 5))];
+    assert_converts(create_stored(5), expected.clone());
+    assert_converts(expected.clone(), expected);
+    assert_refused::<Vec<Timeout>>(create_stored(u32::MAX), "exceeds one second");
+    assert_refused::<Timeout>(
+        7_u64,
+        "the stored type is `u64`, and this build has struct `Parts`",
     );
-    assert_refused::<changed::Outer>(old::Outer::default(), "Foreign { b: 0, a: 0 }");
 }
 
 #[test]
-fn a_change_deep_in_a_type_without_a_schema_is_refused_in_fields_and_messages() {
-    macro_rules! define_foreign {
-        ($($module:ident $element:tt $variants:tt)*) => {$(
-            mod $module {
-                use super::{BorshDeserialize, BorshSerialize};
-                #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-                #[borsh(crate = "pavane::borsh")]
-                pub struct Element $element
-                #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-                #[borsh(crate = "pavane::borsh")]
-                pub enum Foreign $variants
-                #[pavane::data]
-                pub struct Outer(pub Foreign);
-                pub fn hash_message_type() -> u64 {
-                    pavane::__private::SchemaHash::new(<Outer as pavane::Schema>::describe_schema).get()
-                }
-            }
-        )*};
+fn a_generic_type_is_encoded_through_a_reference() {
+    #[pavane::data]
+    #[pavane(encode_as = Vec<T>)]
+    struct Stack<T>(Vec<T>);
+
+    impl<T> EncodeAs<Vec<T>> for Stack<T> {
+        fn to_encoded(&self) -> impl Borrow<Vec<T>> {
+            &self.0
+        }
+
+        fn from_encoded(value: Vec<T>) -> io::Result<Self> {
+            Ok(Self(value))
+        }
     }
-    define_foreign! {
-        old { a: u32, b: u32 } { Empty, Commit, Abort, List(Option<Vec<Element>>) }
-        same { a: u32, b: u32 } { Empty, Commit, Abort, List(Option<Vec<Element>>) }
-        variants { a: u32, b: u32 } { Empty, Abort, Commit, List(Option<Vec<Element>>) }
-        fields { b: u32, a: u32 } { Empty, Commit, Abort, List(Option<Vec<Element>>) }
-    }
-    let stored = || old::Outer(old::Foreign::Commit);
-    assert_converts(stored(), same::Outer(same::Foreign::Commit));
-    assert_refused::<variants::Outer>(stored(), "sample hash");
-    assert_refused::<fields::Outer>(stored(), "sample hash");
-    let hashes = [
-        same::hash_message_type(),
-        variants::hash_message_type(),
-        fields::hash_message_type(),
-    ];
-    assert_eq!(
-        hashes.map(|hash| hash == old::hash_message_type()),
-        [true, false, false]
-    );
+
+    assert_converts(Stack(vec![1_u8, 2]), Stack(vec![1_u32, 2]));
 }
 
 #[test]

@@ -1,32 +1,43 @@
 //! The checker reports state that a real node would keep or lose differently.
 
-use pavane::borsh::{self, BorshDeserialize, BorshSerialize};
+use pavane::borsh::{BorshDeserialize, BorshSerialize};
 use pavane::checker::prelude::*;
 use pavane::checker::run::CheckArguments;
 use pavane::prelude::*;
 use pavane::{Call, NodeKind, System, decode, encode_into};
-use std::io;
+use std::{borrow::Borrow, io};
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-#[borsh(crate = "pavane::borsh")]
+/// Its encoding omits the field.
+#[pavane::data]
+#[derive(Default)]
+#[pavane(encode_as = ())]
 pub struct Cached {
-    #[borsh(skip)]
     cache: Option<u8>,
 }
 
-/// Its encoding drops the high byte.
-#[derive(Clone, Debug, Default)]
-pub struct Truncated(u16);
+impl EncodeAs<()> for Cached {
+    fn to_encoded(&self) -> impl Borrow<()> {
+        &()
+    }
 
-impl BorshSerialize for Truncated {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        borsh::to_writer(writer, &(self.0 as u8))
+    fn from_encoded((): ()) -> io::Result<Self> {
+        Ok(Self::default())
     }
 }
 
-impl BorshDeserialize for Truncated {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Ok(Self(u8::deserialize_reader(reader)?.into()))
+/// Its encoding drops the high byte.
+#[pavane::data]
+#[derive(Default)]
+#[pavane(encode_as = u8)]
+pub struct Truncated(u16);
+
+impl EncodeAs<u8> for Truncated {
+    fn to_encoded(&self) -> impl Borrow<u8> {
+        self.0 as u8
+    }
+
+    fn from_encoded(value: u8) -> io::Result<Self> {
+        Ok(Self(value.into()))
     }
 }
 
@@ -43,6 +54,10 @@ impl Custom {
     fn set_value(&mut self, index: usize) {
         (self.values[index], self.is_changed) = (1, true);
     }
+}
+
+impl DurableSchema for Custom {
+    type Records = ((u8, u8),);
 }
 
 impl Durable for Custom {
@@ -79,6 +94,10 @@ pub struct Phased {
     phase: u8,
     #[borsh(skip)]
     is_changed: bool,
+}
+
+impl DurableSchema for Phased {
+    type Records = (u8,);
 }
 
 impl Durable for Phased {

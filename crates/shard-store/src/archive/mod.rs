@@ -15,13 +15,13 @@ pub use reader::ArchiveReader;
 pub use writer::{ArchiveLimits, ArchiveWriter, LogState};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{Durable, Schema, SchemaHasher, Sequence};
+use pavane::{Durable, DurableSchema, Sequence};
 use std::io;
 
 /// The end of one span and the start of the next.
 #[pavane::data]
 #[derive(Copy)]
-struct Boundary {
+pub struct Boundary {
     /// The position after the shard's last commit so far.
     position: u64,
     /// No commit from `position` on was logged, or prepared, before this entry.
@@ -86,10 +86,8 @@ impl Archive {
     }
 }
 
-impl Schema for Archive {
-    fn describe_schema(hasher: &mut SchemaHasher) {
-        hasher.add_text("Archive, version 1");
-    }
+impl DurableSchema for Archive {
+    type Records = (Boundary,);
 }
 
 impl Durable for Archive {

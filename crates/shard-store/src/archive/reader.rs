@@ -17,7 +17,7 @@ const CACHE_BYTES: u64 = 24 << 20;
 const MAX_IDLE_COUNT: u32 = 2;
 
 /// The commits of one span, and maybe some around it.
-#[pavane::data]
+#[pavane::data(volatile)]
 #[derive(Default)]
 struct Commits {
     singles: History,
@@ -26,7 +26,7 @@ struct Commits {
     runs: Vec<Run>,
 }
 
-#[pavane::data]
+#[pavane::data(volatile)]
 struct LoadedSpan {
     span: Span,
     commits: Commits,
@@ -34,7 +34,7 @@ struct LoadedSpan {
 }
 
 /// The spans of an [`Archive`] that a leader has loaded for readers, or is about to.
-#[pavane::data]
+#[pavane::data(volatile)]
 #[derive(Default)]
 pub struct ArchiveReader {
     queue: VecDeque<Span>,

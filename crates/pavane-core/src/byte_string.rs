@@ -1,4 +1,4 @@
-//! The type of keys, values and client ids.
+//! A byte string with inline storage, for short keys and values.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -102,12 +102,6 @@ impl fmt::Display for ByteString {
 impl fmt::Debug for ByteString {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "\"{}\"", self.escape_ascii())
-    }
-}
-
-impl pavane::Schema for ByteString {
-    fn describe_schema(hasher: &mut pavane::SchemaHasher) {
-        hasher.add_text("bytes");
     }
 }
 

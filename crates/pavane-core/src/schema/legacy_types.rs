@@ -1,0 +1,92 @@
+//! Opens the data of a *legacy type*: one that versions up to 0.5.0 stored without a derived schema.
+//!
+//! Such data has only a name with samples, or a hand-written text. Neither determines the encoding, so the
+//! build declares which derived type has it. The declared id depends on both types, and no later edit inherits it.
+
+use super::graph::{Kind, TypeGraph, TypeNode};
+use super::library_types::is_library_name;
+use crate::{PartId, PartInfo, encode};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Precedes the hashes in the detail of a [`Kind::Opaque`]. Version 0.3.0 stored no hash.
+const HASH_SEPARATOR: &str = ", with sample hash ";
+
+/// Returns the id that declares the hash `stored` of a frame, message, key or result equal to `current`.
+/// It has the 32 bits that a `PartId` holds.
+pub(crate) fn compute_legacy_id(stored: u64, current: u64) -> u32 {
+    ((stored ^ current) >> 8) as u32
+}
+
+/// Returns the end of an error for the hashes of [`compute_legacy_id`].
+pub(crate) fn suggest_legacy_id(stored: u64, current: u64, procedure: &str) -> String {
+    format!(
+        "; or, if version 0.5.0 or earlier stored it and the only edit is that types have gained a derived schema, put `#[pavane(legacy_types({:#010x}))]` before `{procedure}`",
+        compute_legacy_id(stored, current)
+    )
+}
+
+/// Like [`suggest_legacy_id`], for a frame or message with `stored_id`. It is empty if `parts` lack the procedure.
+pub(crate) fn suggest_part_id(parts: &[&PartInfo], stored_id: PartId) -> String {
+    let part = parts
+        .iter()
+        .find(|part| part.id.has_same_procedure(stored_id));
+    part.map_or_else(String::new, |part| {
+        suggest_legacy_id(stored_id.0, part.get_wire_id().0, part.procedure.name)
+    })
+}
+
+impl TypeNode {
+    /// Returns whether this stored node is a legacy type, where this build has `current`.
+    pub(super) fn is_legacy_type(&self, current: &Self) -> bool {
+        match self.kind {
+            Kind::Opaque => true,
+            Kind::Named if !is_library_name(&self.name) => true,
+            // A user's `Durable` type had the schema of its value, and not that of its records.
+            kind => kind != Kind::Container && current.kind == Kind::Container,
+        }
+    }
+
+    /// Returns the detail without the hashes of samples.
+    pub(super) fn get_plain_detail(&self) -> &str {
+        (self.detail.rsplit_once(HASH_SEPARATOR)).map_or(&self.detail, |pair| pair.0)
+    }
+}
+
+impl TypeGraph {
+    /// Returns the id that declares the legacy type `old` of `stored` equal to node `new`.
+    pub(super) fn compute_legacy_id(&self, stored: &Self, old: usize, new: usize) -> u32 {
+        let mut current = self.extract_type(new, false);
+        // The id stays valid when the type gets another name as the source of a migration.
+        for node in current.nodes.iter_mut().filter(|node| node.is_definition()) {
+            node.name.clear();
+        }
+        xxh3_64(&encode(&(stored.extract_type(old, false), current))) as u32
+    }
+
+    /// Returns the error for the legacy type `old` of `stored`, which no id declares equal to node `new`.
+    pub(super) fn describe_legacy_type(&self, stored: &Self, old: usize, new: usize) -> String {
+        format!(
+            "version 0.5.0 or earlier stored {} without a derived schema; if {} has exactly its encoding, put `#[pavane(legacy_types({:#010x}))]` before the role",
+            stored.describe_type(old),
+            self.describe_type(new),
+            self.compute_legacy_id(stored, old, new)
+        )
+    }
+
+    /// Returns whether a build that stored `written_type` with legacy types has read records without a
+    /// schema as `assumed_type`, as this build does. `original_hash` is its hash of the type that it assumed.
+    pub(super) fn is_same_original_type(
+        &self,
+        written_type: &[u8],
+        original_hash: u64,
+        assumed_type: &[u8],
+    ) -> bool {
+        let [Ok(written), Ok(mut assumed)] = [written_type, assumed_type].map(Self::decode_stored)
+        else {
+            return false;
+        };
+        assumed.legacy_ids.clone_from(&self.legacy_ids);
+        xxh3_64(&encode(&written.extract_type(0, true))) == original_hash
+            && assumed.is_same_type(&written, 0, 0)
+    }
+}

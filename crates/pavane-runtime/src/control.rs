@@ -30,7 +30,12 @@ pub enum ControlRequest {
         /// The placement that it was derived from. If given, a node that knows a further change refuses.
         base: Option<Placement>,
     },
-    /// Writes these files to the node's `tls/`, and uses them for new connections.
+    /// Creates private keys in the node's `tls/` for the renewal with this id.
+    PrepareKeys(u64),
+    /// Changes nothing, and fails if [`Self::InstallCertificates`] would.
+    CheckCertificates(Certificates),
+    /// Writes these files to the node's `tls/`, and uses them for new connections. A certificate
+    /// without a key is for the prepared one.
     InstallCertificates(Certificates),
     /// Resolves the suspended instance with this id.
     ResolveInstance(String, crate::Resolution),
@@ -56,6 +61,8 @@ pub struct NodeDescription {
     pub storage_conflicts: Vec<StorageConflict>,
     /// The versions of its certificates, if the cluster uses TLS.
     pub certificate_history: Option<CertificateHistory>,
+    /// The result of [`ControlRequest::PrepareKeys`].
+    pub prepared_keys: Option<tls::PublicKeys>,
     /// The holder of the lock of [`ControlRequest::LockMaintenance`].
     pub maintenance_holder_id: Option<u64>,
     /// The replicas of its group that have answered it directly since that holder took the lock.
@@ -85,7 +92,7 @@ impl ControlClient {
     }
 
     /// Returns a client of the same cluster that presents the node certificate of `certificates`.
-    pub(crate) fn with_certificates(&self, certificates: &Certificates) -> Result<Self, String> {
+    pub fn with_certificates(&self, certificates: &Certificates) -> Result<Self, String> {
         let mut client = self.clone();
         client.config.tls = Some(certificates.create_client_config(tls::Identity::Node)?);
         Ok(client)

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use pavane_runtime::config::{Topology, parse_address};
+use pavane_runtime::config::{Topology, get_listen_address, parse_address};
 
 /// Parses two machines that have `values` for `key`. That of the second is on line 7.
 fn parse_machines(key: &str, values: [&str; 2]) -> Result<(), String> {
@@ -119,5 +119,15 @@ fn address_is_a_host_and_a_port() {
             parse_address(text).unwrap_err().contains("HOST:PORT"),
             "{text}"
         );
+    }
+}
+
+#[test]
+fn node_with_a_host_name_listens_without_resolving_it() {
+    for (address, expected) in [
+        ("nat.invalid:7000", "0.0.0.0:7000"),
+        ("10.0.0.1:7000", "10.0.0.1:7000"),
+    ] {
+        assert_eq!(get_listen_address(address).unwrap().to_string(), expected);
     }
 }

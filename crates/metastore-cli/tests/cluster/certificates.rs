@@ -1,16 +1,148 @@
 //! `pavane cluster certificates`, run in different directories of one cluster.
 
+use std::collections::BTreeSet;
 use std::fs;
 
+use pavane::runtime::client::{ClientConfig, query_status};
+use pavane::runtime::config::ClusterDirectory;
+use pavane::runtime::control::{ControlClient, ControlRequest};
 use pavane::runtime::tls::Certificates;
 
-use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
+use crate::placement::{Machines, OPERATOR, block_on, copy_path, format_topology};
 use crate::processes::assert_failure;
 use crate::support::expect_success;
 
 fn read_authorities(machines: &Machines) -> [String; 3] {
     ["m1", "m2", "m3"]
         .map(|name| fs::read_to_string(machines.get_path(&format!("{name}/tls/ca.pem"))).unwrap())
+}
+
+/// Returns all private keys, after it has verified that each directory has only its own, for its own host.
+fn read_distinct_keys(machines: &Machines) -> BTreeSet<String> {
+    let mut keys = BTreeSet::new();
+    for (number, name) in [OPERATOR, "m1", "m2", "m3"].into_iter().enumerate() {
+        let directory = machines.get_path(name).join("tls");
+        let texts = (fs::read_dir(&directory).unwrap())
+            .map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap());
+        keys.extend(texts.filter(|text| text.contains("PRIVATE KEY")));
+        assert_eq!(keys.len(), 2 * (number + 1), "{name}");
+        let certificates = Certificates::load(&directory).unwrap();
+        for host_number in 1..=3 {
+            let is_covered = certificates.covers_host(&format!("127.0.0.{host_number}"));
+            assert_eq!(is_covered, name == OPERATOR || host_number == number);
+        }
+    }
+    keys
+}
+
+#[test]
+fn each_machine_and_client_has_its_own_key_and_only_the_operator_issues() {
+    let machines = Machines::create();
+    expect_success(machines.run_init(&("tls = true\n".to_owned() + &format_topology(&[1, 2, 3]))));
+    let format_issuance = |role: &str, name: &str| {
+        format!(
+            "certificates issue-{role} {name} {} --days 30",
+            machines.get_path(name).display()
+        )
+    };
+    for name in ["m1", "m2", "m3"] {
+        machines.run_pavane(OPERATOR, &format_issuance("machine", name));
+        std::os::unix::fs::symlink(
+            machines.get_path("operator/bin"),
+            machines.get_path(name).join("bin"),
+        )
+        .unwrap();
+        machines.run_pavane(name, &format!("up --machine {name}"));
+    }
+    let status = machines.run_pavane(OPERATOR, "status --wait");
+    assert!(status.contains("expires within 30 days"), "{status}");
+    machines.commit_keys(10);
+    machines.expect_refusal(OPERATOR, &format_issuance("machine", "m1"), "is not empty");
+    machines.expect_refusal(
+        OPERATOR,
+        &format_issuance("machine", "m9"),
+        "has no machine `m9`",
+    );
+    let first_keys = read_distinct_keys(&machines);
+
+    for action in ["renew", "add-authority", "issue-client other unused"] {
+        let mut command = machines.create_command("m1", &format!("certificates {action}"));
+        command.env("PAVANE_AUTHORITY_DIR", machines.get_path("m1/authorities"));
+        assert_failure(command.output().unwrap(), "as the operator");
+    }
+    let directory = ClusterDirectory::new(machines.get_path("m1"));
+    let manifest = directory.load_manifest().unwrap();
+    let (client, address) = (
+        ControlClient::new(&directory, &manifest).unwrap(),
+        &manifest.nodes[1].address,
+    );
+    let files = Certificates::load(&directory.get_tls_directory()).unwrap();
+    let request = ControlRequest::InstallCertificates(files.select_common_files());
+    let error = block_on(client.send_request(address, &request)).unwrap_err();
+    assert!(error.to_string().contains("only the operator"), "{error}");
+
+    machines.run_pavane(OPERATOR, &format_issuance("client", "backend"));
+    let directory = ClusterDirectory::new(machines.get_path("backend"));
+    assert!(!machines.get_path("backend/tls/node.key").exists());
+    assert!(
+        !first_keys
+            .contains(&fs::read_to_string(machines.get_path("backend/tls/client.key")).unwrap())
+    );
+
+    machines.run_pavane(OPERATOR, "certificates install");
+    machines.run_pavane(OPERATOR, "certificates add-authority");
+    assert_eq!(read_distinct_keys(&machines), first_keys);
+    copy_path(
+        &machines.get_path("m1/tls/ca.pem"),
+        &machines.get_path("backend/tls/ca.pem"),
+    );
+    let config =
+        ClientConfig::for_cluster(&directory, &directory.load_manifest().unwrap()).unwrap();
+    machines.run_pavane(OPERATOR, "certificates renew");
+    assert!(read_distinct_keys(&machines).is_disjoint(&first_keys));
+    assert!(
+        !machines
+            .run_pavane("m2", "status --wait")
+            .contains("expires")
+    );
+    block_on(query_status(&config, address)).unwrap();
+    machines.run_pavane(OPERATOR, "certificates remove-old-authorities");
+    block_on(query_status(&config, address)).unwrap_err();
+    machines.verify_keys();
+}
+
+#[test]
+fn renewal_separates_shared_keys_and_takes_the_authority_key_from_the_machines() {
+    let machines = Machines::start("tls = true\n");
+    // Release 0.5.0 stored the key in every directory.
+    let key = fs::read_dir(machines.get_path("authorities"))
+        .unwrap()
+        .next();
+    let key_path = key.unwrap().unwrap().path();
+    for name in [OPERATOR, "m1", "m2", "m3"] {
+        copy_path(&key_path, &machines.get_path(name).join("tls/ca.key"));
+    }
+    fs::remove_file(&key_path).unwrap();
+    machines.run_pavane(OPERATOR, "certificates renew");
+    read_distinct_keys(&machines);
+    assert!(key_path.exists());
+    machines.verify_keys();
+}
+
+#[test]
+fn authority_stays_on_all_machines_while_one_has_missed_the_renewal() {
+    let machines = Machines::start("tls = true\n");
+    machines.run_pavane(OPERATOR, "certificates add-authority");
+    machines.run_pavane("m3", "down");
+    machines.run_pavane(OPERATOR, "certificates renew --skip-unreachable");
+    machines.run_pavane("m3", "up --machine m3");
+    let expected = read_authorities(&machines);
+    machines.expect_refusal(
+        OPERATOR,
+        "certificates remove-old-authorities",
+        "does not accept",
+    );
+    assert_eq!(read_authorities(&machines), expected);
 }
 
 #[test]
@@ -22,10 +154,12 @@ fn outdated_directory_does_not_bring_a_removed_authority_back() {
             machines.expect_refusal(OPERATOR, &format!("certificates {action}"), "are outdated");
         }
         assert_eq!(read_authorities(&machines), expected);
-        copy_path(
-            &machines.get_path("m2/tls"),
-            &machines.get_path("operator/tls"),
-        );
+        for name in ["tls/ca.pem", "tls/history.json"] {
+            copy_path(
+                &machines.get_path("m2").join(name),
+                &machines.get_path(OPERATOR).join(name),
+            );
+        }
     };
     machines.run_pavane("m1", "certificates add-authority");
     expect_outdated(&["renew", "install"]);

@@ -41,7 +41,7 @@ pub(crate) fn copy_path(source: &Path, destination: &Path) {
     );
 }
 
-fn block_on<T>(future: impl Future<Output = T>) -> T {
+pub(crate) fn block_on<T>(future: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build();
@@ -79,6 +79,7 @@ impl Machines {
         let mut command = Command::new(self.parent.create_pavane_command(&[]).get_program());
         command.arg("cluster").args(arguments.split(' '));
         command.arg("--data-dir").arg(self.get_path(machine));
+        command.env("PAVANE_AUTHORITY_DIR", self.get_path("authorities"));
         command
     }
 
@@ -416,9 +417,7 @@ fn certificates_and_a_host_change_while_the_cluster_serves() {
     let format_with_host =
         |host| "tls = true\n".to_owned() + &format_topology(&[1, 2, 3]).replace("127.0.0.1", host);
     // Release 0.2.0 discarded the authority's key.
-    for name in [OPERATOR, "m1", "m2", "m3"] {
-        _ = fs::remove_file(machines.get_path(&format!("{name}/tls/ca.key")));
-    }
+    fs::remove_dir_all(machines.get_path("authorities")).unwrap();
     machines.distribute_files("old-client");
     machines.run_pavane("m1", "down");
     assert_refused(

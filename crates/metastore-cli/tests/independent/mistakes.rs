@@ -145,8 +145,11 @@ fn certificate_that_no_longer_verifies_is_renewed() {
         cluster.apply_action("down", []);
         // As with an expired certificate of an external authority, ca.pem does not accept node.pem.
         let directory = cluster.get_directory().join("tls");
-        fs::rename(directory.join("ca.key"), directory.join("node.key")).unwrap();
-        fs::copy(directory.join("ca.pem"), directory.join("node.pem")).unwrap();
+        let other_directory = directory.with_file_name("other-tls");
+        pavane::runtime::tls::generate_certificates(&other_directory, &[]).unwrap();
+        for name in ["node.pem", "node.key"] {
+            fs::rename(other_directory.join(name), directory.join(name)).unwrap();
+        }
         run_command(cluster.create_command("certificates").arg("renew"));
         cluster.apply_action("up", []);
     });

@@ -90,7 +90,7 @@ pub enum ClusterCommand {
         #[command(flatten)]
         install: InstallArguments,
     },
-    /// Writes the manifest, executables and TLS certificates, to be copied to each machine
+    /// Writes the manifest, executables and TLS certificates, and starts nothing
     Init {
         #[command(flatten)]
         directory: DirectoryArgument,
@@ -304,7 +304,9 @@ impl Cluster {
         for node in &nodes {
             // The old process of a moved node may still run here.
             ensure!(
-                node.is_local() || self.find_process(node)?.is_some(),
+                node.is_local()
+                    || self.find_process(node)?.is_some()
+                    || certificates::is_issued_to(self, node.get_host()),
                 "node `{}` has the address {}; run this command on that host",
                 node.name,
                 node.address

@@ -61,7 +61,7 @@ pub struct NodeReport {
     has_durable_work: Option<bool>,
     stuck_instances: Vec<StuckInstance>,
     pub suspended_instances: Vec<SuspendedInstance>,
-    gauges: BTreeMap<String, u64>,
+    pub gauges: BTreeMap<String, u64>,
     pub broken_links: Vec<BrokenLink>,
     /// The hashes of the build and of the placement, if the node has answered.
     #[serde(skip)]
@@ -254,9 +254,19 @@ impl<'a> StatusClient<'a> {
         request: &ControlRequest,
     ) -> Result<Vec<std::io::Result<NodeDescription>>> {
         let client = ControlClient::new(&self.cluster.directory, &self.cluster.manifest)?;
+        self.send_individual_requests(&client, nodes, |_| request.clone())
+    }
+
+    /// Like [`Self::send_requests`], with a request for each node.
+    pub fn send_individual_requests(
+        &self,
+        client: &ControlClient,
+        nodes: &[&NodeEntry],
+        create_request: impl Fn(&NodeEntry) -> ControlRequest,
+    ) -> Result<Vec<std::io::Result<NodeDescription>>> {
         let spawn_request = |node: &&NodeEntry| {
             let (client, address, request) =
-                (client.clone(), node.address.clone(), request.clone());
+                (client.clone(), node.address.clone(), create_request(node));
             self.runtime
                 .spawn(async move { client.send_request(&address, &request).await })
         };
@@ -448,6 +458,7 @@ pub fn print_status(survey: Survey, as_json: bool) -> Result<()> {
         problems.iter().try_for_each(print_line)?;
     }
     broken_links.iter().try_for_each(print_line)?;
+    super::certificates::describe_expiry(&reports).map_or(Ok(()), print_line)?;
     for report in &reports {
         for SuspendedInstance {
             id,

@@ -111,6 +111,16 @@ impl Channel {
         })
     }
 
+    /// Returns whether the other side has presented the certificate of one machine.
+    pub(crate) fn has_machine_certificate(&self) -> bool {
+        self.transport.lock_tls().is_some_and(|tls| {
+            let chain = tls.peer_certificates().unwrap_or_default();
+            chain
+                .first()
+                .is_some_and(crate::tls::is_machine_certificate)
+        })
+    }
+
     /// Ends the TLS session, and returns whether a flush must follow. It does nothing while output is
     /// queued, since the alert declares the stream complete.
     pub(crate) fn queue_close_notify(&mut self) -> bool {

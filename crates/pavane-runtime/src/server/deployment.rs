@@ -73,10 +73,15 @@ impl Deployment {
                 "it does not fit the stored data of node `{name}`: {cause}"
             )));
         }
+        let certificates = manifest
+            .tls
+            .then(|| Certificates::load(&directory.get_tls_directory()))
+            .transpose()?;
         // A node whose host is a name listens on all interfaces, which would also succeed on its old machine.
         if let Some(node) = manifest.nodes.iter().find(|node| node.name == name)
             && node.generation != record.map_or(0, |record| record.generation)
             && !node.is_local()
+            && !(certificates.as_ref()).is_some_and(|files| files.is_issued_to(node.get_host()))
         {
             return Err(create_error(format!(
                 "{}. If this is its machine, make `{}` resolve to one of its interfaces",
@@ -84,7 +89,6 @@ impl Deployment {
                 node.get_host()
             )));
         }
-        let load_certificates = || Certificates::load(&directory.get_tls_directory());
         Ok(Self {
             system: *system,
             kind: kind.clone(),
@@ -92,7 +96,7 @@ impl Deployment {
             placement: manifest.get_placement(),
             build,
             confirmed_node_count: None,
-            certificates: manifest.tls.then(load_certificates).transpose()?,
+            certificates,
             manifest,
             failure: None,
             maintenance_lock: Default::default(),
@@ -225,25 +229,6 @@ impl Server {
         Ok(())
     }
 
-    fn install_certificates(&mut self, certificates: Certificates) -> Result<(), String> {
-        let current = self
-            .deployment
-            .certificates
-            .as_mut()
-            .ok_or("the cluster does not use TLS")?;
-        let client_host = (self.deployment.build.has_requests).then(|| self.entry.get_host());
-        current.verify_installation(&certificates, client_host)?;
-        let (server_config, client_config) = certificates.create_node_configs()?;
-        let directory = self.deployment.directory.get_tls_directory();
-        certificates
-            .save(&directory)
-            .map_err(|error| error.to_string())?;
-        self.connections.tls = Some(server_config);
-        self.peers.tls = Some(client_config);
-        *current = certificates;
-        Ok(())
-    }
-
     fn get_maintenance_holder_id(&self) -> Option<u64> {
         let (holder_id, expiry_time) = self.deployment.maintenance_lock;
         (self.now < expiry_time).then_some(holder_id)
@@ -252,6 +237,7 @@ impl Server {
     /// Runs the encoded [`ControlRequest`] in `json`, and returns the encoded response.
     pub(super) fn handle_control_request(&mut self, json: &[u8]) -> Result<Vec<u8>, String> {
         let mut storage_conflicts = Vec::new();
+        let mut prepared_keys = None;
         match serde_json::from_slice(json)
             .map_err(|error| format!("malformed control request: {error}"))?
         {
@@ -279,8 +265,10 @@ impl Server {
                     self.deployment.maintenance_lock = (holder_id, self.now.saturating_add(ttl));
                 }
             }
+            ControlRequest::PrepareKeys(id) => prepared_keys = Some(self.prepare_keys(id)?),
+            ControlRequest::CheckCertificates(update) => drop(self.verify_certificates(&update)?),
             ControlRequest::InstallCertificates(certificates) => {
-                self.install_certificates(certificates)?
+                self.install_certificates(&certificates)?
             }
         }
         let description = NodeDescription {
@@ -290,6 +278,7 @@ impl Server {
             storage_conflicts,
             certificate_history: (self.deployment.certificates.as_ref())
                 .map(Certificates::get_history),
+            prepared_keys,
             maintenance_holder_id: self.get_maintenance_holder_id(),
             linked_replicas: (self.peers.list_linked_replicas())
                 .map(|index| self.deployment.manifest.nodes[index].name.clone())

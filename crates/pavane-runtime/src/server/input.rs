@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Server;
+use super::certificates::changes_certificates;
 use crate::channel::ReadState;
 use crate::network::http::{Session, encode_forbidden_response};
 use crate::network::{ConnectionId, Protocol};
@@ -235,6 +236,9 @@ impl Server {
                 is_reply,
                 ..
             } => self.accept_peer(id, peers, Some((relay, is_reply)), payload)?,
+            _ if connection.channel.has_machine_certificate() && changes_certificates(payload) => {
+                return Err("only the operator changes certificates, not a machine".to_owned());
+            }
             _ => {
                 let response = self.handle_control_request(payload)?;
                 if let Some(channel) = self.connections.prepare_output(id) {

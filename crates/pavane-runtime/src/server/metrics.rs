@@ -107,7 +107,7 @@ impl Exposition {
     /// Follows all other families. A gauge whose name is taken, or is no metric name, becomes a label.
     fn add_role_gauges(&mut self, gauges: BTreeMap<&str, u64>) {
         const LABELED_FAMILY: &str = "role_gauge";
-        const HELP: &str = "Published by a role";
+        const HELP: &str = "A gauge of the status";
 
         let (plain, labeled): (Vec<_>, Vec<_>) = gauges.into_iter().partition(|(name, _)| {
             name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_')
@@ -151,6 +151,16 @@ impl Exposition {
 }
 
 impl Server {
+    /// Returns the gauges that both the status and the metrics have.
+    pub(super) fn list_gauges(&self) -> BTreeMap<&'static str, u64> {
+        let mut gauges = self.node.list_gauges();
+        gauges.extend(
+            self.find_expiry_seconds()
+                .map(|seconds| (crate::tls::EXPIRY_GAUGE, seconds)),
+        );
+        gauges
+    }
+
     pub(super) fn format_metrics(&self) -> String {
         let (metrics, calls) = (&self.metrics, self.connections.call_counts);
         let (admission, limits) = (&self.clients.admission, &self.connections.limits);
@@ -353,7 +363,7 @@ impl Server {
         for (label, metrics) in list_procedures() {
             output.add_histogram("request_seconds", &[label], &metrics.durations);
         }
-        output.add_role_gauges(self.node.list_gauges());
+        output.add_role_gauges(self.list_gauges());
         output.text.trim_end().to_owned()
     }
 }

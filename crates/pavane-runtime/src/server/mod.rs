@@ -4,6 +4,7 @@
 //! log if none is in progress, and flushes. So a turn is a batch on every hop.
 
 mod backup;
+mod certificates;
 mod clients;
 mod deployment;
 mod input;

@@ -39,7 +39,11 @@ impl Server {
         let entry = manifest.nodes[node_index].clone();
         let settings = manifest.get_settings(&entry.kind);
         let (server_tls, client_tls) = (deployment.certificates.as_ref())
-            .map(tls::Certificates::create_node_configs)
+            .map(|files| {
+                files
+                    .verify_start(entry.get_host())
+                    .and_then(|()| files.create_node_configs())
+            })
             .transpose()
             .map_err(|error| ConfigError::from_message(&directory.get_tls_directory(), error))?
             .unzip();

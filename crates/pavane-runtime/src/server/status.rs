@@ -69,7 +69,6 @@ impl Server {
                 .map(|info| info.name.to_owned())
                 .collect(),
             gauges: self
-                .node
                 .list_gauges()
                 .into_iter()
                 .map(|(name, value)| (name.to_owned(), value))

@@ -1,41 +1,35 @@
-//! Issues, verifies and stores the certificates of a cluster.
+//! Verifies and stores the files of a TLS directory.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File};
-use std::io;
-use std::net::IpAddr;
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
-};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, TrustAnchor, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
-use rustls::{ClientConfig, Connection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::{
+    CertificateError, ClientConfig, Connection, RootCertStore, ServerConfig, ServerConnection,
+};
 use serde::{Deserialize, Serialize};
 
+use super::authority::{Authority, is_generated};
+use super::keys::Keys;
 use super::{
-    CertificateHistory, Identity, NODE_DNS_NAME, create_client_session, create_provider, has_name,
+    CertificateHistory, Identity, MACHINE_DNS_NAME, NODE_DNS_NAME, create_client_session,
+    create_provider, format_error, has_name, lock_directory,
 };
 use crate::config::{ConfigError, write_file_atomically};
 
-const AUTHORITY_NAME: &str = "Pavane cluster authority";
 const AUTHORITIES_FILE: &str = "ca.pem";
-const AUTHORITY_KEY_FILE: &str = "ca.key";
 /// Holds all new files until each is written, so that a crash cannot separate a key from its certificate.
 const PENDING_FILE: &str = "pending.json";
 const PENDING_VERSION: u32 = 1;
 const HISTORY_FILE: &str = "history.json";
-/// A message of a TLS handshake has at most 65,535 bytes, and the rest of a certificate below 1,000.
-const MAX_HOST_LIST_BYTES: usize = 64_000;
-const FILE_NAMES: [&str; 7] = [
+const FILE_NAMES: [&str; 6] = [
     AUTHORITIES_FILE,
-    AUTHORITY_KEY_FILE,
     "node.pem",
     "node.key",
     "client.pem",
@@ -43,19 +37,15 @@ const FILE_NAMES: [&str; 7] = [
     HISTORY_FILE,
 ];
 
-/// The files of a TLS directory, by name. A process needs only some of them.
+/// The files of a TLS directory, by name. A process needs, and an update has, only some of them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificates(BTreeMap<String, String>);
 
-/// Handshakes run on a node's event loop, and a new leader gets hundreds at once. With `rcgen`'s
-/// default, P-384, each takes milliseconds. Ed25519 is faster still, but OpenSSL 3.0, and so `curl`,
-/// cannot load the PKCS #8 v2 keys that `ring` writes for it.
-fn generate_key() -> Result<KeyPair, String> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(format_error)
-}
-
-fn format_error(error: impl ToString) -> String {
-    error.to_string()
+impl From<Keys> for Certificates {
+    fn from(keys: Keys) -> Self {
+        let files = [("node.key", keys.node_pem), ("client.key", keys.client_pem)];
+        Self(files.map(|(name, text)| (name.to_owned(), text)).into())
+    }
 }
 
 /// The hash depends on the public keys only.
@@ -66,26 +56,6 @@ fn hash_authorities<'a>(roots: impl IntoIterator<Item = &'a TrustAnchor<'a>>) ->
             .map(|root| &root.subject_public_key_info[..]),
     );
     xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(keys).concat())
-}
-
-fn has_key(root: &TrustAnchor, key: &KeyPair) -> bool {
-    root.subject_public_key_info.ends_with(key.public_key_raw())
-}
-
-/// Returns whether Pavane has created `root`.
-fn is_generated(root: &TrustAnchor) -> bool {
-    String::from_utf8_lossy(&root.subject).contains(AUTHORITY_NAME)
-}
-
-/// The name depends on `key`, so that the authorities of one file differ in it.
-fn create_authority_parameters(key: &KeyPair) -> CertificateParams {
-    let hash = xxhash_rust::xxh3::xxh3_64(key.public_key_raw());
-    let mut parameters = CertificateParams::default();
-    let name = format!("{AUTHORITY_NAME} {hash:016x}");
-    parameters.distinguished_name.push(DnType::CommonName, name);
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    parameters
 }
 
 /// Runs a handshake between the two configurations in memory.
@@ -142,15 +112,7 @@ impl Certificates {
 
     /// Durably writes the files that differ from those in `directory`.
     pub fn save(&self, directory: &Path) -> Result<(), ConfigError> {
-        let lock_directory = || -> io::Result<File> {
-            DirBuilder::new()
-                .recursive(true)
-                .mode(0o700)
-                .create(directory)?;
-            let handle = File::open(directory)?;
-            handle.lock().map(|()| handle)
-        };
-        let _lock = lock_directory().map_err(|error| ConfigError::from_io(directory, error))?;
+        let _lock = lock_directory(directory)?;
         if self.list_changed_files(directory).next().is_none() {
             return Ok(());
         }
@@ -165,6 +127,75 @@ impl Certificates {
         (self.0)
             .retain(|name, _| [AUTHORITIES_FILE, "node.pem", "node.key"].contains(&name.as_str()));
         self
+    }
+
+    /// Returns these files, with those of `update` added or in their place.
+    pub fn with_files(&self, update: &Self) -> Self {
+        let mut files = self.clone();
+        files.0.extend(update.0.clone());
+        files
+    }
+
+    fn select_files(&self, is_selected: impl Fn(&str) -> bool) -> Self {
+        let mut files = self.clone();
+        files.0.retain(|name, _| is_selected(name));
+        files
+    }
+
+    /// Returns the files that all directories of a cluster have in common. None is secret.
+    pub fn select_common_files(&self) -> Self {
+        self.select_files(|name| [AUTHORITIES_FILE, HISTORY_FILE].contains(&name))
+    }
+
+    /// Returns the certificates that no authority of Pavane has issued, with their keys.
+    pub fn select_external_files(&self) -> Self {
+        let sections = self.list_generated_authorities().map(|(.., text)| text);
+        let generated = Self::from_authorities(sections.collect());
+        self.select_files(|name| {
+            [Identity::Node, Identity::Client]
+                .into_iter()
+                .any(|identity| {
+                    name.starts_with(identity.get_file_stem())
+                        && generated.verify_issuer(self, identity).is_err()
+                })
+        })
+    }
+
+    pub(super) fn set_chain(&mut self, identity: Identity, text: String) {
+        (self.0).insert(format!("{}.pem", identity.get_file_stem()), text);
+    }
+
+    /// Takes from `source` the key of each certificate that has none.
+    pub(super) fn add_missing_keys(&mut self, source: &Self) {
+        for (chain_name, key_name) in [("node.pem", "node.key"), ("client.pem", "client.key")] {
+            if let Some(key) = source.0.get(key_name)
+                && self.0.contains_key(chain_name)
+            {
+                self.0
+                    .entry(key_name.to_owned())
+                    .or_insert_with(|| key.clone());
+            }
+        }
+    }
+
+    /// Returns this update with the keys that [`super::PublicKeys::prepare`] has created in `directory`.
+    pub fn with_prepared_keys(&self, directory: &Path) -> Result<Self, String> {
+        let mut update = self.clone();
+        update.add_missing_keys(&match Keys::load_next(directory) {
+            Some((_, keys)) => keys.into(),
+            // Another process of the directory has saved the update.
+            None => Self::load(directory).map_err(format_error)?,
+        });
+        Ok(update)
+    }
+
+    /// Saves the result of [`Self::with_prepared_keys`].
+    pub fn save_update(&self, directory: &Path) -> Result<(), String> {
+        self.save(directory).map_err(format_error)?;
+        match self.0.contains_key("node.key") {
+            true => Keys::remove_next(directory),
+            false => Ok(()),
+        }
     }
 
     fn list_changed_files(&self, directory: &Path) -> impl Iterator<Item = (PathBuf, &String)> {
@@ -316,9 +347,9 @@ impl Certificates {
 
     /// Returns whether these files would bring back an authority that the files with `history` have removed.
     pub fn has_removed_authority(&self, history: &CertificateHistory) -> bool {
-        let (authorities, key) = (self.parse_authorities().ok(), self.find_authority_key());
+        let (authorities, newest) = (self.parse_authorities().ok(), self.find_newest_authority());
         let roots = authorities.iter().flat_map(|store| &store.roots);
-        let is_issuer = |root: &TrustAnchor| key.as_ref().is_some_and(|key| has_key(root, key));
+        let is_issuer = |root: &TrustAnchor| newest.as_ref().is_ok_and(|newest| newest.0 == *root);
         // Release 0.4.0 recorded no removal. Only `add_authority` adds a generated authority, so files that
         // exceed a version of `history` by one predate its removal.
         let removals: [&dyn Fn(&TrustAnchor) -> bool; 3] =
@@ -349,22 +380,6 @@ impl Certificates {
             .insert(HISTORY_FILE.to_owned(), history.format_file());
     }
 
-    /// Issues a node certificate for `hosts`, if the current one lacks one of them and `ca.key` is
-    /// that of an authority which Pavane has created. Returns whether it did.
-    pub fn cover_hosts(&mut self, hosts: &[&str]) -> Result<bool, String> {
-        if !self.has_authority_key() || hosts.iter().all(|host| self.covers_host(host)) {
-            return Ok(false);
-        }
-        let mut successor = self.clone();
-        successor.issue_certificate(Identity::Node, hosts)?;
-        // An operator's own authority has another name than the issuer of that certificate.
-        let is_valid = self.verify_issuer(&successor, Identity::Node).is_ok();
-        if is_valid {
-            *self = successor;
-        }
-        Ok(is_valid)
-    }
-
     /// Returns whether the node certificate is valid for `host`.
     pub fn covers_host(&self, host: &str) -> bool {
         match (self.parse_chain(Identity::Node), ServerName::try_from(host)) {
@@ -373,194 +388,102 @@ impl Certificates {
         }
     }
 
-    /// Returns `ca.key`, if it belongs to an authority in `ca.pem`.
-    fn find_authority_key(&self) -> Option<KeyPair> {
-        let key = KeyPair::from_pem(self.0.get(AUTHORITY_KEY_FILE)?).ok()?;
-        let authorities = self.parse_authorities().ok()?;
-        let mut roots = authorities.roots.iter();
-        roots.any(|root| has_key(root, &key)).then_some(key)
+    /// Returns whether Pavane has issued the node certificate to one machine.
+    pub fn is_for_one_machine(&self) -> bool {
+        self.covers_host(MACHINE_DNS_NAME)
     }
 
-    fn get_authority_key(&self) -> Result<KeyPair, String> {
-        let message = "ca.key is missing, or belongs to no authority in ca.pem";
-        self.find_authority_key().ok_or_else(|| message.to_owned())
+    /// Returns whether these are the files of the machine with `host`, to whichever address that resolves.
+    pub fn is_issued_to(&self, host: &str) -> bool {
+        self.is_for_one_machine() && self.covers_host(host)
     }
 
-    /// Returns whether certificates can be issued without a new authority.
-    pub fn has_authority_key(&self) -> bool {
-        self.find_authority_key().is_some()
+    /// Verifies that a node with `host` can start with these files.
+    pub(crate) fn verify_start(&self, host: &str) -> Result<(), String> {
+        match self.get_expiry_time() {
+            Some(time) if time < SystemTime::now() => Err(format!(
+                "node.pem expired at {}; replace it with `pavane cluster certificates renew` or `issue-machine`",
+                humantime::format_rfc3339_seconds(time)
+            )),
+            _ if self.is_for_one_machine() && !self.covers_host(host) => Err(format!(
+                "node.pem was issued to another machine than {host}; replace it with `pavane cluster certificates issue-machine`"
+            )),
+            _ => Ok(()),
+        }
     }
 
-    /// Returns whether `ca.key` has issued `node.pem`. Otherwise clients may not accept its certificates yet.
-    pub fn is_issued_by_authority_key(&self) -> bool {
+    /// Returns the time at which the node certificate expires.
+    pub fn get_expiry_time(&self) -> Option<SystemTime> {
+        self.find_expiry_time(&self.parse_chain(Identity::Node).ok()?[0])
+    }
+
+    /// rustls reveals that time only in the error of a later verification.
+    pub(super) fn find_expiry_time(&self, certificate: &CertificateDer) -> Option<SystemTime> {
+        let latest_time = UnixTime::since_unix_epoch(Duration::MAX);
+        match (self.create_verifier().ok()?).verify_client_cert(certificate, &[], latest_time) {
+            Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
+                not_after,
+                ..
+            })) => Some(SystemTime::UNIX_EPOCH + Duration::from_secs(not_after.as_secs())),
+            _ => None,
+        }
+    }
+
+    fn from_authorities(text: String) -> Self {
+        Self([(AUTHORITIES_FILE.to_owned(), text)].into())
+    }
+
+    /// Lists the authorities that Pavane has created, oldest first, each with its section of `ca.pem`.
+    fn list_generated_authorities(
+        &self,
+    ) -> impl Iterator<Item = (TrustAnchor<'static>, CertificateDer<'static>, String)> {
+        let text = self.0.get(AUTHORITIES_FILE).map_or("", String::as_str);
+        text.split_inclusive("-----END CERTIFICATE-----")
+            .filter_map(|section| {
+                let certificate = CertificateDer::from_pem_slice(section.as_bytes()).ok()?;
+                let mut store = RootCertStore::empty();
+                store.add(certificate.clone()).ok()?;
+                let root = store.roots.pop().filter(is_generated)?;
+                Some((root, certificate, format!("{}\n", section.trim_start())))
+            })
+    }
+
+    pub(super) fn find_newest_authority(
+        &self,
+    ) -> Result<(TrustAnchor<'static>, CertificateDer<'static>, String), String> {
+        let message = "ca.pem has only your own authorities, for which Pavane issues and removes nothing; `pavane cluster certificates add-authority` adds one of Pavane's";
+        self.list_generated_authorities()
+            .last()
+            .ok_or_else(|| message.to_owned())
+    }
+
+    /// Returns whether Pavane's newest authority has issued `node.pem`. Otherwise clients may not trust it yet.
+    pub fn is_issued_by_newest_authority(&self) -> bool {
         let mut verifier = self.clone();
         verifier.remove_old_authorities().is_ok()
             && verifier.verify_issuer(self, Identity::Node).is_ok()
     }
 
-    fn append_authority(&mut self, key: &KeyPair) -> Result<(), String> {
-        let certificate = create_authority_parameters(key)
-            .self_signed(key)
-            .map_err(format_error)?;
+    /// Adds a new authority to `ca.pem`, and stores its key. It issues all later certificates.
+    pub fn add_authority(&mut self) -> Result<(), String> {
+        let certificate = Authority::generate()?.create_certificate()?;
         let authorities = self.0.entry(AUTHORITIES_FILE.to_owned()).or_default();
-        *authorities = format!("{authorities}\n{}", certificate.pem())
+        *authorities = format!("{authorities}\n{certificate}")
             .trim_start()
             .to_owned();
-        self.0
-            .insert(AUTHORITY_KEY_FILE.to_owned(), key.serialize_pem());
         Ok(())
     }
 
-    /// Adds a new authority to `ca.pem`. It issues all later certificates.
-    pub fn add_authority(&mut self) -> Result<(), String> {
-        self.append_authority(&generate_key()?)
-    }
-
-    /// Removes all authorities from `ca.pem` but that of `ca.key`.
+    /// Removes all authorities from `ca.pem` but the newest that Pavane has created.
     pub fn remove_old_authorities(&mut self) -> Result<(), String> {
-        let key = self.get_authority_key()?;
-        self.0.remove(AUTHORITIES_FILE);
-        self.append_authority(&key)
-    }
-
-    /// Replaces the key and certificate of `identity`. That of a node is valid for `hosts`.
-    pub fn issue_certificate(&mut self, identity: Identity, hosts: &[&str]) -> Result<(), String> {
-        let authority_key = self.get_authority_key()?;
-        let issuer = Issuer::new(create_authority_parameters(&authority_key), authority_key);
-        let (stem, key) = (identity.get_file_stem(), generate_key()?);
-        let names: BTreeSet<_> = match identity {
-            Identity::Node => hosts.iter().copied().chain([NODE_DNS_NAME]).collect(),
-            Identity::Client => ["client.pavane.invalid"].into(),
-        };
-        // DER adds 2 bytes to each name, or 3 from a length of 128.
-        let count_bytes = |name: &&str| match name.parse() {
-            Ok(IpAddr::V4(_)) => 6,
-            Ok(IpAddr::V6(_)) => 18,
-            Err(_) => name.len() + 2 + name.len() / 128,
-        };
-        let byte_count: usize = names.iter().map(count_bytes).sum();
-        if byte_count > MAX_HOST_LIST_BYTES {
-            return Err(format!(
-                "the {} hosts take {byte_count} bytes in node.pem, and a TLS handshake allows {MAX_HOST_LIST_BYTES}; \
-                 use addresses or shorter names, or your own certificate with a wildcard",
-                hosts.len()
-            ));
-        }
-        let names = Vec::from_iter(names.into_iter().map(String::from));
-        let mut parameters = CertificateParams::new(names).map_err(format_error)?;
-        parameters
-            .distinguished_name
-            .push(DnType::CommonName, format!("Pavane {stem}"));
-        parameters.use_authority_key_identifier_extension = true;
-        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if identity == Identity::Node {
-            parameters
-                .extended_key_usages
-                .push(ExtendedKeyUsagePurpose::ServerAuth);
-        }
-        let certificate = parameters.signed_by(&key, &issuer).map_err(format_error)?;
-        self.0.insert(format!("{stem}.pem"), certificate.pem());
-        self.0.insert(format!("{stem}.key"), key.serialize_pem());
+        *self = self.with_files(&Self::from_authorities(self.find_newest_authority()?.2));
         Ok(())
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const HOST: &str = "10.0.0.1";
-
-    fn create_certificates() -> Certificates {
-        let mut certificates = Certificates::default();
-        certificates.add_authority().unwrap();
-        for identity in [Identity::Node, Identity::Client] {
-            certificates.issue_certificate(identity, &[HOST]).unwrap();
-        }
-        certificates
-    }
-
-    #[track_caller]
-    fn assert_refused(result: Result<(), String>, expected: &str) {
-        let error = result.unwrap_err();
-        assert!(error.contains(expected), "{error}");
-    }
-
-    #[test]
-    fn certificate_that_no_handshake_accepts_is_refused() {
-        let current = create_certificates();
-        current.verify_successor(&current).unwrap();
-
-        let mut successor = current.clone();
-        let (authority_key, key) = (
-            current.get_authority_key().unwrap(),
-            generate_key().unwrap(),
-        );
-        let issuer = Issuer::new(create_authority_parameters(&authority_key), authority_key);
-        let mut parameters = CertificateParams::new([NODE_DNS_NAME.to_owned()]).unwrap();
-        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        let certificate = parameters.signed_by(&key, &issuer).unwrap();
-        successor.0.insert("node.pem".into(), certificate.pem());
-        assert_refused(current.verify_successor(&successor), "are not usable");
-        successor.0.insert("node.key".into(), key.serialize_pem());
-        assert_refused(current.verify_successor(&successor), "serverAuth");
-
-        let mut successor = current.clone();
-        let foreign_files = create_certificates().0.into_iter();
-        (successor.0).extend(foreign_files.filter(|(name, _)| name.starts_with("client")));
-        assert_refused(current.verify_successor(&successor), "client.pem");
-    }
-
-    #[test]
-    fn node_refuses_older_files_and_a_certificate_without_its_host() {
-        let first = create_certificates();
-        let mut second = first.clone();
-        second.issue_certificate(Identity::Node, &[]).unwrap();
-        second.record_version(&[first.get_history()]);
-        first.verify_installation(&second, None).unwrap();
-        assert_refused(first.verify_installation(&second, Some(HOST)), HOST);
-        assert_refused(second.verify_installation(&first, None), "another command");
-    }
-
-    #[test]
-    fn key_of_an_own_authority_issues_nothing() {
-        let mut certificates = create_certificates();
-        let key = certificates.get_authority_key().unwrap();
-        let mut parameters = create_authority_parameters(&key);
-        (parameters.distinguished_name).push(DnType::CommonName, "Own authority");
-        let authority = parameters.self_signed(&key).unwrap();
-        (certificates.0).insert(AUTHORITIES_FILE.into(), authority.pem());
-        let expected = certificates.0.clone();
-        assert_eq!(certificates.cover_hosts(&["10.0.0.2"]), Ok(false));
-        assert_eq!(certificates.0, expected);
-    }
-
-    #[test]
-    fn longest_host_list_fits_a_handshake_and_a_longer_one_is_refused() {
-        let mut certificates = create_certificates();
-        // Each takes 64 bytes, and the name of all nodes 21.
-        let names = Vec::from_iter((0..1000).map(|index| format!("h{index:061}")));
-        let hosts = Vec::from_iter(names.iter().map(String::as_str));
-        assert_refused(certificates.cover_hosts(&hosts).map(drop), "64021 bytes");
-        assert_eq!(certificates.cover_hosts(&hosts[1..]), Ok(true));
-        certificates.verify_successor(&certificates).unwrap();
-    }
-
-    #[test]
-    fn interrupted_save_is_completed_unless_its_version_is_unknown() {
-        let directory = tempfile::tempdir().unwrap();
-        let (path, name) = (directory.path(), "node.key");
-        let certificates = Certificates([(name.to_owned(), "key".to_owned())].into());
-        fs::create_dir(path.join("node.key.tmp")).unwrap();
-        assert!(certificates.save(path).is_err());
-        fs::remove_dir(path.join("node.key.tmp")).unwrap();
-        assert_eq!(Certificates::load(path).unwrap().0, certificates.0);
-
-        fs::write(path.join(PENDING_FILE), "[2, {}]").unwrap();
-        let error = Certificates::load(path).err().unwrap();
-        assert!(
-            error.to_string().contains("version 2 is not supported"),
-            "{error}"
-        );
+    /// Removes the authority's key that an earlier release has stored in `directory`, beside these files.
+    /// With `keeps_key`, it moves to [`super::get_authority_directory`].
+    pub fn remove_legacy_key(&self, directory: &Path, keeps_key: bool) -> Result<(), String> {
+        self.list_generated_authorities()
+            .try_for_each(|(root, ..)| Authority::remove_legacy_key(&root, directory, keeps_key))
     }
 }

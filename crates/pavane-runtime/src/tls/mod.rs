@@ -1,11 +1,19 @@
 //! Mutual TLS: the certificates of a cluster, and the rustls configurations that use them.
 //!
-//! A directory holds a `.pem` and a `.key` file for each of `ca`, `node` and `client`. Only a node
-//! certificate has the name [`NODE_DNS_NAME`], so a client cannot act as a peer.
+//! A directory holds `ca.pem`, and a `.pem` and a `.key` file for each of `node` and `client`. Only a
+//! node certificate has the name [`NODE_DNS_NAME`], so a client cannot act as a peer.
 
+mod authority;
 mod certificates;
 mod history;
+mod issuer;
+mod keys;
+#[cfg(test)]
+mod tests;
 
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -14,11 +22,18 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 
 use crate::config::ConfigError;
+pub use authority::{DEFAULT_LIFETIME_DAYS, Subject, get_authority_directory};
 pub use certificates::Certificates;
 pub use history::CertificateHistory;
+pub use issuer::Issuer;
+pub use keys::PublicKeys;
 
 /// The DNS name in every node certificate. It is never resolved.
 pub const NODE_DNS_NAME: &str = "node.pavane.invalid";
+/// The DNS name that marks a node certificate as that of one machine.
+const MACHINE_DNS_NAME: &str = "machine.pavane.invalid";
+/// The gauge with the Unix time at which a node's certificate expires.
+pub const EXPIRY_GAUGE: &str = "certificate_expiry_timestamp_seconds";
 /// The start of a TLS alert record, which is what a node answers to a client without TLS.
 pub(crate) const ALERT_PREFIX: [u8; 3] = [21, 3, 3];
 
@@ -46,14 +61,40 @@ pub(crate) fn get_host(address: &str) -> &str {
     host.trim_matches(['[', ']'])
 }
 
-/// Writes a new certificate authority, a node certificate that is valid for `hosts`, and a client
-/// certificate to `directory`.
+fn format_error(error: impl ToString) -> String {
+    error.to_string()
+}
+
+/// Creates `directory` if it is missing, and locks it until the result is dropped.
+fn lock_directory(directory: &Path) -> Result<File, ConfigError> {
+    (DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory))
+    .and_then(|()| File::open(directory))
+    .and_then(|handle| handle.lock().map(|()| handle))
+    .map_err(|error| ConfigError::from_io(directory, error))
+}
+
+/// Succeeds if another node of the directory has removed the file first.
+fn remove_file(path: &Path) -> Result<(), String> {
+    match std::fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            Err(format!("cannot remove {}: {error}", path.display()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Creates an authority, whose key goes to [`get_authority_directory`]. Writes its certificate, a node
+/// certificate that is valid for `hosts`, and a client certificate to `directory`.
 pub fn generate_certificates(directory: &Path, hosts: &[&str]) -> Result<(), ConfigError> {
-    let mut certificates = Certificates::default();
-    (certificates.add_authority())
-        .and_then(|()| certificates.issue_certificate(Identity::Node, hosts))
-        .and_then(|()| certificates.issue_certificate(Identity::Client, hosts))
-        .map_err(|error| ConfigError::from_message(directory, error))?;
+    let mut authorities = Certificates::default();
+    let certificates = (authorities.add_authority())
+        .and_then(|()| Issuer::load(&authorities, directory, DEFAULT_LIFETIME_DAYS))
+        .and_then(|issuer| issuer.create_credentials(Subject::Operator(hosts)))
+        .map_err(|error| ConfigError::from_message(directory, error))?
+        .with_files(&authorities);
     // The directory appears complete or not at all, since its presence means "already generated".
     let temporary_directory = directory.with_added_extension("tmp");
     certificates.save(&temporary_directory)?;
@@ -97,6 +138,11 @@ pub fn is_node_certificate(certificate: &CertificateDer<'_>) -> bool {
     has_name(certificate, &get_server_name())
 }
 
+/// Returns whether a verified `certificate` is that of one machine, which may not change certificates.
+pub(crate) fn is_machine_certificate(certificate: &CertificateDer<'_>) -> bool {
+    ServerName::try_from(MACHINE_DNS_NAME).is_ok_and(|name| has_name(certificate, &name))
+}
+
 fn has_name(certificate: &CertificateDer<'_>, name: &ServerName<'_>) -> bool {
     ParsedCertificate::try_from(certificate)
         .and_then(|parsed| rustls::client::verify_server_name(&parsed, name))
@@ -109,15 +155,4 @@ pub(crate) fn create_client_session(
 ) -> std::io::Result<rustls::Connection> {
     let session = rustls::ClientConnection::new(config.clone(), get_server_name());
     session.map(Into::into).map_err(std::io::Error::other)
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn key_exchange_prefers_x25519() {
-        assert_eq!(
-            super::create_provider().kx_groups[0].name(),
-            rustls::NamedGroup::X25519
-        );
-    }
 }

@@ -1,0 +1,121 @@
+//! `pavane cluster certificates`.
+
+mod issuance;
+mod rotation;
+
+use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Result, ensure};
+use pavane_runtime::tls::{Certificates, DEFAULT_LIFETIME_DAYS, EXPIRY_GAUGE};
+
+use super::status::NodeReport;
+use super::{Cluster, DirectoryArgument};
+use crate::files::lock_directory;
+use crate::output::format_count;
+pub use issuance::cover_new_hosts;
+use rotation::Rotation;
+
+#[derive(clap::Args, Debug)]
+struct LifetimeArgument {
+    /// The lifetime of the certificates
+    #[arg(long, default_value_t = DEFAULT_LIFETIME_DAYS, value_parser = clap::value_parser!(u32).range(1..3650))]
+    days: u32,
+}
+
+#[derive(clap::Args, Debug)]
+struct IssueArguments {
+    /// The name of the machine or client
+    name: String,
+    /// The directory that gets cluster.json and tls/
+    output_directory: PathBuf,
+    #[command(flatten)]
+    lifetime: LifetimeArgument,
+}
+
+#[derive(clap::Subcommand, Debug)]
+enum Action {
+    /// Writes the manifest and a certificate for one machine, to be copied there with bin/
+    IssueMachine(IssueArguments),
+    /// Writes the manifest and a certificate for one client
+    IssueClient(IssueArguments),
+    /// Gives this directory and the machine of each running node new keys and certificates
+    Renew(LifetimeArgument),
+    /// Adds a new authority to ca.pem, which issues all later certificates
+    AddAuthority,
+    /// Stops accepting the certificates of all earlier authorities
+    RemoveOldAuthorities,
+    /// Sends tls/ca.pem, and the certificates in tls/ that are from your own authority
+    Install {
+        /// Sends the certificates to this machine only
+        #[arg(long, value_name = "NAME")]
+        machine: Option<String>,
+    },
+}
+
+#[derive(clap::Args, Debug)]
+pub struct CertificateArguments {
+    #[command(subcommand)]
+    action: Action,
+    /// Proceeds without the nodes that do not answer. Their machines need `issue-machine` and a restart
+    #[arg(long, global = true)]
+    skip_unreachable: bool,
+    /// The cluster's directory
+    #[arg(long, global = true, value_name = "DIR", env = "PAVANE_DATA_DIR")]
+    data_dir: Option<PathBuf>,
+}
+
+impl CertificateArguments {
+    pub fn update_certificates(self) -> Result<()> {
+        let Some(data_dir) = self.data_dir else {
+            anyhow::bail!("name the cluster with --data-dir DIR");
+        };
+        let mut cluster = DirectoryArgument { data_dir }.open_cluster()?;
+        ensure!(cluster.manifest.tls, "the cluster does not use TLS");
+        let _lock = lock_directory(cluster.directory.get_root())?;
+        let begin_rotation =
+            |cluster| Rotation::begin(cluster, &self.action, self.skip_unreachable);
+        match &self.action {
+            Action::IssueMachine(arguments) => arguments.issue_to_machine(&cluster),
+            Action::IssueClient(arguments) => arguments.issue_to_client(&cluster),
+            Action::Renew(lifetime) => {
+                begin_rotation(&mut cluster)?.renew_certificates(lifetime.days)
+            }
+            Action::AddAuthority => {
+                begin_rotation(&mut cluster)?.edit_authorities(Certificates::add_authority)
+            }
+            Action::RemoveOldAuthorities => {
+                begin_rotation(&mut cluster)?.edit_authorities(|files| {
+                    files.remove_old_authorities()?;
+                    files.verify_successor(files)
+                })
+            }
+            Action::Install { machine } => {
+                begin_rotation(&mut cluster)?.install_external_files(machine.as_deref())
+            }
+        }
+    }
+}
+
+/// Returns whether the directory has the certificate of the machine with `host`. Behind NAT, nothing else shows that.
+pub fn is_issued_to(cluster: &Cluster, host: &str) -> bool {
+    Certificates::load(&cluster.directory.get_tls_directory())
+        .is_ok_and(|files| files.is_issued_to(host))
+}
+
+/// Returns a warning if the certificate of one of `reports` expires soon.
+pub fn describe_expiry(reports: &[NodeReport]) -> Option<String> {
+    const WARNING_DAYS: u64 = 90;
+
+    let times = (reports.iter())
+        .filter_map(|report| Some((report.gauges.get(EXPIRY_GAUGE)?, &report.name)));
+    let (expiry_seconds, name) = times.min()?;
+    let remaining_seconds = expiry_seconds.saturating_sub(UNIX_EPOCH.elapsed().ok()?.as_secs());
+    let day_count = remaining_seconds.div_ceil(24 * 60 * 60);
+    (day_count <= WARNING_DAYS).then(|| {
+        format!(
+            "the certificate of node {name} expires within {}; run `pavane cluster certificates renew`",
+            format_count(day_count as usize, "day")
+        )
+    })
+}

@@ -1,0 +1,237 @@
+//! Replaces the certificates of a cluster while it runs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
+
+use anyhow::{Context, Error, Result, ensure};
+use pavane_runtime::config::NodeEntry;
+use pavane_runtime::control::{ControlClient, ControlRequest, NodeDescription};
+use pavane_runtime::tls::{
+    CertificateHistory, Certificates, Issuer, PublicKeys, Subject, generate_certificates,
+};
+
+use super::Action;
+use crate::cluster::status::{NodeState, StatusClient};
+use crate::cluster::survey::Survey;
+use crate::cluster::{Cluster, summarize_items};
+use crate::output::{format_count, print_line};
+
+/// The files of one version that are not common to all nodes, by node name.
+type NodeFiles<'a> = BTreeMap<&'a str, Certificates>;
+
+/// One command's changes of the certificates, in its directory and on the running nodes.
+pub(super) struct Rotation<'a> {
+    cluster: &'a Cluster,
+    client: ControlClient,
+    nodes: Vec<&'a NodeEntry>,
+    /// The files of the command's directory.
+    local: Certificates,
+    /// The versions that the next one follows.
+    predecessors: Vec<CertificateHistory>,
+}
+
+/// Nodes take no certificates from a machine, so in its directory the operator presents a temporary certificate.
+fn create_operator_client(cluster: &Cluster, local: &Certificates) -> Result<ControlClient> {
+    let client = ControlClient::new(&cluster.directory, &cluster.manifest)?;
+    if !local.is_for_one_machine() {
+        return Ok(client);
+    }
+    Issuer::load(local, &cluster.directory.get_tls_directory(), 1)
+        .and_then(|issuer| issuer.create_credentials(Subject::Operator(&[])))
+        .and_then(|credentials| client.with_certificates(&local.with_files(&credentials)))
+        .map_err(Error::msg)
+}
+
+impl<'a> Rotation<'a> {
+    pub fn begin(
+        cluster: &'a mut Cluster,
+        action: &Action,
+        skip_unreachable: bool,
+    ) -> Result<Self> {
+        let directory = cluster.directory.get_tls_directory();
+        if matches!(action, Action::Renew(_)) && skip_unreachable && !directory.exists() {
+            generate_certificates(&directory, &cluster.manifest.list_hosts())?;
+        }
+        let survey = Survey::run(cluster)?;
+        let silent_names: Vec<_> = (survey.reports.iter())
+            .filter(|report| matches!(report.state, NodeState::Paused | NodeState::Unreachable))
+            .map(|report| report.name.clone())
+            .collect();
+        ensure!(
+            silent_names.is_empty() || skip_unreachable,
+            "these nodes do not answer, and would keep their certificates: {}; bring them back, or pass --skip-unreachable",
+            summarize_items(silent_names.into_iter(), ", ")
+        );
+        let local = Certificates::load(&directory)?;
+        let mut rotation = Self {
+            cluster,
+            client: create_operator_client(cluster, &local)?,
+            nodes: cluster.list_answering_nodes(&survey),
+            predecessors: vec![local.get_history()],
+            local,
+        };
+        rotation.verify_currency(matches!(action, Action::Install { .. }))?;
+        // The nodes delete their copies at the first version.
+        (rotation.local.remove_legacy_key(&directory, true)).map_err(Error::msg)?;
+        Ok(rotation)
+    }
+
+    /// Verifies that no node has newer files than this directory, and records their histories.
+    fn verify_currency(&mut self, is_external: bool) -> Result<()> {
+        let descriptions = self.send_requests(&self.nodes, "describe its certificates", |_| {
+            ControlRequest::Describe
+        })?;
+        let local_history = self.local.get_history();
+        for (node, description) in self.nodes.iter().zip(descriptions) {
+            let history = (description.certificate_history)
+                .with_context(|| format!("node `{}` has no certificates", node.name))?;
+            // The operator's own files need not derive from the nodes'.
+            ensure!(
+                local_history.extends(&history)
+                    || is_external && !self.local.has_removed_authority(&history),
+                "the files in {} are outdated: node `{}` has certificates that they were not derived from, so nothing was changed. \
+                 First copy tls/ca.pem and tls/history.json from {}",
+                self.cluster.directory.get_tls_directory().display(),
+                node.name,
+                node.get_host()
+            );
+            self.predecessors.push(history);
+        }
+        Ok(())
+    }
+
+    pub fn edit_authorities(
+        mut self,
+        edit: fn(&mut Certificates) -> Result<(), String>,
+    ) -> Result<()> {
+        edit(&mut self.local).map_err(Error::msg)?;
+        self.publish_version(&Certificates::default(), &NodeFiles::new())?;
+        self.print_result("accept the authorities of tls/ca.pem")
+    }
+
+    pub fn install_external_files(mut self, machine: Option<&str>) -> Result<()> {
+        (self.local.verify_successor(&self.local)).map_err(Error::msg)?;
+        let recipients = match machine {
+            Some(_) => self.cluster.select_local_nodes(machine)?,
+            None => self.nodes.clone(),
+        };
+        let files = self.local.select_external_files();
+        let node_files = (recipients.iter()).map(|node| (node.name.as_str(), files.clone()));
+        self.publish_version(&Certificates::default(), &node_files.collect())?;
+        self.print_result(&match machine {
+            _ if files == Certificates::default() => {
+                "installed tls/ca.pem; no certificate in tls/ is from your own authority".to_owned()
+            }
+            Some(name) => format!("installed tls/ca.pem, and those of `{name}` your certificates"),
+            None => "installed tls/ca.pem and your certificates".to_owned(),
+        })
+    }
+
+    pub fn renew_certificates(mut self, lifetime_days: u32) -> Result<()> {
+        let directory = self.cluster.directory.get_tls_directory();
+        let issuer = Issuer::load(&self.local, &directory, lifetime_days).map_err(Error::msg)?;
+        // It completes an interrupted `add-authority`.
+        self.publish_version(&Certificates::default(), &NodeFiles::new())?;
+
+        let renewal_id = RandomState::new().hash_one(());
+        let local_keys = PublicKeys::prepare(&directory, renewal_id).map_err(Error::msg)?;
+        let operator = Subject::Operator(&self.cluster.manifest.list_hosts());
+        let local_files = (issuer.certify_keys(operator, &local_keys)).map_err(Error::msg)?;
+        let mut node_files = NodeFiles::new();
+        for (keys, nodes) in self.prepare_keys(renewal_id)? {
+            let hosts = Vec::from_iter(BTreeSet::from_iter(
+                nodes.iter().map(|node| node.get_host()),
+            ));
+            let machine = Subject::Machine(nodes[0].machine.as_deref().unwrap_or(hosts[0]), &hosts);
+            let files = match keys == local_keys {
+                true => local_files.clone(),
+                false => issuer.certify_keys(machine, &keys).map_err(Error::msg)?,
+            };
+            node_files.extend(nodes.iter().map(|node| (node.name.as_str(), files.clone())));
+        }
+        let local_files = (local_files.with_prepared_keys(&directory)).map_err(Error::msg)?;
+        // The current certificates may have expired.
+        let successor = self.local.with_files(&local_files);
+        successor.verify_successor(&successor).map_err(Error::msg)?;
+        self.publish_version(&local_files, &node_files)?;
+        self.print_result(&format!(
+            "and this directory have new certificates, which expire in {}",
+            format_count(lifetime_days as usize, "day")
+        ))
+    }
+
+    /// Lets each directory create keys, and returns its nodes.
+    fn prepare_keys(&self, renewal_id: u64) -> Result<BTreeMap<PublicKeys, Vec<&'a NodeEntry>>> {
+        let descriptions = self.send_requests(&self.nodes, "create keys", |_| {
+            ControlRequest::PrepareKeys(renewal_id)
+        })?;
+        let mut nodes_by_keys = BTreeMap::<_, Vec<_>>::new();
+        for (node, description) in self.nodes.iter().zip(descriptions) {
+            let keys = (description.prepared_keys)
+                .with_context(|| format!("node `{}` sent no keys", node.name))?;
+            nodes_by_keys.entry(keys).or_default().push(*node);
+        }
+        Ok(nodes_by_keys)
+    }
+
+    /// Gives all directories the authorities of `self.local`, this one `local_files`, and each node its
+    /// entry of `node_files`. Each version reaches all nodes before the next, so they always accept each other.
+    fn publish_version(
+        &mut self,
+        local_files: &Certificates,
+        node_files: &NodeFiles,
+    ) -> Result<()> {
+        self.local.record_version(&self.predecessors);
+        let (common_files, history) = (self.local.select_common_files(), self.local.get_history());
+        let get_update = |node: &NodeEntry| match node_files.get(node.name.as_str()) {
+            Some(files) => common_files.with_files(files),
+            None => common_files.clone(),
+        };
+        // A node knows only its own certificate, so it could otherwise stop accepting another's.
+        self.send_requests(&self.nodes, "accept the certificates", |node| {
+            ControlRequest::CheckCertificates(get_update(node))
+        })?;
+        let install_updates = |nodes| {
+            self.send_requests(nodes, "install the certificates", |node| {
+                ControlRequest::InstallCertificates(get_update(node))
+            })
+        };
+        // The first node decides between concurrent commands. Once it has a version, a repetition must start from that.
+        let (first_nodes, other_nodes) = self.nodes.split_at(self.nodes.len().min(1));
+        install_updates(first_nodes)?;
+        let directory = self.cluster.directory.get_tls_directory();
+        ensure!(
+            history.can_replace(&Certificates::load(&directory)?.get_history()),
+            "another command has changed the certificates in the meantime"
+        );
+        (common_files.with_files(local_files).save_update(&directory)).map_err(Error::msg)?;
+        install_updates(other_nodes)?;
+        self.predecessors = vec![history];
+        Ok(())
+    }
+
+    fn send_requests(
+        &self,
+        nodes: &[&NodeEntry],
+        purpose: &str,
+        create_request: impl Fn(&NodeEntry) -> ControlRequest,
+    ) -> Result<Vec<NodeDescription>> {
+        let responses = StatusClient::new(self.cluster)?.send_individual_requests(
+            &self.client,
+            nodes,
+            create_request,
+        )?;
+        (nodes.iter().zip(responses))
+            .map(|(node, response)| {
+                response.with_context(|| format!("node `{}` did not {purpose}", node.name))
+            })
+            .collect()
+    }
+
+    fn print_result(&self, predicate: &str) -> Result<()> {
+        print_line(format_args!(
+            "{} {predicate}",
+            format_count(self.nodes.len(), "running node")
+        ))
+    }
+}

@@ -13,10 +13,16 @@ postpones a due renewal by at most as much. A renewal for each such grant was re
 24 broken links before it, and in none of 30 after it. The scenario `delayed-grant` catches `delayed-grant-waits-for-cycle`. The checker has no
 deadlines, so it shows only that the early renewal is scheduled.
 
+## Shorter leases and slower detection
+
+A lease of 2 s still expired before the repeated grant arrived, and one of 3 s if the link dropped only packets above 300 bytes.
+Repeating the grant sooner cannot help a lease that is shorter than the link's outage. The sender knows the new token and still reaches the gateways, so it
+now renews that token until the recipient confirms. It stops once the lease would last until 9 s after the handoff, which bounds the time for which a dead recipient
+keeps it. Leases of 9 s or more are unchanged.
+
+In the simulation, leases of 2 s outlast an outage of 1.5 s, and leases of 1 s one of 6 s. The simulation has no packets, so the link that drops only large ones was not run again.
+`delayed-grant` catches `unconfirmed-grant-is-not-renewed`.
+
 ## Still open
 
-- A lease of 2 s expires before the repeated grant arrives: `a_lease_of_two_seconds_outlasts_a_broken_link_that_delays_its_grant` is expected to fail.
-  A shorter timeout in `pass_policy` was not tried. It would also discard the late confirmations of a loaded node.
-- A link that drops only packets above 300 bytes expires leases of 3 s, before and after the fix. The cause is not established. Pings still
-  pass there, so the link is probably detected later. It has no test: the simulation has no packets, pings or relays, so a test there would only assume that delay.
 - The grant of an acquisition whose outcome is delayed still waits for the regular cycle. That was not tested.

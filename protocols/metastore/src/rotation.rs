@@ -37,10 +37,10 @@ choreography! {
             storage.(self.begin_passing(&key, attempt_count, &grant)) -> successor.passed: PassedPolicy;
             successor.{ self.receive_policy(passed, context); }
             successor.(()) -> storage._: () timeout (self.holder.coordinator_timeout / PASS_ATTEMPT_COUNT) else { continue; }
-            storage.{ self.remove_passed_policy(&key); }
+            storage.{ self.remove_passed_policy(&key); self.stop_renewing(&grant); }
             return;
         }
-        storage.{ self.passed_keys.remove(&key); }
+        storage.{ self.passed_keys.remove(&key); self.stop_renewing(&grant); }
     }
 
     /// Passes the policy of a lease that it could not acquire to the storage node that holds it. The lease

@@ -21,6 +21,9 @@ const GROUP_LENGTH: usize = 16;
 const HOLDER_PREFIX: &str = "storage-";
 /// The least attempts of `pass_policy`, which together take `coordinator_timeout`.
 pub(crate) const PASS_ATTEMPT_COUNT: u32 = 3;
+/// A grant stays valid for about this long while its recipient does not confirm it. That outlasts the
+/// replacement of a broken link, even of one that passes pings until its TCP connection times out.
+const MIN_GRANT_LIFETIME_MS: u64 = 9000;
 
 /// How a storage node treats a lease.
 #[pavane::data]
@@ -360,12 +363,32 @@ impl Storage {
 
     /// Whether `pass_policy` makes another attempt. A grant is repeated until it would have expired.
     pub(crate) fn can_pass(&self, attempt_count: u32, grant: &Option<Grant>) -> bool {
-        let ttl = Duration::from_millis(grant.as_ref().map_or(0, |grant| grant.ttl_ms));
-        attempt_count < PASS_ATTEMPT_COUNT
-            || self.holder.coordinator_timeout / PASS_ATTEMPT_COUNT * attempt_count < ttl
+        match grant {
+            Some(grant) => {
+                attempt_count < self.count_attempts(grant.ttl_ms.max(MIN_GRANT_LIFETIME_MS))
+            }
+            None => attempt_count < PASS_ATTEMPT_COUNT,
+        }
     }
 
-    /// Returns the message of an attempt of `pass_policy`.
+    /// Returns the number of attempts of `pass_policy` that begin within `duration_ms`.
+    fn count_attempts(&self, duration_ms: u64) -> u32 {
+        let interval = self.holder.coordinator_timeout / PASS_ATTEMPT_COUNT;
+        let count = u128::from(duration_ms).div_ceil(interval.as_millis().max(1));
+        count.try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Stops renewing `grant` for its recipient. The lease may have returned, and be departing again.
+    pub(crate) fn stop_renewing(&mut self, grant: &Option<Grant>) {
+        if let Some(grant) = grant
+            && self.holder.departing_grants.get(&grant.key) == Some(grant)
+        {
+            self.holder.departing_grants.remove(&grant.key);
+        }
+    }
+
+    /// Returns the message of an attempt of `pass_policy`. The recipient may lack `grant`, so this node renews
+    /// it for as long as it would otherwise expire within `MIN_GRANT_LIFETIME_MS`.
     pub(crate) fn begin_passing(
         &mut self,
         key: &Key,
@@ -373,6 +396,21 @@ impl Storage {
         grant: &Option<Grant>,
     ) -> PassedPolicy {
         self.passed_keys.insert(key.clone());
+        let remaining_count = self
+            .count_attempts(MIN_GRANT_LIFETIME_MS)
+            .saturating_sub(attempt_count);
+        match grant
+            .as_ref()
+            .filter(|grant| self.count_attempts(grant.ttl_ms) <= remaining_count)
+        {
+            Some(grant) if attempt_count == 1 => {
+                self.holder
+                    .departing_grants
+                    .insert(key.clone(), grant.clone());
+            }
+            Some(_) => {}
+            None => self.stop_renewing(grant),
+        }
         PassedPolicy {
             key: key.clone(),
             policy: self.policies.get(key).copied(),

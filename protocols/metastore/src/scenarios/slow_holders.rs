@@ -66,10 +66,21 @@ pub fn list_scenarios() -> Vec<Scenario> {
             node.get_role::<Gateway>()
                 .is_none_or(|gateway| gateway.assignment_bytes <= NAME_BYTES)
         }),
-        create_handoff("unconfirmed-policy").limit_timeouts_in("pass_policy", 3),
+        // Three attempts then cover the lifetime of the grant, so the last timeout ends `pass_policy`.
+        create_handoff("unconfirmed-policy")
+            .set_parameter("coordinator_timeout", std::time::Duration::from_secs(9))
+            .limit_timeouts_in("pass_policy", 3),
         create_handoff("delayed-grant")
             .limit_timeouts_in("pass_policy", 1)
             .limit_starts("renew_grant", 1)
+            .expect_node("the sender renews the new token", |node| {
+                node.get_role::<Storage>()
+                    .is_some_and(|Storage { holder, .. }| {
+                        let counters = holder.counters;
+                        (counters.handoff_count, counters.renewal_count) == (1, 1)
+                            && !holder.departing_grants.is_empty()
+                    })
+            })
             .expect_node("a repeated grant schedules an early renewal", |node| {
                 node.get_role::<Storage>().is_some_and(|storage| {
                     (storage.holder.cycles.values()).any(|cycle| cycle.has_delayed_grant)

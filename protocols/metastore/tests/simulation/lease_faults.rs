@@ -119,10 +119,11 @@ fn a_shard_whose_history_is_not_compared_confirms_no_token() {
     assert!(response.is_err(), "{response:?}");
 }
 
-/// Drops the messages between the storage nodes from the first handoff until a relay would take over.
-fn assert_no_loss_with_delayed_grant(ttl_ms: u64) {
-    /// The time after which a relay replaces a broken link.
-    const RELAY_DELAY: Duration = Duration::from_millis(1500);
+/// The time after which a relay replaces a broken link.
+const RELAY_DELAY: Duration = Duration::from_millis(1500);
+
+/// Drops the messages between the storage nodes for `delay` from the first handoff.
+fn assert_no_loss_with_delayed_grant(ttl_ms: u64, delay: Duration) {
     let get_statistics =
         |cluster: &mut Cluster| cluster.call(&get_holder_statistics::Request {}).unwrap();
     // The recipient of the only lease has no renewal cycle. One of many leases joins a running cycle.
@@ -145,7 +146,7 @@ fn assert_no_loss_with_delayed_grant(ttl_ms: u64) {
         while get_statistics(&mut cluster).handoff_count == 0 {
             assert!(cluster.now < Duration::from_secs(10), "no handoff began");
         }
-        cluster.run_for(RELAY_DELAY);
+        cluster.run_for(delay);
         cluster.broken_links.clear();
         cluster.run_for(Duration::from_secs(4));
         let statistics = get_statistics(&mut cluster);
@@ -159,12 +160,16 @@ fn assert_no_loss_with_delayed_grant(ttl_ms: u64) {
 
 #[test]
 fn a_lease_outlasts_a_broken_link_that_delays_its_grant() {
-    assert_no_loss_with_delayed_grant(3000);
+    assert_no_loss_with_delayed_grant(3000, RELAY_DELAY);
 }
 
-/// A known issue: `pass_policy` repeats a grant once a second, whatever its `ttl_ms`.
 #[test]
-#[should_panic(expected = "a handed-off lease expired")]
 fn a_lease_of_two_seconds_outlasts_a_broken_link_that_delays_its_grant() {
-    assert_no_loss_with_delayed_grant(2000);
+    assert_no_loss_with_delayed_grant(2000, RELAY_DELAY);
+}
+
+/// A link that drops only large packets may be replaced only after its TCP connection has timed out.
+#[test]
+fn a_lease_outlasts_a_broken_link_that_delays_its_grant_beyond_its_ttl() {
+    assert_no_loss_with_delayed_grant(1000, 4 * RELAY_DELAY);
 }

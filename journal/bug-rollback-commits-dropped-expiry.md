@@ -7,13 +7,15 @@ The shard's file systems returned to the snapshot. It served, and another holder
 
 **Cause.** `Source::set_progress` stores a leader's term only with its first entry, and a renewal is no entry. The sequencer never learns that term, so `compare_claim` accepts the old disks.
 
-**Fix.** A leader's first renewal calls `Source::announce_term`, which stores its term. `report_term` repeats it every 100 ms until the sequencer has stored it too, and the old
+**Fix.** A leader with a session calls `Source::announce_term`, which stores its term. `report_term` repeats it every 100 ms until the sequencer has stored it too, and the old
 disks are then refused. It is a message of its own because an ordinary report causes no write without a cut.
 
 **Sibling.** A `conflict` is no entry either. A disk with an uncommitted deletion, and a commit that requires it, committed a request after its conflict. It has the same fix.
 
-**What remains.** The answer does not wait for that report. If the leader never reaches the sequencer, the rollback includes every node that knew of it, and is served.
-The disks then equal those after a power loss at the time of the snapshot, so no comparison can refuse them.
+**The answer waits for that report.** At first it did not. If the leader never reached the sequencer, the rollback included every node that knew of it, and was served:
+the disks then equal those after a power loss at the time of the snapshot. Renewals and conflicts now require `Source::is_confirmed`. We had rejected that wait (first row below), and
+were wrong. Two changes remove most of its cost. The report starts with the leader instead of its first renewal, so a later outage of the sequencer stops nothing. Lease timers start only
+with the confirmation, so a failover during such an outage delays renewals, but the store ends no lease.
 
 | Attempt | Result |
 |---|---|
@@ -22,7 +24,7 @@ The disks then equal those after a power loss at the time of the snapshot, so no
 | After a cold start, an unreported expiry blocks acquisitions for `ttl_ms` (on paper) | The token has still ended early, the next holder's acquisition can be in the same uncommitted entry, and each power loss can block a free lease |
 
 **Tests.** In `protocols/metastore/tests/forked_rollbacks.rs`, `renewal_outlasts_a_rollback_to_an_uncommitted_expiry`, `renewal_outlasts_a_rollback_after_a_lost_report` and
-`conflict_outlasts_a_rollback_to_its_uncommitted_attempt` failed before the fix. `renewal_without_the_sequencer_outlasts_a_rollback` and its counterpart for conflicts are expected to fail.
+`conflict_outlasts_a_rollback_to_its_uncommitted_attempt` failed before the fix. `renewal_without_the_sequencer_outlasts_a_rollback` and its counterpart for conflicts failed without the wait.
 The scenarios `announced-term`, `repeated-announcement`, `renewal-in-new-term` and `conflict-in-new-term` each catch a mutation.
 
-**Cost.** For each such leader, two messages and one small write on each side. A shard that loses that term is refused even if it has lost no commit.
+**Cost.** For each leader, two messages and one small write on each side. A shard that loses that term is refused even if it has lost no commit.

@@ -40,10 +40,10 @@ impl Grantor {
         self.watch_next_leases(context);
     }
 
-    /// Starts the timers of the next `step_weight_limit` stored leases, if the shard serves.
+    /// Starts the timers of the next `step_weight_limit` stored leases, if the leader is confirmed.
     pub(crate) fn watch_next_leases(&mut self, context: &Context) {
         let participant = &self.participant;
-        let Some(start) = (self.next_unwatched_key).take_if(|_| participant.source.is_serving())
+        let Some(start) = (self.next_unwatched_key).take_if(|_| participant.source.is_confirmed())
         else {
             return;
         };
@@ -64,9 +64,9 @@ impl Grantor {
             || (self.next_unwatched_key.as_ref()).is_some_and(|next| next <= key)
     }
 
-    /// While the shard does not serve, no holder can renew, so the timer waits.
+    /// Until the sequencer has confirmed this leader, no holder can renew, so the timer waits.
     pub(crate) fn restart_timer(&mut self, key: Key, context: &Context) {
-        if !self.participant.source.is_serving() {
+        if !self.participant.source.is_confirmed() {
             self.participant.changed_keys.insert(key);
             return;
         }
@@ -106,17 +106,16 @@ impl Grantor {
     }
 
     /// Restarts the timers of the `leases` whose token is current. Returns the answer for them and for
-    /// `earlier`, or `None` unless the shard serves.
+    /// `earlier`, or `None` unless the leader is confirmed.
     pub(crate) fn renew_leases(
         &mut self,
         leases: &[Lease],
         earlier: &Renewal,
         context: &Context,
     ) -> Option<Renewal> {
-        if !self.participant.source.is_serving() {
+        if !self.participant.source.is_confirmed() {
             return None;
         }
-        self.participant.source.announce_term(context);
         let mut renewal = earlier.clone();
         for (key, token) in leases {
             let is_current =
@@ -178,7 +177,7 @@ impl Grantor {
         expiry: &Attempt,
         waiter: Waiter,
     ) -> Option<Blocker> {
-        if !self.participant.source.is_serving() {
+        if !self.participant.source.is_confirmed() {
             self.participant.changed_keys.insert(key.clone());
         }
         if self.expiry_timers.is_set(key) || self.participant.changed_keys.contains(key) {

@@ -51,7 +51,8 @@ choreography! {
     role Holder[] {
         /// The leases that it believes to hold, by key.
         grants: BTreeMap<Key, Grant>,
-        /// The leases that it is handing off. It renews them until the handoff has an outcome.
+        /// The leases that it is handing off. It renews them until the handoff has an outcome. An including
+        /// role may then add the new grant, until the recipient has it.
         departing_grants: BTreeMap<Key, Grant>,
         /// The keys of the grants that it has received or lost. An including role that wants to know of
         /// them sets this to `Some`, and removes them.
@@ -85,7 +86,7 @@ choreography! {
 
     /// Continues `watch`, with one step in each turn of the event loop.
     on condition continue_watch at grantor: Grantor
-        when (self.next_unwatched_key.is_some() && self.participant.source.is_serving())
+        when (self.next_unwatched_key.is_some() && self.participant.source.is_confirmed())
         interval (Duration::from_micros(1))
     {
         grantor.{ self.watch_next_leases(context); }
@@ -93,7 +94,7 @@ choreography! {
 
     /// Restarts the timers of the leases that commits have changed.
     on condition restart_timers at grantor: Grantor
-        when (!self.participant.changed_keys.is_empty() && self.participant.source.is_serving())
+        when (!self.participant.changed_keys.is_empty() && self.participant.source.is_confirmed())
     {
         grantor.{
             for key in std::mem::take(&mut self.participant.changed_keys) {
@@ -121,7 +122,7 @@ choreography! {
         while grantor.(self.renew_last_leases(&mut leases, &mut earlier, context)) {
             sleep grantor.(Duration::from_micros(1));
         }
-        wait grantor.(self.participant.source.can_serve()) timeout (self.participant.wait_timeout) else {}
+        wait grantor.(self.participant.source.await_confirmation()) timeout (self.participant.wait_timeout) else {}
         return grantor.(self.renew_leases(&leases, &earlier, context));
     }
 

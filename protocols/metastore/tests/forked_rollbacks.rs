@@ -336,6 +336,24 @@ impl Cluster {
         self.simulation.take_response::<C>(token).unwrap().unwrap()
     }
 
+    /// Returns the response to `request`. Lets the shard reach the sequencer only if there is none otherwise.
+    fn call_until_answered<C: pavane::Call>(&mut self, request: &C) -> C::Response {
+        let token = self.simulation.send_request(GATEWAY, request);
+        self.run_ticks(1000);
+        if let Some(response) = self.simulation.take_response::<C>(token) {
+            return response.unwrap();
+        }
+        assert!(
+            std::mem::take(&mut self.drops_reports),
+            "no response without a partition"
+        );
+        let response = (0..2000).find_map(|_| {
+            self.run_ticks(1);
+            self.simulation.take_response::<C>(token)
+        });
+        response.expect("no response after the partition").unwrap()
+    }
+
     fn acquire_lease(&mut self, holder: &str) -> LeaseResponse {
         self.call_gateway(&acquire_lease::Request {
             client_id: holder.into(),
@@ -387,7 +405,7 @@ fn assert_renewal_outlasts_rollback(has_expiry: bool, partition: Partition) {
         token,
     };
     assert_eq!(
-        cluster.call_gateway(&renewal),
+        cluster.call_until_answered(&renewal),
         LeaseResponse::Granted { token }
     );
     cluster.drops_reports = false;
@@ -425,9 +443,26 @@ fn renewal_outlasts_a_rollback_after_a_lost_report() {
     assert_renewal_outlasts_rollback(true, Partition::DuringRenewal);
 }
 
-/// An open bug: the rollback includes every node that knew of the new leader.
 #[test]
-#[should_panic(expected = "the renewed lease has ended early")]
+fn lease_does_not_expire_while_a_new_leader_awaits_the_sequencer() {
+    let mut cluster = Cluster::start();
+    let LeaseResponse::Granted { token } = cluster.acquire_lease("alice") else {
+        panic!("the free lease is not granted");
+    };
+    let leader = cluster.find_leader(SHARD).unwrap();
+    cluster.drops_reports = true;
+    cluster.simulation.kill_node(leader);
+    while cluster.simulation.now < 2 * TTL {
+        cluster.run_ticks(100);
+    }
+    let name = "volume".into();
+    assert_eq!(
+        cluster.call_until_answered(&renew_lease::Request { name, token }),
+        LeaseResponse::Granted { token }
+    );
+}
+
+#[test]
 fn renewal_without_the_sequencer_outlasts_a_rollback() {
     assert_renewal_outlasts_rollback(true, Partition::UntilRollback);
 }
@@ -488,7 +523,10 @@ fn assert_conflict_outlasts_rollback(drops_reports: bool) {
     cluster.muted_node = None;
     cluster.drops_reports = drops_reports;
     cluster.run_ticks(3000);
-    assert_eq!(cluster.call_gateway(&request), CommitResponse::Conflict);
+    assert_eq!(
+        cluster.call_until_answered(&request),
+        CommitResponse::Conflict
+    );
     cluster.drops_reports = false;
 
     let problem = cluster.roll_back_group(SHARD, &disks);
@@ -506,9 +544,7 @@ fn conflict_outlasts_a_rollback_to_its_uncommitted_attempt() {
     assert_conflict_outlasts_rollback(false);
 }
 
-/// An open bug, like `renewal_without_the_sequencer_outlasts_a_rollback`.
 #[test]
-#[should_panic(expected = "the request has committed after its conflict")]
 fn conflict_without_the_sequencer_outlasts_a_rollback() {
     assert_conflict_outlasts_rollback(true);
 }

@@ -59,6 +59,14 @@ impl Comparison {
     }
 }
 
+impl Sessions {
+    /// Returns the highest stored term of any source, or 0.
+    pub fn get_highest_term(&self) -> u64 {
+        let term = self.records.join_values(|record| Max(record.source_term));
+        term.map_or(0, |term| term.0)
+    }
+}
+
 impl Sequencer {
     pub(crate) fn begin_recovery(&mut self, context: &mut Context) {
         if !self.trusts_disks.0 {

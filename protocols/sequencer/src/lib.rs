@@ -124,6 +124,8 @@ choreography! {
         pending_terms: Terms,
         /// The term of the last call of [`Source::announce_term`].
         announced_term: u64,
+        /// The highest announced term that the sequencer is known to have stored.
+        confirmed_term: u64,
         /// Starts `report_term`.
         term_timer: Timer,
         /// Whether the start has set `progress`, so that any further change is a new entry.
@@ -259,7 +261,7 @@ choreography! {
         // As in `pull`, no frame waits for the answer.
         let receiver: Source = sequencer.(source);
         sequencer.(stored_term)? -> receiver.term: u64;
-        receiver.{ if term == self.announced_term { self.term_timer.cancel(); } }
+        receiver.{ self.confirm_term(term, context); }
     }
 
     /// Asks for prepared transactions to be committed, and returns their verdicts. Pass each id at most once.

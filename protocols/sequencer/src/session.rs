@@ -17,7 +17,7 @@ const RECOVERY_VERSIONS_PER_MILLISECOND: u64 = 256;
 /// A clock beyond the year 2109 is wrong.
 const MAX_TIME_MS: u64 = (1 << 53) / VERSIONS_PER_MILLISECOND;
 
-const SERVING: Signal = Signal::new("source.serving");
+pub(crate) const SERVING: Signal = Signal::new("source.serving");
 
 /// Identifies a session. It never repeats for one source, whichever disks are restored.
 pub type SessionId = RecoveryId;
@@ -164,6 +164,9 @@ impl Source {
             self.pending_terms.source = context.get_term().unwrap_or(self.terms.source);
         }
         self.is_claim_due = !self.has_session();
+        if self.has_session() {
+            self.announce_term(context);
+        }
         context.set_problem(self.get_health().into_problem());
     }
 
@@ -237,6 +240,7 @@ impl Source {
                 sequencer: term,
                 ..self.pending_terms
             });
+            self.announce_term(context);
             self.recovered_transactions = TransactionIds::default();
             context.notify(SERVING);
             self.is_claim_due = false;

@@ -3,6 +3,7 @@
 //! Slices first wait in a volatile inbox. The including role takes them with its next own write,
 //! so a slice that only assigns positions costs no extra sync unless the source is idle.
 
+use crate::session::SERVING;
 use crate::{Progress, Report, Run, Slice, Source, TransactionId};
 use pavane::prelude::*;
 
@@ -50,14 +51,33 @@ impl Source {
         self.is_report_due |= progress.count > self.get_covered_count();
     }
 
-    /// Stores this leader's term, and reports it to the sequencer. Call it in the step of an answer that
-    /// appends no entry, and that an uncommitted entry of an earlier leader could contradict.
+    /// Stores this leader's term, and reports it to the sequencer, as soon as the leader has a session.
     pub fn announce_term(&mut self, context: &Context) {
         if self.pending_terms.source > self.announced_term {
             self.announced_term = self.pending_terms.source;
             self.terms.source = self.announced_term;
             self.term_timer.set(Duration::ZERO, context);
         }
+    }
+
+    /// Records that the sequencer has stored `term`, which may be that of an earlier leader.
+    pub(crate) fn confirm_term(&mut self, term: u64, context: &mut Context) {
+        if term == self.announced_term {
+            self.confirmed_term = term;
+            self.term_timer.cancel();
+            context.notify(SERVING);
+        }
+    }
+
+    /// Whether this source serves, and the sequencer would refuse the disks of its earlier leaders. An answer
+    /// that appends no entry requires this if an uncommitted entry on such a disk could contradict it.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_serving() && self.confirmed_term >= self.pending_terms.source
+    }
+
+    /// [`Self::is_confirmed`] as the condition of a `wait`.
+    pub fn await_confirmation(&self) -> Condition {
+        SERVING.until(self.is_confirmed())
     }
 
     /// Sets the position from which this source can serve the log.

@@ -156,7 +156,7 @@ impl Participant {
                 Some(Reply::Finished(Outcome::Expired).into())
             }
             Some(Obstacle::Answered(receipt)) => Some(receipt),
-            Some(Obstacle::Blocked(_) | Obstacle::Full) => None,
+            Some(Obstacle::Blocked(_) | Obstacle::Full | Obstacle::UnconfirmedTerm) => None,
         }
     }
 }

@@ -44,7 +44,9 @@ impl Participant {
             context,
         )? {
             Obstacle::Answered(receipt) => Some(receipt),
-            Obstacle::Blocked(_) | Obstacle::Full => Some(Reply::TimedOut.into()),
+            Obstacle::Blocked(_) | Obstacle::Full | Obstacle::UnconfirmedTerm => {
+                Some(Reply::TimedOut.into())
+            }
         }
     }
 

@@ -205,6 +205,11 @@ choreography! {
                         participant.{ rejection = Some(Reply::TimedOut.into()); }
                     }
                 }
+                Some(Obstacle::UnconfirmedTerm) => {
+                    wait participant.(self.source.await_confirmation()) timeout (self.wait_timeout) else {
+                        participant.{ rejection = Some(Reply::TimedOut.into()); }
+                    }
+                }
                 // Transactions that wait for each other's capacity end with `prepare_timeout`.
                 Some(Obstacle::Full) => {
                     let ticket: u64 = participant.(self.join_capacity_queue());

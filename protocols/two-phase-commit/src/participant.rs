@@ -45,6 +45,8 @@ pub(crate) enum Obstacle {
     /// It must be prepared, and the undecided parts have reached `prepared_weight_limit`; or the entries
     /// without a position have reached `unordered_bytes_limit`.
     Full,
+    /// It has a conflict, and the sequencer has yet to store this leader's term.
+    UnconfirmedTerm,
 }
 
 impl Participant {
@@ -110,7 +112,9 @@ impl Participant {
         }
         if let Some(required_count) = self.find_conflict(attempt, waiter) {
             if attempt.is_home() {
-                self.source.announce_term(context);
+                if !self.source.is_confirmed() {
+                    return Some(Obstacle::UnconfirmedTerm);
+                }
                 self.detect_first_outcome();
                 self.store
                     .record_conflict(&attempt.commit, content_hash, self.get_retry_limits());

@@ -65,6 +65,7 @@ choreography! {
     /// Stands for a failover, since a role without the log has no terms.
     on request raise_term() at shard: LeaseShard {
         shard.{ self.grantor.participant.source.pending_terms.source += 1; }
+        shard.{ self.grantor.participant.source.announce_term(context); }
     }
 
     on timer pass_lease at user: User every (Duration::from_secs(1)) when (!self.holder.grants.is_empty()) {

@@ -104,12 +104,15 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("expire", 1)
             .expect_node("both renewals are confirmed", |node| get_counters(node).renewal_count == 2),
         create_scenario("renewal-in-new-term", 1)
+            .set_parameter("trusts_disks", false)
             .add_setup(Setup::request("lease_shard", raise_term::Request {}))
             .limit_starts("renew_grant", 1)
+            .limit_starts("report_term", 1)
+            .limit_timeouts_in("confirm_leases", 1)
             .add_pair_invariant(
-                "a leader announces its term with its first renewal",
+                "the sequencer has the term of a leader that confirms a renewal",
                 |node| {
-                    let term = node.get_role().map(|grantor: &Grantor| grantor.participant.source.announced_term);
+                    let term = node.get_role().map(|sequencer: &Sequencer| sequencer.sessions.get_highest_term());
                     Some((get_counters(node).renewal_count > 0, term == Some(0)))
                 },
                 |&(is_renewed, _): &(bool, bool), &(_, lacks_term)| !(is_renewed && lacks_term),

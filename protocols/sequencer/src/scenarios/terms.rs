@@ -125,6 +125,7 @@ fn create_announcement(name: &str) -> Scenario {
 
 fn create_announced_term() -> Scenario {
     const KEEPS_TERM: &str = "a serving writer has its announced term";
+    const ANNOUNCES_TERM: &str = "a writer with a session has announced its term";
 
     create_announcement("announced-term")
         .add_setup(Setup::start("report_term", "writer"))
@@ -135,6 +136,12 @@ fn create_announced_term() -> Scenario {
                 .is_none_or(|source| !source.is_serving() || source.terms.source == 1)
         })
         .defer_invariant(KEEPS_TERM)
+        .defer_invariant(ANNOUNCES_TERM)
+        .add_node_invariant(ANNOUNCES_TERM, |node| {
+            node.get_role::<Source>().is_none_or(|source| {
+                !source.has_session() || source.announced_term == source.pending_terms.source
+            })
+        })
         .expect_node("the old disk is refused", |node| {
             has_mismatch(node, "the sequencer has seen its term 1")
         })
@@ -145,15 +152,10 @@ fn create_repeated_announcement() -> Scenario {
     // The term of the writer, and whether a report of it is due.
     let get_view = |node: &NodeView| match node.get_role::<Source>() {
         Some(source) => Some((source.announced_term, source.term_timer.is_set())),
-        None => {
-            let records = &node.get_role::<Sequencer>()?.sessions.records;
-            Some((
-                records
-                    .join_values(|record| pavane::prelude::Max(record.source_term))?
-                    .0,
-                false,
-            ))
-        }
+        None => Some((
+            node.get_role::<Sequencer>()?.sessions.get_highest_term(),
+            false,
+        )),
     };
     create_announcement("repeated-announcement")
         .add_request("writer", raise_writer_term::Request {})

@@ -111,7 +111,7 @@ choreography! {
 
     /// Stands for a failover, since a role without the log has no terms.
     on request raise_term() at participant: Participant {
-        participant.{ self.source.pending_terms.source += 1; }
+        participant.{ self.source.pending_terms.source += 1; self.source.announce_term(context); }
     }
 
     /// Reads from any shard.

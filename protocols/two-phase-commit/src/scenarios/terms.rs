@@ -7,16 +7,22 @@ use pavane::checker::prelude::*;
 
 pub fn create_conflict_scenario() -> Scenario {
     create_scenario("conflict-in-new-term", 1, 1, 1)
+        .set_parameter("trusts_disks", false)
         .add_setup(Setup::request("driver", create_put(1, false)))
         .add_setup(Setup::request("participant", raise_term::Request {}))
         .add_request("driver", create_put(2, true))
-        .add_node_invariant(
-            "a leader announces its term with its first conflict",
+        .limit_starts("report_term", 1)
+        .add_pair_invariant(
+            "the sequencer has the term of a leader that records a conflict",
             |node| {
-                node.get_role::<Participant>().is_none_or(|shard| {
-                    shard.store.get_outcome_range().end < 2 || shard.source.announced_term == 1
-                })
+                let shard = node.get_role::<Participant>();
+                let sequencer = node.get_role::<sequencer::Sequencer>();
+                Some((
+                    shard.is_some_and(|shard| shard.store.get_outcome_range().end == 2),
+                    sequencer.is_some_and(|role| role.sessions.get_highest_term() == 0),
+                ))
             },
+            |&(has_conflict, _): &(bool, bool), &(_, lacks_term)| !(has_conflict && lacks_term),
         )
         .expect_response("the put conflicts", |_: &put::Request, outcome| {
             *outcome == Outcome::Conflict

@@ -36,6 +36,9 @@ pub struct Recovery {
     pub id: RecoveryId,
     /// Whether the node's disk is known to be empty or possibly outdated, although the node has stored data before.
     pub has_lost_disk: bool,
+    /// Whether the disk is lost only because its progress record is missing. The node reports the loss at each
+    /// start until the record returns or its replica votes, so a role need not store it.
+    pub is_disk_unverified: bool,
     /// If the node has set a corrupt replicated log aside and not voted since, the term and index of its
     /// last entry, where the intact records prove them.
     pub lost_log_end: Option<(u64, u64)>,

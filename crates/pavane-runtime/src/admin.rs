@@ -79,9 +79,6 @@ pub struct NodeStatus {
     /// Whether it has a durable frame that has not ended, or a durable message without an acknowledgement.
     #[serde(default)]
     pub has_durable_work: bool,
-    /// Whether it has durable state, and a synced record in its write-ahead log.
-    #[serde(default)]
-    pub has_stored_data: bool,
     /// The frames that have been blocked for a long time, grouped by statement.
     pub stuck_instances: Vec<StuckInstance>,
     /// The durable instances that have panicked, and await `pavane cluster resolve`.

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 pub use crate::build_description::BuildDescription;
 use crate::client::ClientConfig;
-use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest};
+use crate::config::{ClusterDirectory, ClusterId, ConfigError, Grant, Manifest, PermitRequest};
 pub use crate::placement::Placement;
 use crate::tls::{self, CertificateHistory, Certificates};
 use crate::wire::{MAX_HANDSHAKE_BYTES, PREAMBLE, Packet, WireError, decode_packet, encode_packet};
@@ -39,6 +39,13 @@ pub enum ControlRequest {
     InstallCertificates(Certificates),
     /// Resolves the suspended instance with this id.
     ResolveInstance(String, crate::Resolution),
+    /// Fails at any other node than the one called `name`. With `grant`, the node starts again with it.
+    Bootstrap {
+        /// The node's name.
+        name: String,
+        /// The answer to its [`NodeDescription::permit_request`].
+        grant: Option<Grant>,
+    },
     /// Takes or renews the node's volatile maintenance lock, unless another command holds it.
     LockMaintenance {
         /// The random id of the command.
@@ -57,6 +64,10 @@ pub struct NodeDescription {
     pub build: BuildDescription,
     /// Whether the replica has not voted since a start with an empty directory.
     pub has_incomplete_log: bool,
+    /// Whether its directory has all that it has acknowledged.
+    pub has_current_disk: bool,
+    /// It is given if a permit would make its directory current.
+    pub permit_request: Option<PermitRequest>,
     /// The result of [`ControlRequest::CheckStorage`].
     pub storage_conflicts: Vec<StorageConflict>,
     /// The versions of its certificates, if the cluster uses TLS.

@@ -68,15 +68,12 @@ impl EmbeddedNode {
             .name(name.clone())
             .stack_size(crate::memory::compute_stack_bytes())
             .spawn(move || {
-                let result = Server::open(&system, &kind, &directory, &name, control).and_then(
-                    |mut server| {
+                let result = Server::open(&system, &kind, &directory, &name, control, None)
+                    .and_then(|mut server| {
                         server.events = Some(event_sender);
                         _ = ready_sender.send(());
-                        let result = server.run_until_stopped();
-                        server.report_held_events();
-                        result
-                    },
-                );
+                        server.serve_until_stopped().map(drop)
+                    });
                 _ = exit_sender.send(result);
             })?;
         if ready.await.is_err() {

@@ -5,6 +5,7 @@
 //! | Describe a cluster | [`config`], [`tls`] |
 //! | Run a node as a process | [`run_main`] |
 //! | Run a node inside your own program | [`EmbeddedNode`] |
+//! | Create its nodes on other machines | [`bootstrap`] |
 //! | Send requests | [`client`] |
 //! | Reconfigure running nodes | [`control`] |
 //!
@@ -16,6 +17,7 @@
 mod admin;
 mod allocator;
 pub mod backup;
+pub mod bootstrap;
 mod build_description;
 mod channel;
 pub mod client;

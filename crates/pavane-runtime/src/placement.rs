@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::config::{
-    ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, write_file_atomically,
+    ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, load_checksummed,
+    save_checksummed,
 };
 use crate::log_text::escape_log_text;
 
-/// Version 1 is the special case in which no node [has a data history](NodeEntry::has_data_history).
+/// Version 1 has no [`NodeEntry::min_data_generation`].
 const RECORD_VERSION: u32 = 2;
 
 /// The part of a manifest that reaches running nodes.
@@ -126,10 +127,9 @@ impl Manifest {
     }
 }
 
-/// The file `placement` in a node's directory: a checksum of 8 bytes, then this value as JSON.
+/// The file `placement` in a node's directory.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct PlacementRecord {
-    version: u32,
     cluster_id: ClusterId,
     /// The generation of the last process that used the directory.
     pub generation: u64,
@@ -144,12 +144,10 @@ impl PlacementRecord {
     /// Reads the record of the node called `name`. A damaged one counts as absent, since peers supply
     /// its contents again. The write-ahead log reports a directory of another cluster.
     pub fn load(directory: &ClusterDirectory, name: &str, cluster_id: ClusterId) -> Option<Self> {
-        let bytes = std::fs::read(Self::get_path(directory, name)).ok()?;
-        let (checksum, json) = bytes.split_first_chunk()?;
-        let record: Self = serde_json::from_slice(json).ok()?;
-        let is_intact = xxh3_64(json).to_le_bytes() == *checksum;
-        let is_readable = (1..=RECORD_VERSION).contains(&record.version);
-        (is_intact && is_readable && record.cluster_id == cluster_id).then_some(record)
+        let record = load_checksummed::<Self>(&Self::get_path(directory, name), RECORD_VERSION);
+        record
+            .ok()?
+            .filter(|record| record.cluster_id == cluster_id)
     }
 
     /// Durably records the placement of `manifest` for the process of `node`.
@@ -158,9 +156,7 @@ impl PlacementRecord {
         node: &NodeEntry,
         manifest: &Manifest,
     ) -> Result<(), ConfigError> {
-        let has_data_history = manifest.nodes.iter().any(NodeEntry::has_data_history);
         let record = Self {
-            version: if has_data_history { RECORD_VERSION } else { 1 },
             cluster_id: manifest.cluster_id,
             generation: node.generation,
             placement: manifest.get_placement(),
@@ -168,9 +164,11 @@ impl PlacementRecord {
         if Self::load(directory, &node.name, manifest.cluster_id).as_ref() == Some(&record) {
             return Ok(());
         }
-        let json = serde_json::to_vec(&record).expect("a record has only string and integer keys");
-        let bytes = [&xxh3_64(&json).to_le_bytes()[..], &json].concat();
-        write_file_atomically(&Self::get_path(directory, &node.name), &bytes, 0o600)
+        save_checksummed(
+            &Self::get_path(directory, &node.name),
+            RECORD_VERSION,
+            &record,
+        )
     }
 }
 

@@ -109,14 +109,21 @@ fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<S
     control.waker.wake_on_signal(signal_hook::consts::SIGXFSZ)?;
     let directory = ClusterDirectory::new(&arguments.data_directory);
     directory.verify_no_legacy_manifest()?;
-    let mut server = Server::open(system, kind, &directory, &arguments.node, control.clone())?;
+    let server = Server::open(
+        system,
+        kind,
+        &directory,
+        &arguments.node,
+        control.clone(),
+        None,
+    )?;
     // Until here a signal ends the process at once, which is safe during recovery.
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register(signal, control.is_stop_requested.clone())?;
         control.waker.wake_on_signal(signal)?;
     }
     crate::memory::unmap_file_pages();
-    server.run_until_stopped()?;
+    let mut server = server.serve_until_stopped()?;
     server.record_stop();
     Ok(server)
 }

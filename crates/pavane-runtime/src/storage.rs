@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use pavane_core::{Node, Write};
-use pavane_wal::{Directory, Identity, Options, Writer};
+use pavane_wal::{Directory, Options, Writer};
 
 use crate::NodeError;
 use crate::config::DiskHistory;
@@ -19,19 +19,18 @@ use crate::salvage::find_log_end;
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
 
-/// Locks the data directory at `path`, replays it into a node from `create_node`, and starts that
+/// Replays the `directory` at `path` into a node from `create_node`, and starts that
 /// node. `repair` is given if its group can supply all its data. Otherwise corruption is an error.
 /// A node with the only copy of some data is not started if that is lost, unless `allow_lost_disk`.
 pub(crate) fn recover_node(
     path: &Path,
-    identity: Identity,
+    directory: Directory,
     repair: Option<Repair>,
     allow_lost_disk: bool,
     sharing_count: usize,
     history: &mut DiskHistory,
     create_node: impl Fn() -> Node,
 ) -> Result<(Node, Writer), NodeError> {
-    let directory = Directory::lock(path, identity)?;
     // Its log may belong to a history that a restore has discarded since, and would then never be replaced.
     if repair.is_some() && history.is_left_behind() {
         let destination = directory.set_aside_outdated_files()?;
@@ -71,7 +70,7 @@ pub(crate) fn recover_node(
             && !recovery.accepts_loss
             && !allow_lost_disk
             && (node.get_port().is_none() || history.has_unreplicated_data());
-        if !has_lost_data {
+        if !has_lost_data && !history.is_exported() {
             node.start_after_recovery(rand::random(), recovery)
                 .map_err(create_error)?;
         }
@@ -264,9 +263,8 @@ impl Storage {
         self.history.record_stop();
     }
 
-    /// See [`DiskHistory::has_stored_data`].
-    pub fn has_stored_data(&self) -> bool {
-        self.history.has_stored_data()
+    pub fn get_history(&self) -> &DiskHistory {
+        &self.history
     }
 
     /// See [`DiskHistory::is_incomplete`].

@@ -132,7 +132,7 @@ fn move_separates_nodes_that_share_an_address() {
 }
 
 #[test]
-fn data_moves_of_version_2_are_kept_and_only_a_history_needs_version_3() {
+fn data_moves_of_version_2_are_kept() {
     let temporary = tempfile::tempdir().unwrap();
     let directory = ClusterDirectory::new(temporary.path());
     let save_manifest = |manifest: &Manifest| -> Value {
@@ -143,17 +143,16 @@ fn data_moves_of_version_2_are_kept_and_only_a_history_needs_version_3() {
     let original = resolve_machines(&[A, B, C], None).unwrap();
     let edited = resolve_machines(&["name = 'a', host = 'z'", B, C], Some(&original)).unwrap();
     let mut stored = save_manifest(&edited);
-    assert_eq!(stored["version"], 2);
-
+    stored["version"] = 2.into();
     let former_address = json!({"address": "a:7000", "expiry_time_ms": 1});
     stored["nodes_with_moved_data"] = json!(["shard-0-0"]);
     stored["former_addresses"] = json!({"shard-0-0": former_address});
     fs::write(directory.get_manifest_path(), stored.to_string()).unwrap();
     let migrated = save_manifest(&directory.load_manifest().unwrap());
-    assert_eq!(migrated["version"], 3);
+    assert_eq!(migrated["version"], 4);
     let node = &migrated["nodes"][0];
     assert_eq!(node["data_move_generation"], edited.nodes[0].generation);
-    assert_eq!(node["former_addresses"], json!([former_address]));
+    assert_eq!(node["is_exported"], Value::Null);
     assert_eq!(node["min_data_generation"], Value::Null);
 }
 
@@ -166,7 +165,7 @@ fn new_host_outranks_the_changes_that_would_keep_its_former_directory_valid() {
     for number in 0..20 {
         let edited = edit_machine(&format!("name = 'a', first_port = {}", 8000 + number));
         let mut with_data = edit_machine(&format!("name = 'a', host = 'y{number}'"));
-        with_data.nodes[0].record_data_move(&original.nodes[0], false);
+        with_data.nodes[0].record_export(&original.nodes[0]);
         let mut without_data = edit_machine(&format!("name = 'a', host = 'z{number}'"));
         without_data.nodes[0].record_empty_start(&original.nodes[0]);
         for (loser, winner) in [(edited, &with_data), (with_data.clone(), &without_data)] {

@@ -227,12 +227,12 @@ fn stored_cluster_keeps_its_id_and_ports_and_refuses_other_nodes() {
     );
     assert_eq!(directory.load_manifest().unwrap(), second);
 
-    std::fs::write(directory.get_manifest_path(), r#"{"version": 4}"#).unwrap();
+    std::fs::write(directory.get_manifest_path(), r#"{"version": 5}"#).unwrap();
     let error = directory.load_manifest().unwrap_err();
     assert!(
         error
             .to_string()
-            .contains("manifest version 4 is not supported"),
+            .contains("manifest version 5 is not supported"),
         "{error}"
     );
 }

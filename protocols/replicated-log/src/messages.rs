@@ -114,6 +114,7 @@ impl From<Epoch> for Recovery {
         Self {
             id: epoch.id,
             has_lost_disk: false,
+            is_disk_unverified: false,
             lost_log_end: None,
             generation: 0,
             start_time_ms: epoch.start_time_ms,

@@ -67,6 +67,8 @@ choreography! {
         operator_time_ms: u64,
         /// [`Recovery::start_time_ms`] of this node.
         start_time_ms: u64,
+        /// [`Recovery::is_disk_unverified`] of this node, until it is voting.
+        is_disk_unverified: bool,
         /// [`Recovery::accepts_loss`] of this node, until it is voting.
         accepts_loss: bool,
         /// Why the replicated role does not serve, according to the leader.

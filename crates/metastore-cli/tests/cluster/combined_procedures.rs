@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
-use crate::support::{EXECUTABLE_DIRECTORY, call_gateway, expect_success, wait_until};
+use crate::support::{call_gateway, expect_success, wait_until};
 
 const NAMES: [&str; 3] = ["m1", "m2", "m3"];
 
@@ -295,8 +295,8 @@ fn backup_after_a_data_move_fails_without_a_moved_directory() {
     let topology = format_topology(&[1, 2, 3]).replace("127.0.0.1", "127.0.0.7");
     fs::write(&topology_path, topology).unwrap();
     machines.distribute_files("m1");
-    let mut command = machines.create_command("m1", "init --data-moved");
-    command.args(["--executables", &EXECUTABLE_DIRECTORY, "--topology"]);
+    let mut command = machines.create_command("m1", "export");
+    command.arg("--topology");
     expect_success(command.arg(topology_path).output().unwrap());
     let [path, unmounted_path] =
         ["m1/nodes/shard-0-0", "unmounted"].map(|path| machines.get_path(path));

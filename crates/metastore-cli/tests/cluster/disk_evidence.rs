@@ -4,8 +4,6 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
-use serde_json::Value;
-
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
 use crate::support::{expect_success, wait_until};
 
@@ -49,25 +47,11 @@ impl Machines {
         names
     }
 
-    /// Runs `init --data-moved` with the hosts `127.0.SUBNET.N`, and starts the nodes on copies of
-    /// the directories in `sources`.
+    /// Moves the nodes from `sources` to `destinations`, with the hosts `127.0.SUBNET.N`.
     fn move_data(&self, subnet: u8, sources: [&str; 3], destinations: [&str; 3]) {
-        let topology = format_topology(&[1, 2, 3]).replace("127.0.0.", &format!("127.0.{subnet}."));
         self.stop_machines(&sources);
-        expect_success(self.run_init_in(
-            OPERATOR,
-            &format!("tls = true\n{topology}"),
-            &["--data-moved"],
-        ));
-        for ((source, destination), name) in sources.iter().zip(destinations).zip(NAMES) {
-            self.distribute_files(destination);
-            copy_path(
-                &self.get_path(source).join("nodes"),
-                &self.get_path(destination).join("nodes"),
-            );
-            self.run_pavane(destination, &format!("up --machine {name}"));
-        }
-        self.run_pavane(OPERATOR, "status --wait");
+        self.change_all_hosts(subnet, sources);
+        self.start_exports(sources, destinations);
     }
 }
 
@@ -138,32 +122,20 @@ fn graceful_stop_makes_the_recorded_offset_exact_after_a_reboot() {
 }
 
 #[test]
-fn damaged_markers_stop_no_replica_and_hide_no_loss() {
+fn damaged_superblocks_stop_no_replica_and_hide_no_loss() {
     let machines = Machines::start("");
-    let damage_markers = || {
+    let damage_superblocks = |count| {
         machines.stop_machines(&NAMES);
-        for (index, name) in NAMES.iter().enumerate() {
-            for path in [
-                format!("markers/shard-0-{index}.json"),
-                format!("nodes/shard-1-{index}/restore.json"),
-            ] {
-                fs::write(machines.get_path(name).join(path), "").unwrap();
-            }
+        for (index, name) in NAMES.iter().enumerate().take(count) {
+            let path = machines.get_path(&format!("{name}/nodes/shard-0-{index}/superblock"));
+            fs::write(path, "").unwrap();
         }
     };
-    damage_markers();
+    damage_superblocks(1);
     machines.start_machines(&NAMES);
     machines.verify_keys();
-
-    damage_markers();
-    let path = machines.get_path("operator/cluster.json");
-    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    manifest["bootstrapped_groups"] = Value::Array(Vec::new());
-    fs::write(path, manifest.to_string()).unwrap();
-    for (index, name) in NAMES.iter().enumerate() {
-        fs::remove_dir_all(machines.get_path(&format!("{name}/nodes/shard-0-{index}"))).unwrap();
-    }
-    machines.expect_lost_data(NAMES);
+    damage_superblocks(2);
+    assert!(!machines.is_serving_after_start());
 }
 
 #[test]
@@ -207,44 +179,11 @@ fn current_directories_serve_after_refused_starts_on_a_partial_restore() {
 }
 
 #[test]
-fn first_hosts_are_told_after_a_second_move_a_new_authority_and_thirty_days() {
-    let machines = Machines::start("tls = true\n");
-    let (second, third) = (["m4", "m5", "m6"], ["m7", "m8", "m9"]);
-    machines.move_data(1, NAMES, second);
-    for action in ["add-authority", "renew", "remove-old-authorities"] {
-        machines.run_pavane(OPERATOR, &format!("certificates {action}"));
-    }
-    let path = machines.get_path("operator/cluster.json");
-    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    manifest["nodes"][0]["former_addresses"][0]["expiry_time_ms"] = 1.into();
-    fs::write(path, manifest.to_string()).unwrap();
-    machines.move_data(2, second, third);
-
-    for (directory, name) in [
-        ("m1", "shard-0-0"),
-        ("m2", "shard-0-1"),
-        ("m6", "shard-0-2"),
-    ] {
-        // The command fails if the node exits before it answers.
-        _ = machines
-            .create_command(directory, &format!("start {name}"))
-            .output();
-        let log_path = machines.get_path(&format!("{directory}/logs/{name}.log"));
-        wait_until(|| {
-            fs::read_to_string(&log_path)
-                .unwrap()
-                .contains("was moved to 127.0.2.")
-        });
-    }
-    machines.verify_keys();
-}
-
-#[test]
 fn data_move_is_recorded_in_the_directories_beside_the_command() {
     let machines = Machines::start("");
     machines.stop_machines(&NAMES);
     let topology = format_topology(&[1, 2, 3]).replace("127.0.0.", "127.0.1.");
-    expect_success(machines.run_init_in("m1", &topology, &["--data-moved"]));
+    expect_success(machines.run_export("m1", &topology));
     fs::remove_file(machines.get_path("m1/cluster.json")).unwrap();
     assert!(
         machines
@@ -253,46 +192,69 @@ fn data_move_is_recorded_in_the_directories_beside_the_command() {
     );
 }
 
-/// All files are those of the first start, and no process knows more, so no node can tell the two apart.
 #[test]
-#[should_panic(expected = "the store serves again")]
 fn machines_that_all_start_from_the_initial_manifest_bootstrap_no_second_store() {
-    let machines = Machines::start("");
+    let machines = Machines::create();
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
+    copy_path(&machines.get_path(OPERATOR), &machines.get_path("image"));
+    let reimage_machines = || {
+        for name in NAMES {
+            _ = fs::remove_dir_all(machines.get_path(name));
+            copy_path(&machines.get_path("image"), &machines.get_path(name));
+        }
+        assert!(!machines.is_serving_after_start());
+        machines.expect_refusal("m1", "bootstrap", "has no permit for these nodes");
+    };
+    machines.expect_refusal(OPERATOR, "bootstrap --timeout 0", "are not bootstrapped");
+    reimage_machines();
+    assert_eq!(
+        machines.run_pavane(OPERATOR, "bootstrap").trim(),
+        "Bootstrapped 9 nodes"
+    );
+    machines.commit_keys(10);
+    machines.run_pavane(OPERATOR, "bootstrap");
+    machines.verify_keys();
+
     machines.stop_machines(&NAMES);
-    let path = machines.get_path("operator/cluster.json");
-    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    manifest["bootstrapped_groups"] = Value::Array(Vec::new());
-    fs::write(path, manifest.to_string()).unwrap();
-    for name in NAMES {
-        fs::remove_dir_all(machines.get_path(name)).unwrap();
-        machines.distribute_files(name);
-        machines.start_machine(name);
-    }
-    let output = machines
-        .create_command(OPERATOR, "status --wait --timeout 60")
-        .output();
-    let is_serving = output.unwrap().status.success();
-    drop(machines);
-    assert!(!is_serving, "the store serves again");
+    reimage_machines();
+    machines.expect_refusal(OPERATOR, "bootstrap", "has no permit for these nodes");
+    machines.expect_lost_data(NAMES);
 }
 
-/// The old hosts have the files and get the messages of an ordinary restart, after which they must serve.
 #[test]
-#[should_panic(expected = "the old hosts serve")]
+fn nodes_beside_the_permits_bootstrap_the_other_machines() {
+    let machines = Machines::create();
+    expect_success(machines.run_init_in("m1", &format_topology(&[1, 2, 3]), &[]));
+    copy_path(&machines.get_path("m1"), &machines.get_path(OPERATOR));
+    machines.start_machines(&NAMES);
+    machines.commit_keys(1);
+}
+
+#[test]
 fn old_hosts_that_no_moved_node_reaches_do_not_serve() {
     let machines = Machines::start("tls = true\n");
-    let new_names = ["m4", "m5", "m6"];
-    machines.move_data(1, NAMES, new_names);
-    machines.stop_machines(&new_names);
-    for name in NAMES {
-        machines.start_machine(name);
+    let initial_manifest = fs::read(machines.get_path("m1/cluster.json")).unwrap();
+    let (second, third) = (["m4", "m5", "m6"], ["m7", "m8", "m9"]);
+    machines.move_data(1, NAMES, second);
+    machines.commit_keys(10);
+    machines.move_data(2, second, third);
+    machines.verify_keys();
+    machines.stop_machines(&third);
+    for (index, name) in NAMES.iter().enumerate() {
+        fs::write(
+            machines.get_path(name).join("cluster.json"),
+            &initial_manifest,
+        )
+        .unwrap();
+        for directory in [name, second[index]] {
+            // All hosts of this test are local, so the process listens at the node's later address.
+            machines.run_pavane(directory, &format!("start shard-0-{index}"));
+            let status = machines.run_pavane(directory, "status");
+            assert!(status.contains("its directory is an export"), "{status}");
+            machines.expect_refusal(directory, "bootstrap", "has no permit");
+            machines.stop_machines(&[directory]);
+        }
     }
-    let output = machines
-        .create_command("m1", "status --wait --timeout 60")
-        .output();
-    let is_serving = output.unwrap().status.success();
-    drop(machines);
-    assert!(!is_serving, "the old hosts serve");
 }
 
 impl Machines {
@@ -341,24 +303,16 @@ fn acceptance_on_unmounted_disks_ends_with_a_start_on_the_real_ones() {
     machines.verify_keys();
 }
 
-/// An open bug. It is expected to fail.
 #[test]
-#[should_panic(expected = "the original directories are refused")]
 fn original_directories_serve_after_a_start_without_their_markers() {
     let machines = Machines::start("");
     machines.stop_machines(&NAMES);
     machines.rename_entries("markers", "original");
     assert!(!machines.is_serving_after_start());
     machines.stop_machines(&NAMES);
-    machines.rename_entries("markers", "new");
+    // The gateway has written new ones.
+    fs::remove_dir_all(machines.get_path("m1/markers")).unwrap();
     machines.rename_entries("original", "markers");
-    let is_serving = machines.is_serving_after_start();
-    machines.stop_machines(&NAMES);
-    for name in NAMES {
-        machines.run_pavane(name, "accept-loss");
-    }
     machines.start_machines(&NAMES);
     machines.verify_keys();
-    drop(machines);
-    assert!(is_serving, "the original directories are refused");
 }

@@ -22,7 +22,7 @@ fn current_copies_serve_after_a_start_on_a_full_disk() {
     let mut command = cluster.create_pavane_command(&["up"]);
     command
         .env("LD_PRELOAD", compile_library(&cluster, "failing_sync"))
-        .env("FAILING_SYNC", "*/nodes/shard-0-?/lineage.json.tmp");
+        .env("FAILING_SYNC", "*/nodes/shard-0-?/superblock.tmp");
     assert_failure(command.output().unwrap(), "No space left on device");
     wait_until(|| {
         let stopped_names = list_nodes_in_state(&cluster, "stopped");
@@ -45,7 +45,7 @@ fn progress_record_stays_empty_until_its_link_is_durable() {
         .env("STOPPING_CALL", "fsync */shard-0-0.progress");
     let mut child = command.spawn().unwrap();
     wait_until(|| list_nodes_in_state(&cluster, "paused") == ["shard-0-0"]);
-    let path = cluster.get_directory().join("markers/shard-0-0.progress/2");
+    let path = cluster.get_directory().join("markers/shard-0-0.progress/3");
     let (contents, has_link) = (fs::read(&path), path.with_extension("link").is_symlink());
     cluster.run_pavane(&["resume"]);
     assert!(child.wait().unwrap().success());
@@ -58,7 +58,6 @@ fn damaged_field_name_in_a_marker_stops_no_command() {
 }
 
 #[test]
-#[should_panic(expected = "version 5 is not supported")]
 fn damaged_version_in_a_marker_stops_no_command() {
     verify_damaged_marker("\"version\":1", "\"version\":5");
 }
@@ -67,12 +66,17 @@ fn verify_damaged_marker(original: &str, damaged: &str) {
     let cluster = Cluster::start("single");
     write_value(&cluster, "stored");
     cluster.run_pavane(&["down"]);
-    let path = cluster.get_directory().join("markers/shard-0-1.json");
-    let text = fs::read_to_string(&path).unwrap();
+    let path = cluster.get_directory().join("nodes/shard-0-1/superblock");
+    let bytes = fs::read(&path).unwrap();
+    let (checksum, text) = (&bytes[..8], str::from_utf8(&bytes[8..]).unwrap());
     assert!(text.contains(original));
-    fs::write(path, text.replace(original, damaged)).unwrap();
+    fs::write(
+        path,
+        [checksum, text.replace(original, damaged).as_bytes()].concat(),
+    )
+    .unwrap();
+    cluster.run_pavane(&["up"]);
     let backup_path = cluster.get_directory().join("backup");
     cluster.run_pavane(&["backup", backup_path.to_str().unwrap()]);
-    cluster.run_pavane(&["up"]);
     assert_eq!(read_value(&cluster), "stored");
 }

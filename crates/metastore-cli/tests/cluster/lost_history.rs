@@ -110,8 +110,7 @@ impl Store {
     /// Copies a directory so that its node cannot detect the copy, as after a rollback of its file system.
     fn roll_back_node(&self, name: &str, source: &str) {
         self.copy_node(name, source, "nodes");
-        _ = std::fs::remove_file(self.get_path(&format!("nodes/{name}/lineage.json")));
-        _ = std::fs::remove_dir_all(self.get_path(&format!("markers/{name}.progress")));
+        crate::rollback::roll_back_record(self.cluster.get_directory(), name);
     }
 
     fn wait_for_service(&self) {
@@ -277,11 +276,10 @@ fn older_copies_are_named_and_answer_nothing() {
         assert_eq!(store.read_values(), ["new"; 4]);
 
         let restore_old_copy = |name: &str| store.copy_node(name, "old", "nodes");
-        let replace_machine = |name: &str| {
+        let replace_disk = |name: &str| {
             store.delete_node(name);
-            std::fs::remove_file(store.get_path(&format!("markers/{name}.json"))).unwrap();
         };
-        for change in [&restore_old_copy as &dyn Fn(&str), &replace_machine] {
+        for change in [&restore_old_copy as &dyn Fn(&str), &replace_disk] {
             store.restart_nodes(prefix, |name| {
                 store.copy_node(name, "nodes", "current");
                 change(name);

@@ -3,9 +3,8 @@
 use std::fs;
 use std::sync::atomic::Ordering;
 
-use serde_json::Value;
-
-use crate::placement::{Machines, OPERATOR, copy_path};
+use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
+use crate::rollback::roll_back_record;
 use crate::support::{expect_success, wait_until};
 
 const NAMES: [&str; 3] = ["m1", "m2", "m3"];
@@ -49,10 +48,6 @@ fn stale_replica_proves_the_bootstrap_to_machines_with_the_initial_manifest() {
     machines.stop_machines(&["m3"]);
     machines.commit_keys(10);
     machines.stop_machines(&NAMES);
-    let path = machines.get_path("operator/cluster.json");
-    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    manifest["bootstrapped_groups"] = Value::Array(Vec::new());
-    fs::write(path, manifest.to_string()).unwrap();
     machines.delete_directory("m1");
     machines.delete_directory("m2");
     machines.expect_lost_data(NAMES);
@@ -130,53 +125,31 @@ fn restore_that_omits_a_machine_waits_for_it() {
 #[test]
 fn fresh_directories_do_not_bootstrap_a_cluster_again() {
     let machines = Machines::start("");
-    let load_manifest = |name: &str| -> Value {
-        let path = machines.get_path(name).join("cluster.json");
-        serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
-    };
-    let from_status = load_manifest(OPERATOR);
-    wait_until(|| load_manifest("m1") == from_status);
-    let mut expired = from_status.clone();
-    expired["bootstrapped_groups"] = Value::Array(Vec::new());
-    expired["bootstrap_deadline_ms"] = 1.into();
     machines.stop_machines(&NAMES);
-    for manifest in [from_status, expired] {
-        fs::write(
-            machines.get_path("operator/cluster.json"),
-            manifest.to_string(),
-        )
-        .unwrap();
-        NAMES
-            .iter()
-            .for_each(|name| machines.delete_directory(name));
-        machines.expect_lost_data(NAMES);
-    }
+    NAMES
+        .iter()
+        .for_each(|name| machines.delete_directory(name));
+    machines.expect_lost_data(NAMES);
     machines.accept_loss(0);
 }
 
 #[test]
-fn old_hosts_form_no_second_cluster_after_a_move_of_all_data() {
+fn copies_without_an_export_form_no_second_cluster() {
     let machines = Machines::start("");
     machines.stop_machines(&NAMES);
-    machines.change_all_hosts();
-    for (old, new) in NAMES.iter().zip(["m4", "m5", "m6"]) {
+    let topology = format_topology(&[1, 2, 3]).replace("127.0.0.", "127.0.1.");
+    expect_success(machines.run_export(OPERATOR, &topology));
+    let new_names = ["m4", "m5", "m6"];
+    for (old, new) in NAMES.iter().zip(new_names) {
         machines.distribute_files(new);
         machines.copy_directory(&format!("{old}/nodes"), &format!("{new}/nodes"));
-        machines.run_pavane(new, &format!("up --machine {old}"));
     }
-    machines.commit_keys(10);
-    for (index, name) in NAMES.iter().enumerate() {
-        // The command fails if the node exits before it answers.
-        _ = machines
-            .create_command(name, &format!("start shard-0-{index}"))
-            .output();
-        let log_path = machines.get_path(&format!("{name}/logs/shard-0-{index}.log"));
-        wait_until(|| {
-            fs::read_to_string(&log_path)
-                .unwrap()
-                .contains("was moved to 127.0.1.")
-        });
+    machines.expect_lost_data(new_names);
+    for name in NAMES {
+        machines.distribute_files(name);
+        expect_success(machines.run_export(name, &topology));
     }
+    machines.start_exports(NAMES, new_names);
     machines.verify_keys();
 }
 
@@ -193,15 +166,13 @@ fn acceptance_on_every_machine_keeps_the_commits_of_a_newer_replica() {
 fn recover_from_newer_replica(accepting_names: &[&str]) {
     let machines = Machines::start("");
     let format_path = |index: usize| format!("{}/nodes/shard-0-{index}", NAMES[index]);
-    // Without its progress record, a node cannot detect the copy, as after a rollback of its file system.
     let restore_copy = |label: &str, index: usize| {
         machines.delete_directory(&format_path(index));
         machines.copy_directory(&format!("{label}-{index}"), &format_path(index));
-        machines.delete_directory(&format!(
-            "{}/markers/shard-0-{index}.progress",
-            NAMES[index]
-        ));
-        fs::remove_file(machines.get_path(&format_path(index)).join("lineage.json")).unwrap();
+        roll_back_record(
+            &machines.get_path(NAMES[index]),
+            &format!("shard-0-{index}"),
+        );
     };
     let wait_for_problem = |name: &str, text: &str| {
         wait_until(|| {

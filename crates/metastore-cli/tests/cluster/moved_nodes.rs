@@ -117,12 +117,12 @@ fn accepted_loss_covers_moved_replicas_and_those_that_left_no_file() {
         let index = if name == "m3" { 2 } else { 0 };
         let path = machines.get_path(name);
         fs::remove_dir_all(path.join(format!("nodes/shard-0-{index}"))).unwrap();
-        fs::remove_file(path.join(format!("markers/shard-0-{index}.json"))).unwrap();
+        fs::remove_dir_all(path.join(format!("markers/shard-0-{index}.progress"))).unwrap();
     }
     // As in a data directory that both replicas share.
     copy_path(
-        &machines.get_path("m2/markers/shard-0-1.json"),
-        &machines.get_path("m3/markers/shard-0-1.json"),
+        &machines.get_path("m2/markers/shard-0-1.progress"),
+        &machines.get_path("m3/markers/shard-0-1.progress"),
     );
     for name in names {
         machines.run_pavane(name, "accept-loss");
@@ -135,18 +135,9 @@ fn accepted_loss_covers_moved_replicas_and_those_that_left_no_file() {
 fn hosts_that_return_do_not_serve_the_directories_that_were_left_there() {
     let machines = Machines::start("");
     machines.stop_machines(&NAMES);
-    machines.change_all_hosts();
+    machines.change_all_hosts(1, NAMES);
     let new_directories = ["m4", "m5", "m6"];
-    let copy_nodes = |source: &str, destination: &str| {
-        let destination = machines.get_path(destination).join("nodes");
-        _ = fs::remove_dir_all(&destination);
-        copy_path(&machines.get_path(source).join("nodes"), &destination);
-    };
-    for (old, new) in NAMES.iter().zip(new_directories) {
-        machines.distribute_files(new);
-        copy_nodes(old, new);
-        machines.run_pavane(new, &format!("up --machine {old}"));
-    }
+    machines.start_exports(NAMES, new_directories);
     machines.commit_keys(10);
     machines.stop_machines(&new_directories);
 
@@ -157,21 +148,32 @@ fn hosts_that_return_do_not_serve_the_directories_that_were_left_there() {
     machines.distribute_files("m1");
     assert_refused(
         machines.run_init_in("m1", &first_host_only, &[]),
-        "pass --data-moved",
+        "run `pavane cluster export`",
     );
     // The hosts return under other addresses.
     let topology = topology.replace("127.0.0.", "127.0.2.");
-    expect_success(machines.run_init_in("m1", &topology, &["--data-moved"]));
-    copy_path(
-        &machines.get_path("m1/cluster.json"),
-        &machines.get_path("operator/cluster.json"),
+    assert_refused(
+        machines.run_export("m1", &topology),
+        "are not their current ones",
     );
-    machines.expect_lost_data(NAMES);
-
-    for (old, new) in NAMES.iter().zip(new_directories) {
-        copy_nodes(new, old);
+    machines.change_all_hosts(2, new_directories);
+    for name in NAMES {
+        machines.distribute_files(name);
+        machines.start_machine(name);
+        machines.expect_refusal(name, "bootstrap", "has no permit");
     }
-    machines.start_machines(&NAMES);
+    machines.expect_refusal(
+        "m4",
+        "bootstrap --timeout 0",
+        "not a complete copy of the export",
+    );
+    machines.expect_refusal(
+        OPERATOR,
+        "status --wait --timeout 1",
+        "0 of 3 replicas vote",
+    );
+    machines.stop_machines(&NAMES);
+    machines.start_exports(new_directories, NAMES);
     machines.verify_keys();
 }
 
@@ -239,13 +241,11 @@ fn data_move_that_another_machine_has_published_is_trusted() {
     for number in 1..=3 {
         topology = topology.replace(&format!("127.0.0.{number}"), &format!("127.0.1.{number}"));
     }
-    expect_success(machines.run_init_in("m4", &topology, &["--data-moved"]));
+    expect_success(machines.run_export("m4", &topology));
     machines.stop_machines(&["m4"]);
     machines.start_machine("m4");
     for name in NAMES {
-        // Without its markers, the directory is like a copy on a new host.
-        fs::remove_dir_all(machines.get_path(name).join("markers")).unwrap();
-        expect_success(machines.run_init_in(name, &topology, &["--data-moved"]));
+        expect_success(machines.run_export(name, &topology));
         machines.start_machine(name);
     }
     copy_path(
@@ -262,12 +262,6 @@ fn moved_replica_proves_the_bootstrap_to_machines_with_the_initial_manifest() {
     machines.add_spare_machines();
     machines.run_pavane("m4", "replace m3 --to m4 --no-start");
     machines.stop_machines(&NAMES);
-    for name in [OPERATOR, "m4"] {
-        let path = machines.get_path(name).join("cluster.json");
-        let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-        manifest["bootstrapped_groups"] = Value::Array(Vec::new());
-        fs::write(path, manifest.to_string()).unwrap();
-    }
     machines.start_machine("m4");
     for name in ["m1", "m2"] {
         fs::remove_dir_all(machines.get_path(name)).unwrap();
@@ -314,7 +308,7 @@ fn edit_that_was_undone_during_a_stop_ends_no_running_node() {
     machines.stop_machines(&NAMES);
     let topology = format_topology(&[1, 2, 3]);
     for topology in [&topology.replace("127.0.0.3", "127.0.0.6"), &topology] {
-        expect_success(machines.run_init_in("m1", topology, &["--data-moved"]));
+        expect_success(machines.run_export("m1", topology));
     }
     machines.start_machine("m3");
     machines.expect_refusal(
@@ -329,11 +323,9 @@ fn mistyped_host_of_a_data_move_can_be_corrected_beside_the_moved_directory() {
     let machines = Machines::start("");
     machines.stop_machines(&NAMES);
     for name in NAMES {
-        // Without its markers, the directory is like a copy on a new host.
-        fs::remove_dir_all(machines.get_path(name).join("markers")).unwrap();
         for prefix in ["127.0.1.", "127.0.2."] {
             let topology = format_topology(&[1, 2, 3]).replace("127.0.0.", prefix);
-            expect_success(machines.run_init_in(name, &topology, &["--data-moved"]));
+            expect_success(machines.run_export(name, &topology));
         }
     }
     NAMES.iter().for_each(|name| machines.start_machine(name));

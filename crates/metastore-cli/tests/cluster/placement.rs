@@ -240,7 +240,10 @@ fn added_machines_and_a_lost_manifest_lose_no_key() {
         machines.run_pavane(name, "down");
     }
     let other_hosts = format_topology(&[1, 2, 3]).replace("127.0.0.", "127.0.1.");
-    assert_refused(machines.run_init(&other_hosts), "pass --data-moved");
+    assert_refused(
+        machines.run_init(&other_hosts),
+        "run `pavane cluster export`",
+    );
 
     // Stored data refers to nodes by index.
     let path = machines.get_path("m1/cluster.json");
@@ -487,21 +490,35 @@ impl Machines {
         }
     }
 
-    /// Runs `init --data-moved` with other hosts for machines 1 to 3.
-    pub(crate) fn change_all_hosts(&self) {
+    /// Runs `export` with `topology` in `directory`.
+    pub(crate) fn run_export(&self, directory: &str, topology: &str) -> Output {
         let path = self.get_path("topology.toml");
-        fs::write(
-            &path,
-            format_topology(&[1, 2, 3]).replace("127.0.0.", "127.0.1."),
-        )
-        .unwrap();
-        let mut command = self.create_command(OPERATOR, "init --data-moved");
-        command
-            .arg("--topology")
-            .arg(path)
-            .arg("--executables")
-            .arg(self.get_path("operator/bin"));
-        expect_success(command.output().unwrap());
+        fs::write(&path, topology).unwrap();
+        let mut command = self.create_command(directory, "export");
+        command.arg("--topology").arg(path).output().unwrap()
+    }
+
+    /// Exports the nodes of machines 1 to 3 from `directories` to the hosts `127.0.SUBNET.N`.
+    pub(crate) fn change_all_hosts(&self, subnet: u8, directories: [&str; 3]) {
+        let topology = format_topology(&[1, 2, 3]).replace("127.0.0.", &format!("127.0.{subnet}."));
+        for directory in [OPERATOR].iter().chain(&directories) {
+            expect_success(self.run_export(directory, &topology));
+        }
+    }
+
+    /// Starts machines 1 to 3 in `destinations`, on copies of the exports in `sources`.
+    pub(crate) fn start_exports(&self, sources: [&str; 3], destinations: [&str; 3]) {
+        for ((source, destination), name) in
+            sources.iter().zip(destinations).zip(["m1", "m2", "m3"])
+        {
+            self.distribute_files(destination);
+            let path = self.get_path(destination).join("nodes");
+            _ = fs::remove_dir_all(&path);
+            copy_path(&self.get_path(source).join("nodes"), &path);
+            self.run_pavane(destination, &format!("up --machine {name}"));
+            self.run_pavane(source, "bootstrap");
+        }
+        self.run_pavane(OPERATOR, "status --wait");
     }
 
     /// Starts machines 1 to 3 in `directories`, expects the groups to refuse, and stops them.
@@ -532,7 +549,7 @@ fn exchanged_disks_and_hosts_without_the_moved_data_start_no_new_store() {
     machines.expect_refusal("m3", "up", "pass --machine");
     machines.expect_lost_data(["m2", "m3", "m1"]);
 
-    machines.change_all_hosts();
+    machines.change_all_hosts(1, ["m1", "m2", "m3"]);
     machines.expect_lost_data(["m4", "m5", "m6"]);
 
     machines.start_machines(&["m1", "m2", "m3"]);

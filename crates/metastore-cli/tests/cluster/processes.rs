@@ -125,10 +125,10 @@ fn command_that_runs_as_root_leaves_the_manifest_to_its_owner() {
     let machines = Machines::start("");
     let path = machines.get_path("operator/cluster.json");
     let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    manifest["bootstrapped_groups"] = json!([]);
+    manifest["version"] = json!(3);
     fs::write(&path, manifest.to_string()).unwrap();
     chown(&path, Some(USER_ID), Some(USER_ID)).unwrap();
-    machines.run_pavane(OPERATOR, "status");
+    machines.run_pavane(OPERATOR, "init");
     assert_ne!(fs::read_to_string(&path).unwrap(), manifest.to_string());
     assert_eq!(fs::metadata(&path).unwrap().uid(), USER_ID);
 }

@@ -28,21 +28,37 @@ pub fn create_snapshot(cluster: &Cluster, replicas: &[String]) {
     cluster.apply_action("resume", replicas);
 }
 
+/// Makes the progress record of the node called `name` cover its directory, as after a rollback of both.
+pub fn roll_back_record(root: &Path, name: &str) {
+    const LINEAGE_IDS_OFFSET: usize = 28;
+    const END_OFFSET_OFFSET: usize = 69;
+
+    let bytes = fs::read(root.join(format!("nodes/{name}/superblock"))).unwrap();
+    let superblock: serde_json::Value = serde_json::from_slice(&bytes[8..]).unwrap();
+    let lineage_id = superblock["lineage_id"].as_u64().unwrap();
+    for entry in fs::read_dir(root.join(format!("markers/{name}.progress"))).unwrap() {
+        let path = entry.unwrap().path();
+        if !path.is_symlink() {
+            let mut record = fs::read(&path).unwrap();
+            record[LINEAGE_IDS_OFFSET..][..16].copy_from_slice(&lineage_id.to_le_bytes().repeat(2));
+            let end_offset = &mut record[END_OFFSET_OFFSET..][..8];
+            end_offset.copy_from_slice(&u64::from(end_offset != [0; 8]).to_le_bytes());
+            fs::write(path, record).unwrap();
+        }
+    }
+}
+
 fn return_to_snapshot(cluster: &Cluster, name: &str) {
     let directory = cluster.get_directory();
     let path = directory.join("nodes").join(name);
     fs::remove_dir_all(&path).unwrap();
     copy_directory(&directory.join("snapshot").join(name), &path);
-    for file_name in ["start", "lineage.json"] {
-        _ = fs::remove_file(path.join(file_name));
-    }
+    roll_back_record(directory, name);
 }
 
-/// Returns every replica to the copy in `snapshot/`, without the files by which a node recognizes a copy.
+/// Returns every replica to the copy in `snapshot/`, as a rollback of its file system would.
 pub fn roll_back_replicas(cluster: &Cluster, replicas: &[String]) {
-    let directory = cluster.get_directory();
     cluster.apply_action("kill", replicas);
-    fs::remove_dir_all(directory.join("markers")).unwrap();
     for name in replicas {
         return_to_snapshot(cluster, name);
     }
@@ -224,8 +240,6 @@ async fn sequencer_that_has_lost_an_acknowledged_cut_does_not_serve() {
         .unwrap();
     cluster.apply_action("kill", &cluster.list_nodes("name", |_| true));
     for name in &replicas {
-        let path = cluster.get_directory().join("markers").join(name);
-        fs::remove_dir_all(path.with_extension("progress")).unwrap();
         return_to_snapshot(&cluster, name);
     }
     let output = cluster.create_pavane_command(&["up"]).output().unwrap();

@@ -14,16 +14,23 @@ use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success, wait_until};
 const GROUPS: &str =
     "{ kind = 'shard', replicas = 5 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }";
 
-fn run_init(cluster: &Cluster, topology: &str) -> std::process::Output {
+fn run_with_topology(
+    cluster: &Cluster,
+    arguments: &[&str],
+    topology: &str,
+) -> std::process::Output {
     let path = cluster.get_directory().join("topology.toml");
     fs::write(&path, topology).unwrap();
-    let mut command =
-        cluster.create_pavane_command(&["init", "--executables", &EXECUTABLE_DIRECTORY]);
-    command
-        .args(["--data-moved", "--topology"])
-        .arg(path)
-        .output()
-        .unwrap()
+    let mut command = cluster.create_pavane_command(arguments);
+    command.arg("--topology").arg(path).output().unwrap()
+}
+
+fn run_init(cluster: &Cluster, topology: &str) -> std::process::Output {
+    run_with_topology(
+        cluster,
+        &["init", "--executables", &EXECUTABLE_DIRECTORY],
+        topology,
+    )
 }
 
 fn load_manifest(cluster: &Cluster) -> Value {
@@ -95,7 +102,11 @@ fn tls_and_addresses_cannot_change_while_the_nodes_are_paused() {
     let stderr = String::from_utf8(run_init(&cluster, &topology).stderr).unwrap();
     assert!(stderr.contains("before `tls` changes"), "{stderr}");
     let machine = "machine = [{ name = 'a', host = '127.0.0.2' }]";
-    let output = run_init(&cluster, &format!("{machine}\ngroup = [{groups}]"));
+    let output = run_with_topology(
+        &cluster,
+        &["export"],
+        &format!("{machine}\ngroup = [{groups}]"),
+    );
     let stderr = String::from_utf8(output.stderr).unwrap();
     assert!(
         stderr.contains("but it runs at"),
@@ -128,7 +139,7 @@ fn address_changes_while_another_program_has_the_port() {
     }
     let topology =
         format!("tls = true\nmachine = [{{ name = 'a', host = '127.0.0.2' }}]\ngroup = [{groups}]");
-    expect_success(run_init(&cluster, &topology));
+    expect_success(run_with_topology(&cluster, &["export"], &topology));
     cluster.run_pavane(&["up"]);
 }
 

@@ -11,7 +11,9 @@ use metastore::compute_shard_index;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::support::{Cluster, call_gateway, expect_success, post_json};
+use crate::support::{
+    Cluster, EXECUTABLE_DIRECTORY, call_gateway, expect_success, post_json, wait_until,
+};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// It exceeds the stored outcomes of a shard.
@@ -25,7 +27,7 @@ fn lacks_content_hashes(release: &str) -> bool {
     ["0.1.0", "0.2.0"].contains(&release)
 }
 
-/// Returns the id that release 0.4.0 computed for a file. It is deliberately not the current code.
+/// Returns the id that releases 0.4.0 and 0.5.0 computed for a file. It is deliberately not the current code.
 fn compute_file_id(path: &Path) -> u64 {
     let metadata = fs::symlink_metadata(path).unwrap();
     let creation_time = metadata.created().unwrap_or(SystemTime::UNIX_EPOCH);
@@ -41,8 +43,8 @@ fn compute_file_id(path: &Path) -> u64 {
     )
 }
 
-/// Extracted files are copies, which a node does not trust. Gives each progress record of version 1 the
-/// ids of the extracted files, as if release 0.4.0 had written it here before a reboot.
+/// Extracted files are copies, which a node does not trust. Gives each progress record the
+/// ids of the extracted files, as if its release had written it here before a reboot.
 fn adopt_extracted_files(root: &Path) {
     const LINEAGE_FILE_ID_OFFSET: usize = 44;
 
@@ -54,7 +56,7 @@ fn adopt_extracted_files(root: &Path) {
             .into_iter()
             .flatten()
             .map(|entry| entry.unwrap().path());
-        for path in paths.filter(|path| path.extension().is_none()) {
+        for path in paths.filter(|path| !path.is_symlink()) {
             let ids = [
                 compute_file_id(&node_path.join("lineage.json")),
                 compute_file_id(&path) ^ compute_file_id(&path.with_extension("link")),
@@ -81,14 +83,19 @@ fn edit_json(path: &Path, edit: impl FnOnce(&mut Value)) {
 }
 
 /// `kind` is `cluster` for a data directory, or `backup`.
-fn start_stored_cluster(kind: &str, release: &str) -> Cluster {
+fn extract_archive(kind: &str, release: &str) -> Cluster {
     let cluster = Cluster::create_empty();
     let root = cluster.get_directory();
     let mut command = Command::new("tar");
     let archive_path = format!("{FIXTURE_DIRECTORY}/stored-{kind}-{release}.tar.xz");
     command.args(["-xJf", &archive_path, "-C"]);
     expect_success(command.arg(root).output().unwrap());
+    cluster
+}
 
+fn start_stored_cluster(kind: &str, release: &str) -> Cluster {
+    let cluster = extract_archive(kind, release);
+    let root = cluster.get_directory();
     if kind == "backup" {
         edit_json(&root.join("backup/backup.json"), |index| {
             remove_ports(&mut index["manifest"]);
@@ -178,6 +185,62 @@ fn data_of_0_3_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
 #[test]
 fn data_of_0_4_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
     verify_released_data("cluster", "0.4.0");
+}
+
+#[test]
+fn data_of_0_5_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    verify_released_data("cluster", "0.5.0");
+}
+
+#[test]
+fn disks_that_0_5_0_refuses_are_refused_after_the_upgrade() {
+    const MISTAKES: &str = "
+        rm -r nodes/shard-0-0
+        rm -r nodes/shard-0-1 markers/shard-0-1.*
+        rm nodes/shard-0-2/manifest nodes/shard-0-2/*.wal
+        rm -r markers/shard-1-0.*
+        for path in markers/shard-1-1.progress markers/shard-1-2.progress nodes/shard-1-2; do
+            cp -a $path copy; rm -r $path; mv copy $path
+        done
+        rm nodes/sequencer-0-0/lineage.json
+        : > nodes/sequencer-0-1/lineage.json
+        cp nodes/shard-1-0/lineage.json nodes/sequencer-0-2";
+
+    for release in ["0.4.0", "0.5.0"] {
+        let cluster = extract_archive("cluster", release);
+        let root = cluster.get_directory();
+        adopt_extracted_files(root);
+        edit_json(&root.join("cluster.json"), remove_ports);
+        let mut shell = Command::new("sh");
+        expect_success(
+            shell
+                .args(["-ec", MISTAKES])
+                .current_dir(root)
+                .output()
+                .unwrap(),
+        );
+        let topology_path = root.join("topology.toml");
+        let topology_path = topology_path.to_str().unwrap();
+        cluster.run_pavane(&[
+            "init",
+            "--executables",
+            &EXECUTABLE_DIRECTORY,
+            "--topology",
+            topology_path,
+        ]);
+        let names = cluster.list_nodes("name", |node| node["group"].is_string());
+        // The first start replaces the old markers.
+        for _ in 0..2 {
+            cluster.apply_action("start", &names);
+            let is_lost = |node: &Value| {
+                node["problem"]
+                    .to_string()
+                    .contains("its stored data is lost")
+            };
+            wait_until(|| cluster.list_nodes("name", is_lost) == names);
+            cluster.run_pavane(&["down"]);
+        }
+    }
 }
 
 #[test]

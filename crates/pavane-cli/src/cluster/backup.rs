@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::config::{ClusterDirectory, NodeEntry, StorageMarker};
+use pavane_runtime::config::{ClusterDirectory, NodeEntry};
 use serde::{Deserialize, Serialize};
 
 use super::build_directories::BuildDirectories;
@@ -100,7 +100,7 @@ fn list_copied_remote_machines(cluster: &Cluster) -> Result<BTreeSet<&Option<Str
     }
     for node in nodes {
         if machines.contains(&node.machine)
-            && (cluster.directory).has_written_record(node, cluster.manifest.cluster_id)?
+            && (cluster.directory).find_recorded_log(&cluster.manifest, node) == Some(true)
         {
             machines.remove(&node.machine);
         }
@@ -110,24 +110,24 @@ fn list_copied_remote_machines(cluster: &Cluster) -> Result<BTreeSet<&Option<Str
 
 /// Lists the replicas of each group that have stored data in the directory of `cluster`, even if it is now
 /// missing, and that have not moved away since.
-pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, StorageMarker)>>> {
+pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<&NodeEntry>>> {
     let Cluster {
         directory,
         manifest,
     } = cluster;
     let machines = list_hosted_machines(cluster);
     let started_machines: BTreeSet<_> = (manifest.nodes.iter())
-        .filter(|node| directory.has_original_record(node, manifest.cluster_id))
+        .filter(|node| directory.find_recorded_log(manifest, node) == Some(true))
         .map(|node| &node.machine)
         .collect();
     // A new machine may have received a copy of another machine's data directory.
     let is_copied = |node: &NodeEntry| {
         !started_machines.is_empty()
             && !started_machines.contains(&node.machine)
-            && directory.has_recorded_log(node, manifest.cluster_id)
+            && directory.find_recorded_log(manifest, node).is_some()
     };
     let remote_machines = list_copied_remote_machines(cluster)?;
-    let mut groups = Vec::new();
+    let (build, mut groups) = (cluster.inspect_build(), Vec::new());
     for replicas in manifest.list_groups() {
         let mut group = Vec::new();
         // A moved node leaves its marker behind.
@@ -137,70 +137,23 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
                     || machines.contains(&node.machine)
                     // No record shows a new port that preceded the first start after an upgrade from 0.4.0.
                     || machines.is_empty() && node.min_data_generation == 0 && node.is_local()
-                    || directory.has_recorded_log(node, manifest.cluster_id)
+                    || directory.find_recorded_log(manifest, node).is_some()
             })
             .filter(|node| !has_copied_link(cluster, node) && !is_copied(node))
             .filter(|node| !remote_machines.contains(&node.machine))
         {
-            group.extend(
-                directory
-                    .load_storage_marker(&node.name)?
-                    .map(|marker| (node, marker)),
-            );
+            let is_durable =
+                (build.descriptions.get(&node.kind)).is_none_or(|kind| kind.has_durable_state);
+            let is_hosted = directory.has_hosted_node(manifest, node)?
+                || directory.has_current_directory(node, manifest.cluster_id)
+                || node.is_exported
+                    && node.is_local()
+                    && directory.get_node_directory(&node.name).exists();
+            group.extend((is_durable && is_hosted).then_some(node));
         }
         groups.extend((!group.is_empty()).then_some(group));
     }
     Ok(groups)
-}
-
-/// Fails if a node has found that it lacks data of which it had the only copy. A restore would trust its directory.
-fn verify_no_reported_loss(cluster: &Cluster) -> Result<()> {
-    let Cluster {
-        directory,
-        manifest,
-    } = cluster;
-    for node in &manifest.nodes {
-        let is_lost = directory.has_reported_data_loss(&node.name)
-            && !manifest.get_settings(&node.kind).allow_lost_disk
-            && (directory.has_current_directory(node, manifest.cluster_id)
-                || directory.has_recorded_log(node, manifest.cluster_id));
-        ensure!(!is_lost, describe_missing_data(cluster, node));
-    }
-    Ok(())
-}
-
-/// Fails if `backup` lacks the log of a node that `init --data-moved` has moved here, and that has not
-/// stored data since. Its directory arrives without `markers/`, so [`list_stored_groups`] omits it.
-fn verify_moved_data(cluster: &Cluster, backup: &ClusterDirectory) -> Result<()> {
-    let Cluster {
-        directory,
-        manifest,
-    } = cluster;
-    // Several machines may share this host and have a directory each.
-    let machines: BTreeSet<_> = (manifest.nodes.iter())
-        .filter(|node| node.data_move_generation > node.min_data_generation)
-        .filter(|node| {
-            let generation = directory.load_last_generation(&node.name, manifest.cluster_id);
-            directory.get_node_directory(&node.name).exists()
-                && generation.is_none_or(|generation| generation >= node.min_data_generation)
-        })
-        .map(|node| &node.machine)
-        .collect();
-    for node in (manifest.nodes.iter()).filter(|node| machines.contains(&node.machine)) {
-        let has_written = |name| manifest.bootstrapped_groups.contains(name);
-        let expects_log = node.data_move_generation > node.min_data_generation
-            && (has_written(&node.name) || has_written(node.get_group_name()))
-            && !manifest.get_settings(&node.kind).allow_lost_disk
-            && directory.load_storage_marker(&node.name)?.is_none()
-            && directory.load_restore_marker(&node.name)?.is_none()
-            && node.is_local();
-        ensure!(
-            !expects_log
-                || pavane_wal::Directory::has_all_segments(&backup.get_node_directory(&node.name)),
-            describe_missing_data(cluster, node)
-        );
-    }
-    Ok(())
 }
 
 fn describe_missing_data(cluster: &Cluster, node: &NodeEntry) -> String {
@@ -222,43 +175,35 @@ fn describe_missing_data(cluster: &Cluster, node: &NodeEntry) -> String {
 /// Fails if `backup` lacks the complete logs of all replicas of a group that have stored data here, or of a
 /// majority of that group, which may have been the only replicas with an acknowledged commit.
 /// Returns the stopped replicas whose directories are outdated.
-fn verify_stored_data<'a>(
-    cluster: &'a Cluster,
-    backup: &ClusterDirectory,
-    running: &[RunningNode],
-) -> Result<Vec<&'a str>> {
+fn verify_stored_data<'a>(cluster: &'a Cluster, backup: &ClusterDirectory) -> Result<Vec<&'a str>> {
     let Cluster {
         directory,
         manifest,
     } = cluster;
     let mut outdated_names = Vec::new();
-    let mut has_log = |(node, marker): &(&'a NodeEntry, StorageMarker)| {
-        let may_be_empty = manifest.get_settings(&node.kind).allow_lost_disk && !marker.has_voted;
-        let path = backup.get_node_directory(&node.name);
-        let is_outdated = !may_be_empty
-            && running.iter().all(|(other, _)| other.name != node.name)
-            && directory.has_outdated_log(node, marker, &path);
-        outdated_names.extend(is_outdated.then_some(node.name.as_str()));
-        let is_recorded = directory.has_recorded_log(node, manifest.cluster_id);
-        pavane_wal::Directory::has_all_segments(&path)
-            && !is_outdated
-            && (may_be_empty || !backup.has_lost_log(&node.name, marker, is_recorded))
-    };
+    let build = cluster.inspect_build();
     for replicas in list_stored_groups(cluster)? {
         let mut lost_names = Vec::new();
-        for (node, _) in replicas.iter().filter(|replica| !has_log(replica)) {
-            // The manifest lists a node by its own name if no other one has its data.
-            let has_only_copy = manifest.bootstrapped_groups.contains(&node.name)
-                && !manifest.get_settings(&node.kind).allow_lost_disk;
+        for node in &replicas {
+            let kind = build.descriptions.get(&node.kind);
+            let may_be_lost = manifest.get_settings(&node.kind).allow_lost_disk
+                && kind.is_none_or(|kind| !kind.is_replicated);
+            if pavane_wal::Directory::has_all_segments(&backup.get_node_directory(&node.name))
+                && (may_be_lost || directory.has_current_data(manifest, node)?)
+            {
+                continue;
+            }
+            outdated_names.push(node.name.as_str());
+            let has_only_copy = !may_be_lost && kind.is_some_and(|kind| kind.has_unreplicated_data);
             ensure!(!has_only_copy, describe_missing_data(cluster, node));
             lost_names.push(format!("`{}`", node.name));
         }
         ensure!(
             lost_names.len() < replicas.len(),
-            describe_missing_data(cluster, replicas[0].0)
+            describe_missing_data(cluster, replicas[0])
         );
         let group_size = (cluster.manifest.nodes.iter())
-            .filter(|node| node.is_same_group(replicas[0].0))
+            .filter(|node| node.is_same_group(replicas[0]))
             .count();
         ensure!(
             lost_names.len() <= group_size / 2,
@@ -349,10 +294,8 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
             .try_for_each(DirectoryCopy::verify_unchanged)
     })?;
     let pause_duration = pause_start.elapsed();
-    verify_no_reported_loss(cluster)?;
-    verify_moved_data(cluster, &backup)?;
     // A restore would trust such a log, and its group would take it for the backup of another time.
-    for name in verify_stored_data(cluster, &backup, &running)? {
+    for name in verify_stored_data(cluster, &backup)? {
         if copies.remove(name).is_some() {
             fs::remove_dir_all(backup.get_node_directory(name))?;
         }
@@ -370,20 +313,13 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
         copy.iter().try_for_each(DirectoryCopy::sync_files)?;
     }
     verify_other_nodes()?;
-    let mut manifest = cluster.manifest.clone();
-    for name in copies.keys() {
-        let marker = cluster.directory.load_storage_marker(name)?;
-        if backup.is_restored_unwritten(name, marker.as_ref()) {
-            manifest.bootstrapped_groups.remove(*name);
-        }
-    }
     let index = BackupIndex {
         version: FORMAT_VERSION,
         time_ms: get_unix_time_ms()?,
         node_names: copies.into_keys().map(String::from).collect(),
         checksums,
         was_stopped: running.is_empty(),
-        manifest: serde_json::to_value(manifest)?,
+        manifest: serde_json::to_value(&cluster.manifest)?,
     };
     let index_path = backup_path.join(INDEX_NAME);
     save_file(&index_path, &serde_json::to_vec_pretty(&index)?, 0o600)?;
@@ -429,15 +365,7 @@ mod tests {
             directory: ClusterDirectory::new(root),
             manifest: Manifest::resolve_topology(&topology, None).unwrap(),
         };
-        let marker = StorageMarker {
-            cluster_id: cluster.manifest.cluster_id,
-            restore_time_ms: 0,
-            start_stamp: None,
-            has_voted: true,
-            max_start_time_ms: 0,
-        };
-        let name = &cluster.manifest.nodes[0].name;
-        cluster.directory.save_storage_marker(name, marker).unwrap();
+        save_file(&root.join("markers/shard-0.json"), &[], 0o600).unwrap();
         cluster
     }
 
@@ -450,7 +378,10 @@ mod tests {
             fs::create_dir_all(cluster.directory.get_node_directory("gateway-0")).unwrap();
         }
         assert!(
-            !list_stored_groups(&cluster).unwrap().is_empty(),
+            list_stored_groups(&cluster)
+                .unwrap()
+                .iter()
+                .any(|group| group[0].kind == "shard"),
             "the shard is not verified"
         );
     }

@@ -11,7 +11,7 @@ use super::build_directories::BuildDirectories;
 use super::builds::Build;
 use super::status::is_started_from_directory;
 use super::survey::Survey;
-use super::{Cluster, relocation};
+use super::{Cluster, bootstrap, relocation};
 use crate::files::{create_private_directory, lock_directory};
 use crate::harness::build_nodes;
 use crate::workspace::PackageArguments;
@@ -24,9 +24,6 @@ pub struct InstallArguments {
     /// Takes the output of `pavane build` from this directory instead of running cargo
     #[arg(long, value_name = "DIR", conflicts_with_all = ["packages", "manifest_path"])]
     executables: Option<PathBuf>,
-    /// Confirms that each node to which the topology gives another host has its stored data there
-    #[arg(long, requires = "topology")]
-    data_moved: bool,
     #[command(flatten)]
     package: PackageArguments,
 }
@@ -138,7 +135,8 @@ impl InstallArguments {
                 manifest.tls == previous.manifest.tls || !survey.has_process(previous),
                 "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
             );
-            relocation::record_new_hosts(previous, survey, &mut manifest, &build, self.data_moved);
+            relocation::record_new_hosts(previous, survey, &mut manifest, &build, false);
+            bootstrap::verify_added_nodes(previous, survey, &manifest, &build)?;
             relocation::apply_new_addresses(previous, survey, &manifest, &build)?;
         }
 
@@ -149,20 +147,11 @@ impl InstallArguments {
                 != Manifest {
                     nodes,
                     machines,
-                    bootstrap_deadline_ms: manifest.bootstrap_deadline_ms,
                     ..previous.clone()
                 }
         });
         directory.install_manifest(&manifest)?;
-        // A directory that stays on the old host then refuses to start, whichever `cluster.json` is beside it.
-        for (old, new) in previous_manifest
-            .iter()
-            .flat_map(|previous| previous.nodes.iter().zip(&manifest.nodes))
-        {
-            if new.data_move_generation > old.generation {
-                directory.record_placement(&new.name, &manifest)?;
-            }
-        }
+        bootstrap::issue_permits(&directory, previous_manifest, &manifest, &build)?;
         let cluster = Cluster {
             directory,
             manifest,

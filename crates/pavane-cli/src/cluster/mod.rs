@@ -1,10 +1,13 @@
 //! `pavane cluster`: runs each node as a process of its own.
 
+mod accept_loss;
 mod backup;
+mod bootstrap;
 mod build_directories;
 mod builds;
 mod certificates;
 mod directory_copy;
+mod export;
 mod install;
 mod majority;
 mod node_exchange;
@@ -28,11 +31,11 @@ use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::output::{format_count, print_line};
+use accept_loss::OfflineArguments;
 use builds::Build;
 use install::InstallArguments;
 use process::{Lookup, Process};
 use relocation::MoveArguments;
-use restore::OfflineArguments;
 use survey::Survey;
 
 #[derive(clap::Args, Debug)]
@@ -97,6 +100,17 @@ pub enum ClusterCommand {
         #[command(flatten)]
         install: InstallArguments,
     },
+    /// Creates the nodes that `init` or `export` in this directory has announced, once they run
+    ///
+    /// It has an effect once for each node, and none in a copy of the directory.
+    Bootstrap {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        #[command(flatten)]
+        timeout: TimeoutArgument,
+    },
+    /// Disables the stored data of the local nodes that get another host, so that a copy can start there
+    Export(export::ExportArguments),
     /// Lists the nodes, and says why a node or group does not serve
     Status {
         #[command(flatten)]
@@ -238,7 +252,6 @@ impl Cluster {
         stored
             .merge_placement(&self.manifest.get_placement())
             .map_err(anyhow::Error::msg)?;
-        (stored.bootstrapped_groups).extend(self.manifest.bootstrapped_groups.clone());
         Ok(self.directory.save_manifest(&stored)?)
     }
 
@@ -422,6 +435,10 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                 directory.get_root().display()
             ))
         }
+        ClusterCommand::Bootstrap { directory, timeout } => {
+            bootstrap::deliver_permits(&directory.open_cluster()?, timeout.get_duration())
+        }
+        ClusterCommand::Export(arguments) => arguments.export_nodes(),
         ClusterCommand::Status {
             directory,
             json,
@@ -435,12 +452,6 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                 survey = Survey::run(&mut cluster)?;
                 survey.verify_uniformity()?;
             }
-            // A user without write access still gets the status.
-            let Cluster {
-                directory,
-                manifest,
-            } = &cluster;
-            _ = directory.record_bootstrap(manifest.cluster_id, &manifest.bootstrapped_groups);
             status::print_status(survey, json)
         }
         ClusterCommand::Address { node, directory } => print_line(survey::find_current_address(

@@ -17,8 +17,10 @@ pub fn find_changed_directory(command: &ClusterCommand) -> Option<&DirectoryArgu
         | Rollback(directory) => Some(directory),
         Restore { arguments, .. } | AcceptLoss(arguments) => Some(&arguments.directory),
         Move { arguments, .. } | Replace { arguments, .. } => Some(&arguments.directory),
+        Export(arguments) => Some(&arguments.directory),
         Start { nodes, .. } => Some(&nodes.directory),
         Status { .. }
+        | Bootstrap { .. }
         | Address { .. }
         | Down(_)
         | Backup { .. }

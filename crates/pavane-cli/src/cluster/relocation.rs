@@ -69,22 +69,13 @@ fn can_copy_data(build: &Build, survey: &Survey, replicas: &[NodeReport]) -> boo
             .all(|description| description.is_replicated && !description.has_unreplicated_data)
 }
 
-/// Returns whether the directory here has not started since the last move of the data of `old`, and is on its
-/// way to the host of `new`. On that host, a directory with a marker is one that the node has left behind.
-fn is_corrected_data_move(cluster: &Cluster, old: &NodeEntry, new: &NodeEntry) -> bool {
-    let directory = &cluster.directory;
-    let generation = directory.load_last_generation(&old.name, cluster.manifest.cluster_id);
-    generation.is_some_and(|generation| generation < old.data_move_generation)
-        && (!new.is_local() || matches!(directory.load_storage_marker(&old.name), Ok(None)))
-}
-
 /// Records in `manifest` whether each node with another host than in `previous` has its data there.
 pub fn record_new_hosts(
     previous: &Cluster,
     survey: &Survey,
     manifest: &mut Manifest,
     build: &Build,
-    is_data_moved: bool,
+    is_exported: bool,
 ) {
     let cluster_id = manifest.cluster_id;
     for (old, new) in previous.manifest.nodes.iter().zip(&mut manifest.nodes) {
@@ -93,8 +84,8 @@ pub fn record_new_hosts(
         if !is_other_host || !has_stored_data(build, survey, &new.kind) {
             continue;
         }
-        if is_data_moved {
-            new.record_data_move(old, is_corrected_data_move(previous, old, new));
+        if is_exported {
+            new.record_export(old);
         } else if !previous.directory.has_current_directory(old, cluster_id) || !new.is_local() {
             new.record_empty_start(old);
         }
@@ -126,8 +117,8 @@ fn verify_new_addresses(
             ensure!(
                 can_copy_data(build, survey, replicas)
                     && verify_majorities(replicas, is_empty).is_ok(),
-                "the topology gives node `{0}` another host, and no voting majority can supply its data there; \
-                 pass --data-moved if that host has the current nodes/{0}. If the cluster has never run, delete its directory instead",
+                "the topology gives node `{}` another host, and no voting majority can supply its data there; \
+                 run `pavane cluster export` with this topology on its old host. If the cluster has never run, delete its directory instead",
                 replica.name
             );
         }
@@ -243,8 +234,8 @@ impl MoveArguments {
             );
             ensure!(
                 !has_stored_data(&build, survey, kind) || can_copy_data(&build, survey, replicas),
-                "node `{name}` has the only copy of its data; stop it, move nodes/{name} to the new host, \
-                 change its machine's `host`, and run `pavane cluster init --data-moved`"
+                "node `{name}` has the only copy of its data; stop it, \
+                 change its machine's `host`, and run `pavane cluster export`"
             );
             if let Err(error) = verify_majorities(replicas, is_moved) {
                 verify_surviving_disks(cluster, replicas, name).context(error)?;

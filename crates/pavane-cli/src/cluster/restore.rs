@@ -1,53 +1,21 @@
 //! `restore` and `accept-loss`, which change the directories of a stopped cluster.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::config::{ClusterDirectory, ClusterId, Manifest, NodeEntry, RestoreMarker};
+use anyhow::{Context, Result, ensure};
+use pavane_runtime::config::{ClusterDirectory, ClusterId, Manifest, NodeEntry};
 
+use super::Cluster;
+use super::accept_loss::{OfflineArguments, get_restore_time_ms, list_hosted_nodes};
 use super::backup::{
-    BackupIndex, INSTALLED_DIRECTORIES, get_unix_time_ms, has_copied_link, list_stored_groups,
-    load_index, verify_not_backup,
+    BackupIndex, INSTALLED_DIRECTORIES, list_stored_groups, load_index, verify_not_backup,
 };
 use super::directory_copy::{Checksums, DirectoryCopy};
 use super::node_exchange::{NodeExchange, REPLACED_PREFIX, STAGING_NAME};
-use super::status::StatusClient;
-use super::{Cluster, DirectoryArgument, signal, summarize_items};
 use crate::files::{create_private_directory, lock_directory, sync_path, update_file};
 use crate::output::{format_count, print_line};
-
-#[derive(clap::Args, Debug)]
-pub struct OfflineArguments {
-    /// Confirms that the nodes whose addresses do not respond are stopped, as on a dead machine
-    #[arg(long)]
-    skip_unreachable: bool,
-    #[command(flatten)]
-    pub(super) directory: DirectoryArgument,
-}
-
-/// Protocols derive counters that never repeat from this time, so it must exceed all earlier ones.
-fn get_restore_time_ms(cluster: &Cluster, backup_time_ms: u64) -> Result<u64> {
-    let mut last_time_ms = backup_time_ms;
-    for NodeEntry { name, .. } in &cluster.manifest.nodes {
-        let restore = cluster
-            .directory
-            .load_restore_marker(name)?
-            .map_or(0, |marker| marker.time_ms);
-        let storage = cluster
-            .directory
-            .load_storage_marker(name)?
-            .map_or(0, |marker| marker.restore_time_ms);
-        last_time_ms = last_time_ms.max(restore).max(storage);
-    }
-    let time_ms = get_unix_time_ms()?;
-    ensure!(
-        time_ms > last_time_ms,
-        "the clock shows Unix time {time_ms} ms, but a backup or restore took place at {last_time_ms} ms; correct the clock"
-    );
-    Ok(time_ms)
-}
 
 fn describe_other_cluster(saved: &Manifest, cluster_id: ClusterId, root: &Path) -> String {
     format!(
@@ -127,15 +95,11 @@ fn find_current_manifest(
         verify_same_cluster(&manifest, saved, directory, index)?;
         return Ok(Some(manifest));
     }
-    for entry in fs::read_dir(root.join("markers")).into_iter().flatten() {
-        let path = entry?.path();
-        let name = path.file_stem().unwrap_or_default().to_string_lossy();
-        if let Ok(Some(marker)) = directory.load_storage_marker(&name) {
-            ensure!(
-                marker.cluster_id == saved.cluster_id,
-                describe_other_cluster(saved, marker.cluster_id, root)
-            );
-        }
+    for cluster_id in directory.list_recorded_clusters() {
+        ensure!(
+            cluster_id == saved.cluster_id,
+            describe_other_cluster(saved, cluster_id, root)
+        );
     }
     Ok(None)
 }
@@ -163,7 +127,7 @@ fn verify_groups(cluster: &Cluster, index: &BackupIndex, saved_node_count: usize
     let saved_nodes = &cluster.manifest.nodes[..saved_node_count];
     let listed_nodes = (saved_nodes.iter()).filter(|node| index.node_names.contains(&node.name));
     let saved_groups = BTreeSet::from_iter(listed_nodes.map(NodeEntry::get_group_name));
-    for (node, _) in list_stored_groups(cluster)?.into_iter().flatten() {
+    for node in list_stored_groups(cluster)?.into_iter().flatten() {
         ensure!(
             saved_groups.contains(node.get_group_name()) || !saved_nodes.contains(node),
             "the backup has no data of `{}`, which this directory has stored; use this machine's complete backup, or an empty --data-dir",
@@ -255,62 +219,7 @@ fn save_restored_placement(cluster: &Cluster, saved: &Manifest) -> Result<()> {
     Ok(())
 }
 
-/// Lists the nodes that start in the directory of `cluster`, including those that have no file left in it.
-fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
-    let Cluster {
-        directory,
-        manifest,
-    } = cluster;
-    let (mut nodes, mut machines) = (Vec::new(), BTreeSet::new());
-    for node in (manifest.nodes.iter()).filter(|node| !has_copied_link(cluster, node)) {
-        let has_run_here = directory.get_node_directory(&node.name).exists()
-            || directory.load_storage_marker(&node.name)?.is_some();
-        // A translated address is not local.
-        let is_hosted = node.is_local()
-            || has_run_here && node.generation == 0
-            || directory.has_current_directory(node, manifest.cluster_id);
-        nodes.extend(is_hosted.then_some(node));
-        machines.extend((has_run_here && node.is_local()).then_some(&node.machine));
-    }
-    // Several machines may share this host and have a directory each.
-    nodes
-        .retain(|node| machines.is_empty() || machines.contains(&node.machine) || !node.is_local());
-    Ok(nodes)
-}
-
 impl OfflineArguments {
-    /// Verifies that no node of `cluster` runs, and returns locks that keep the local ones from starting.
-    /// `tls_root` is the directory whose certificates the queries use.
-    fn verify_stopped(&self, cluster: &Cluster, tls_root: &Path) -> Result<Vec<File>> {
-        let describe_running = |name: &str| {
-            format!("node `{name}` is running; first run `pavane cluster down` on every machine")
-        };
-        let nodes = Vec::from_iter(&cluster.manifest.nodes);
-        if let Some((node, _)) = signal::list_running_nodes(cluster, nodes.iter().copied())?.first()
-        {
-            bail!(describe_running(&node.name));
-        }
-        let queried_cluster = Cluster {
-            directory: ClusterDirectory::new(tls_root),
-            manifest: cluster.manifest.clone(),
-        };
-        let reports = StatusClient::new(&queried_cluster)?.query_nodes(&nodes)?;
-        if let Some(report) = reports.iter().find(|report| report.is_active()) {
-            bail!(describe_running(&report.name));
-        }
-        let locks = signal::lock_node_directories(cluster, nodes)?;
-        let mut silent_names = (reports.iter().filter(|report| !report.is_absent))
-            .map(|report| report.name.clone())
-            .peekable();
-        ensure!(
-            self.skip_unreachable || silent_names.peek().is_none(),
-            "these nodes may be paused or cut off instead of stopped: {}; first run `pavane cluster down` on every machine. \
-             If their machines are dead, pass --skip-unreachable",
-            summarize_items(silent_names, ", ")
-        );
-        Ok(locks)
-    }
-
     /// Replaces the files of this machine's nodes. A refusal changes nothing. After an interruption,
     /// either the old files are in place or no node starts.
     pub fn restore_backup(&self, backup_path: &Path) -> Result<()> {
@@ -339,7 +248,6 @@ impl OfflineArguments {
         let mut saved_manifest = staging.load_manifest()?;
         backup.merge_recorded_placements(&mut saved_manifest);
         let saved_node_count = saved_manifest.nodes.len();
-        let written_names = saved_manifest.bootstrapped_groups.clone();
         let cluster = Cluster {
             manifest: find_current_manifest(&directory, &saved_manifest, &index)?
                 .unwrap_or_else(|| saved_manifest.clone()),
@@ -363,8 +271,6 @@ impl OfflineArguments {
                 .with_context(|| format!("cannot create {}", root.join(name).display()))?;
         }
         save_restored_placement(&cluster, &saved_manifest)?;
-        // An added machine has no backup, and starts from a copy of this manifest.
-        cluster.directory.reset_added_nodes(&saved_manifest)?;
         let replaced_name = format!("{REPLACED_PREFIX}{time_ms}");
         let kept_path = root.join(&replaced_name);
         let mut linked_paths: Vec<PathBuf> = Vec::new();
@@ -376,27 +282,21 @@ impl OfflineArguments {
             let name = &node.name;
             let is_added = node_index >= saved_node_count
                 && (restored_names.contains(name.as_str()) || hosted_nodes.contains(&node));
-            if !is_added && !index.node_names.contains(name) {
-                continue;
-            }
             // The backup also has the directories that moved nodes have left behind.
-            let generation = (backup.load_last_generation(name, cluster.manifest.cluster_id))
-                .or(is_added.then_some(node.generation));
-            // Without a data history all generations are valid, and release 0.4.0 reads only a marker of 0.
-            let has_data_history = node.min_data_generation.max(node.data_move_generation) > 0;
-            // A backup of release 0.3.0, which has no checksums, does not list the nodes that have written.
-            let is_unwritten = is_added
-                || !index.checksums.is_empty()
-                    && !written_names.contains(name)
-                    && !written_names.contains(node.get_group_name())
-                    && !backup.has_lost_empty_log(name);
-            let marker = RestoreMarker {
-                time_ms,
-                accepts_loss: false,
-                generation: generation.filter(|_| has_data_history).unwrap_or(0),
-                is_unwritten,
-            };
-            cluster.directory.save_restore_marker(name, marker)?;
+            let generation = backup.load_last_generation(name, cluster.manifest.cluster_id);
+            if is_added
+                || index.node_names.contains(name)
+                    && generation.unwrap_or(0) >= node.min_data_generation
+            {
+                (cluster.directory).activate_restored_directory(
+                    &cluster.manifest,
+                    node,
+                    time_ms,
+                )?;
+            }
+            if node_index >= saved_node_count {
+                (cluster.directory).issue_permit(cluster.manifest.cluster_id, name, time_ms)?;
+            }
         }
         sync_path(&root.join("nodes"))?;
         cluster.directory.finish_restore()?;
@@ -417,50 +317,5 @@ impl OfflineArguments {
             "Restored {}. Once every machine is restored, run `pavane cluster up`",
             format_count(index.node_names.len(), "node")
         ))
-    }
-
-    /// Lets the next start continue with whatever the directories hold.
-    pub fn accept_loss(&self) -> Result<()> {
-        let cluster = &self.directory.open_cluster()?;
-        let root = cluster.directory.get_root();
-        let _lock = lock_directory(root)?;
-        cluster.directory.verify_no_pending_restore()?;
-        let _node_locks = self.verify_stopped(cluster, root)?;
-        let time_ms = get_restore_time_ms(cluster, 0)?;
-        for node in list_hosted_nodes(cluster)? {
-            let marker = RestoreMarker {
-                time_ms,
-                accepts_loss: true,
-                generation: node.generation,
-                is_unwritten: false,
-            };
-            cluster.directory.save_restore_marker(&node.name, marker)?;
-        }
-        print_line(
-            "The next start continues without the data that is lost. Run this on every machine, then `pavane cluster up`",
-        )
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use pavane_runtime::config::Topology;
-
-    use super::*;
-
-    #[test]
-    fn copy_of_the_directory_of_another_host_has_the_local_nodes() {
-        let text = "group = [{ kind = 'shard', replicas = 2 }]\n\
-                    machine = [{ name = 'a', host = '127.0.0.2' }, { name = 'b', host = '127.0.0.1' }]";
-        let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
-        let directory = tempfile::tempdir().unwrap();
-        let mut cluster = Cluster {
-            directory: ClusterDirectory::new(directory.path()),
-            manifest: Manifest::resolve_topology(&topology, None).unwrap(),
-        };
-        cluster.manifest.nodes[0].address = "192.0.2.1:1".to_owned();
-        fs::create_dir_all(cluster.directory.get_node_directory("shard-0-0")).unwrap();
-        let nodes = list_hosted_nodes(&cluster).unwrap();
-        assert!(nodes.iter().any(|node| node.name == "shard-0-1"));
     }
 }

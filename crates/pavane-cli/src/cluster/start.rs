@@ -10,9 +10,10 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::config::NodeEntry;
+use pavane_runtime::config::{NodeEntry, PermitScope};
 use rustix::process::{Resource, getrlimit};
 
+use super::bootstrap::offer_permits;
 use super::build_directories::BuildDirectories;
 use super::process::spawn_process;
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
@@ -65,17 +66,20 @@ pub fn verify_implicit_machines(cluster: &Cluster, nodes: &[&NodeEntry]) -> Resu
     let mut stored_machines = BTreeSet::new();
     let mut bootstrapped_groups = BTreeSet::new();
     for node in nodes {
-        let marker = cluster.directory.load_storage_marker(&node.name)?;
-        if marker.is_some() || cluster.directory.get_node_directory(&node.name).exists() {
+        let is_hosted = (cluster.directory).has_hosted_node(&cluster.manifest, node)?;
+        if is_hosted || cluster.directory.get_node_directory(&node.name).exists() {
             stored_machines.insert(&node.machine);
         }
-        if marker.is_some_and(|marker| marker.has_voted) {
+        if is_hosted && node.group.is_some() {
             bootstrapped_groups.insert(&node.group);
         }
     }
+    let new_names =
+        (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::AnyBoot)?;
     for node in nodes {
         ensure!(
             node.generation > 0
+                || new_names.contains(&node.name)
                 || stored_machines.contains(&node.machine)
                 || !bootstrapped_groups.contains(&node.group),
             "{} has the data of other machines than that of node `{}`; pass --machine",
@@ -283,6 +287,8 @@ pub fn wait_for_nodes(
 pub fn wait_for_cluster(cluster: &mut Cluster, timeout: Duration) -> Result<()> {
     let root = cluster.directory.get_root().to_owned();
     wait_for_reports(&root, Goal::Serving, timeout, || {
+        // A user without access to the permits can still wait.
+        _ = offer_permits(cluster, PermitScope::ThisBoot);
         Ok(Survey::run(cluster)?.reports)
     })
 }

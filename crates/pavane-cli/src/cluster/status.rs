@@ -66,9 +66,6 @@ pub struct NodeReport {
     /// The hashes of the build and of the placement, if the node has answered.
     #[serde(skip)]
     pub deployment_hashes: Option<[String; 2]>,
-    /// See [`NodeStatus::has_stored_data`].
-    #[serde(skip)]
-    pub has_stored_data: bool,
     /// Whether a process answered, and either side refused the other's certificate.
     #[serde(skip)]
     has_tls_error: bool,
@@ -78,7 +75,7 @@ pub struct NodeReport {
     /// Whether it does not answer, has no recorded process, and would start from this directory.
     #[serde(skip)]
     is_startable: bool,
-    /// Whether the first start in this directory has failed, and no group is known to have served.
+    /// Whether the first start in this directory has failed, and the bootstrap is pending.
     #[serde(skip)]
     is_unstarted: bool,
 }
@@ -108,7 +105,6 @@ impl NodeReport {
             gauges: BTreeMap::new(),
             broken_links: Vec::new(),
             deployment_hashes: None,
-            has_stored_data: false,
             has_tls_error: false,
             is_absent: false,
             is_startable: false,
@@ -136,7 +132,6 @@ impl NodeReport {
         self.gauges = status.gauges;
         self.broken_links = status.broken_links;
         self.has_durable_work = Some(status.has_durable_work);
-        self.has_stored_data = status.has_stored_data;
         self.stuck_instances = status.stuck_instances;
         self.suspended_instances = status.suspended_instances;
     }
@@ -279,9 +274,9 @@ impl<'a> StatusClient<'a> {
 
     pub fn query_nodes(&self, nodes: &[&NodeEntry]) -> Result<Vec<NodeReport>> {
         let mut pending = Vec::new();
-        let is_unstarted = self.cluster.manifest.bootstrapped_groups.is_empty()
-            && std::fs::read_dir(self.cluster.get_pid_directory())
-                .is_ok_and(|mut entries| entries.next().is_none());
+        let is_unstarted = std::fs::read_dir(self.cluster.get_pid_directory())
+            .is_ok_and(|mut entries| entries.next().is_none())
+            && super::bootstrap::has_permits(self.cluster);
         for node in nodes {
             let lookup = self.cluster.look_up_process(node)?;
             let (state, pid) = match &lookup {

@@ -187,16 +187,6 @@ impl Survey {
                 builds.push((description.build, node.clone()));
             }
             if manifest == cluster.manifest {
-                let voters = reports
-                    .iter()
-                    .filter(|report| report.is_leader.is_some() && report.is_voting == Some(true));
-                (cluster.manifest.bootstrapped_groups).extend(
-                    voters.map(|report| report.group.as_ref().unwrap_or(&report.name).clone()),
-                );
-                let unreplicated_nodes = (reports.iter())
-                    .filter(|report| report.is_leader.is_none() && report.has_stored_data);
-                (cluster.manifest.bootstrapped_groups)
-                    .extend(unreplicated_nodes.map(|report| report.name.clone()));
                 let mut survey = Self {
                     reports,
                     builds,

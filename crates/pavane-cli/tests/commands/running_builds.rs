@@ -66,7 +66,7 @@ fn only_copy_of_data_is_not_moved_without_a_local_description() {
         "init --topology machines.toml --executables foreign",
         2,
     );
-    assert_contains(&output.stderr, "pass --data-moved");
+    assert_contains(&output.stderr, "run `pavane cluster export`");
     assert_eq!(project.get_address("backup-0-0"), address);
 }
 
@@ -177,11 +177,8 @@ fn data_move_is_recorded_without_any_description() {
     fs::write(get_path("data/cluster.json"), initial_manifest).unwrap();
     project.replace_text("machines.toml", "127.0.0.1", "127.0.0.2");
     create_foreign_executables(&project);
-    run_cluster(
-        &project,
-        "init --topology machines.toml --executables foreign --data-moved",
-        0,
-    );
+    run_cluster(&project, "init --executables foreign", 0);
+    run_cluster(&project, "export --topology machines.toml", 0);
     fs::remove_dir_all(get_path("data/bin")).unwrap();
     fs::rename(get_path("old/bin"), get_path("data/bin")).unwrap();
     run_cluster(&project, "start primary-0", 0);

@@ -53,17 +53,6 @@ impl Project {
             self.run_cluster_commands(&["down"]);
         }
     }
-
-    fn expire_deadlines(&self) {
-        let path = self.directory.join("data/cluster.json");
-        let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-        manifest["bootstrap_deadline_ms"] = json!(1);
-        let nodes = manifest["nodes"].as_array_mut().unwrap().iter_mut();
-        for deadline_ms in nodes.filter_map(|node| node.get_mut("bootstrap_deadline_ms")) {
-            *deadline_ms = json!(1);
-        }
-        fs::write(path, manifest.to_string()).unwrap();
-    }
 }
 
 #[test]
@@ -77,11 +66,9 @@ fn reimaged_node_refuses_with_any_manifest_from_after_its_first_write() {
     project.run_cluster_commands(&["down"]);
     project.run_shell("mv data old; mkdir data; cp -r old/bin admin/cluster.json data");
     project.assert_lost_nodes(&NAMES);
-    // The data of another node of its group does not show that this one had any.
-    project.run_cluster_commands(&["start branch-0-1"]);
-    assert_eq!(project.get_node("branch-0-1")["state"], "serving");
+    // Nothing shows that this node has never written.
+    project.assert_lost_nodes(&["branch-0-1"]);
 
-    project.run_cluster_commands(&["down"]);
     project.run_shell("rm -r data; mv old data");
     project.run_cluster_commands(&["up"]);
     for name in NAMES {
@@ -90,12 +77,10 @@ fn reimaged_node_refuses_with_any_manifest_from_after_its_first_write() {
 }
 
 #[test]
-fn reimaged_node_refuses_with_the_initial_manifest_after_its_deadline() {
-    let project = Project::create_ledgers("deadlines");
+fn reimaged_added_node_refuses_with_any_manifest() {
+    let project = Project::create_ledgers("reimaged_added");
+    project.run_shell("cp data/cluster.json initial.json");
     project.run_cluster_commands(&["down"]);
-    project.expire_deadlines();
-    // Release 0.4.0 does not write this file.
-    project.run_shell("rm -f data/nodes/account-0/empty-log.json");
     project.replace_text("topology.toml", "count = 1", "count = 2");
     project.run_cluster_commands(&[INIT_ARGUMENTS, "up", "down", "up"]);
     project.run_shell("cp data/cluster.json .");
@@ -105,8 +90,12 @@ fn reimaged_node_refuses_with_the_initial_manifest_after_its_deadline() {
     }
     project.run_cluster_commands(&["down"]);
     project.run_shell("rm -r data/nodes data/markers; cp cluster.json data");
-    project.expire_deadlines();
     project.assert_lost_nodes(&names);
+
+    // A manifest from before the addition does not create the node again.
+    project.run_shell("mkdir stale; cp initial.json stale/cluster.json");
+    let output = project.run_pavane(&format!("cluster {INIT_ARGUMENTS} --data-dir stale"), 2);
+    assert_contains(&output.stderr, "nothing shows that node `account-1` is new");
 
     // Neither a backup nor its restore may turn the lost directories into new ones.
     let mut backup = create_command(&project.directory, "cluster backup lost --data-dir data");
@@ -122,8 +111,8 @@ fn unwritten_node_serves_after_a_data_move_only_with_its_directory() {
     let project = Project::create_ledgers("moved_unwritten");
     project.run_cluster_commands(&["down"]);
     project.replace_text("topology.toml", "127.78.1.", "127.78.2.");
-    let data_move = format!("{INIT_ARGUMENTS} --data-moved");
-    project.run_cluster_commands(&[&data_move]);
+    let data_move = "export --topology topology.toml";
+    project.run_cluster_commands(&[data_move]);
     project.run_shell("mv data/nodes unwritten");
     project.assert_lost_nodes(&NAMES);
     project.run_shell("cp -r unwritten/. data/nodes");
@@ -133,12 +122,21 @@ fn unwritten_node_serves_after_a_data_move_only_with_its_directory() {
         assert_eq!(project.increment_counter(name), 1);
     }
 
-    // Only their generation shows that the directories on the first host are outdated.
+    // The export is from before the first write.
     project.run_cluster_commands(&["down"]);
     project
         .run_shell("rm -r data/nodes data/markers; mv unwritten data/nodes; cp cluster.json data");
+    for name in NAMES {
+        project.run_cluster_commands(&[&format!("start {name}")]);
+        assert_contains(
+            &project.get_node(name)["problem"].to_string(),
+            "is an export",
+        );
+    }
+    project.run_pavane("cluster bootstrap --data-dir data", 2);
+    project.run_cluster_commands(&["down"]);
     project.replace_text("topology.toml", "127.78.2.", "127.78.1.");
-    project.run_cluster_commands(&[&data_move]);
+    project.run_pavane(&format!("cluster {data_move} --data-dir data"), 2);
     project.assert_lost_nodes(&NAMES);
 }
 
@@ -177,12 +175,10 @@ fn reimaged_node_with_a_replicated_role_and_no_group_refuses() {
     project.assert_lost_nodes(&["shard-0"]);
 
     project.run_shell("rm -r data; mkdir data; cp -r old/bin cluster.json data");
-    project.expire_deadlines();
     project.assert_lost_nodes(&["shard-0"]);
     project.run_cluster_commands(&["accept-loss", "up", "down"]);
 
     project.run_shell("rm -r data; mv old data");
-    project.expire_deadlines();
     project.run_cluster_commands(&["up", "backup saved", "down", "restore saved", "up"]);
     let pairs = project.call_node("shard-0", "list_pairs", &json!({}));
     assert_eq!(pairs[0]["first"], 1);
@@ -199,7 +195,6 @@ fn node_that_was_added_after_the_backup_starts_empty_without_its_directory() {
         assert_eq!(project.increment_counter("account-1"), 1);
         project.run_cluster_commands(&["status", "down"]);
         project.run_shell(&format!("rm -r {lost_paths}"));
-        project.expire_deadlines();
         project.run_cluster_commands(&["restore saved", "up", "down", "up"]);
         assert_eq!(project.increment_counter("account-0"), 2);
     }
@@ -207,7 +202,6 @@ fn node_that_was_added_after_the_backup_starts_empty_without_its_directory() {
     // An added machine has no backup, and gets only the installation of a restored one.
     assert_eq!(project.increment_counter("account-1"), 1);
     project.run_cluster_commands(&["status", "down"]);
-    project.expire_deadlines();
     project.run_cluster_commands(&["restore saved"]);
     let removal = "rm -r data/nodes/account-1 data/markers/account-1.*";
     project.run_shell(removal);
@@ -220,7 +214,6 @@ fn node_that_was_added_after_the_backup_starts_empty_without_its_directory() {
 }
 
 #[test]
-#[should_panic(expected = "expected \"its stored data is lost\" in:\nnull")]
 fn reimaged_node_refuses_with_the_initial_manifest_before_its_deadline() {
     let project = Project::create_ledgers("before_deadline");
     project.run_shell("cp data/cluster.json .");
@@ -249,7 +242,6 @@ fn backup_of_a_reimaged_group_fails_after_each_refused_start() {
 }
 
 #[test]
-#[should_panic(expected = "the backup has succeeded without the data")]
 fn backup_of_a_reimaged_node_without_a_group_fails_after_each_refused_start() {
     let project = Project::create_replicated_pairs("reimaged_ungrouped_backup");
     project.replace_text("topologies/local.toml", "replicas = 3", "count = 1");
@@ -272,7 +264,6 @@ fn backup_of_a_reimaged_node_without_a_group_fails_after_each_refused_start() {
 }
 
 #[test]
-#[should_panic(expected = "the added node does not start empty")]
 fn node_that_was_added_and_moved_after_the_backup_starts_empty() {
     let project = Project::create_ledgers("moved_after_backup");
     project.run_cluster_commands(&["backup saved", "down"]);
@@ -283,8 +274,8 @@ fn node_that_was_added_and_moved_after_the_backup_starts_empty() {
     assert_eq!(project.get_node("account-1")["machine"], "c");
     assert_eq!(project.increment_counter("account-1"), 1);
     project.replace_text("topology.toml", "127.78.1.3", "127.78.2.3");
-    let data_move = format!("{INIT_ARGUMENTS} --data-moved");
-    project.run_cluster_commands(&["down", &data_move, "up", "down", "restore saved"]);
+    let data_move = "export --topology topology.toml";
+    project.run_cluster_commands(&["down", data_move, "up", "down", "restore saved"]);
     project.run_shell("rm -r data/nodes/account-1 data/markers/account-1.*");
     project.run_cluster_commands(&["start account-1"]);
     let node = project.get_node("account-1");

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::Deserialize;
 
 use super::placement::DataMovesOfVersion2;
-use super::{ConfigError, MANIFEST_VERSION, Manifest, NodeEntry, Topology};
+use super::{ConfigError, MANIFEST_VERSION, Manifest, Topology};
 use crate::tls;
 
 /// A cluster's data directory: `cluster.json`, `tls/`, and `nodes/NAME/` for each node.
@@ -44,9 +44,16 @@ impl ClusterDirectory {
     }
 
     /// Creates the cluster of `topology`, or updates the one that is stored here.
+    ///
+    /// Each node of a new cluster gets a [permit](Self::issue_permit), which the nodes that run from this
+    /// directory deliver. An added node needs one from the caller, or from `pavane cluster init`.
     pub fn apply_topology(&self, topology: &Topology) -> Result<Manifest, ConfigError> {
-        let manifest = Manifest::resolve_topology(topology, self.find_manifest()?.as_ref())?;
+        let previous = self.find_manifest()?;
+        let manifest = Manifest::resolve_topology(topology, previous.as_ref())?;
         self.install_manifest(&manifest)?;
+        for node in manifest.nodes.iter().filter(|_| previous.is_none()) {
+            self.issue_permit(manifest.cluster_id, &node.name, 0)?;
+        }
         Ok(manifest)
     }
 
@@ -58,7 +65,7 @@ impl ClusterDirectory {
             .create(&self.root)
             .map_err(|error| ConfigError::from_io(&self.root, error))?;
         if !self.get_manifest_path().exists() && matches!(self.find_manifest(), Ok(None)) {
-            self.remove_foreign_markers(manifest.cluster_id)?;
+            self.remove_foreign_records(manifest.cluster_id)?;
         }
         if manifest.tls && !self.get_tls_directory().exists() {
             tls::generate_certificates(&self.get_tls_directory(), &manifest.list_hosts())?;
@@ -150,26 +157,9 @@ impl ClusterDirectory {
         Ok(manifest)
     }
 
-    /// Replaces the manifest atomically. [`Manifest::bootstrapped_groups`] only grows.
+    /// Replaces the manifest atomically.
     pub fn save_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
-        let mut manifest = manifest.clone();
-        if let Ok(stored) = self.load_manifest()
-            && stored.cluster_id == manifest.cluster_id
-        {
-            manifest
-                .bootstrapped_groups
-                .extend(stored.bootstrapped_groups);
-        }
-        self.write_manifest(manifest)
-    }
-
-    /// Like [`Self::save_manifest`], but keeps nothing of the stored manifest.
-    pub(super) fn write_manifest(&self, mut manifest: Manifest) -> Result<(), ConfigError> {
-        // The lowest sufficient version keeps the file readable for the build that `rollback` installs.
-        if !manifest.nodes.iter().any(NodeEntry::has_data_history) {
-            manifest.version = 2;
-        }
-        let bytes = serde_json::to_vec_pretty(&manifest).expect("a manifest has only string keys");
+        let bytes = serde_json::to_vec_pretty(manifest).expect("a manifest has only string keys");
         if fs::read(self.get_manifest_path()).is_ok_and(|stored| stored == bytes) {
             return Ok(());
         }

@@ -6,14 +6,12 @@ use std::net::{ToSocketAddrs, UdpSocket};
 
 use serde::{Deserialize, Serialize};
 
-use super::bootstrap::compute_bootstrap_deadline_ms;
-use super::former_address::FormerAddress;
 use super::placement::{list_machines, place_nodes, rank_replicas};
 use super::{ConfigError, MachineSpec, ParameterValue, Settings, SettingsOverrides, Topology};
 
-/// The format version of the manifest file. Version 1 had no machines, ranks or generations, and
-/// version 2 did not record which directories a move outdates.
-pub const MANIFEST_VERSION: u32 = 3;
+/// The format version of the manifest file. Version 1 had no machines, ranks or generations, version 2 did
+/// not record which directories a move outdates, and the nodes of version 3 had no superblocks.
+pub const MANIFEST_VERSION: u32 = 4;
 
 /// Distinguishes clusters, so that a node refuses another cluster's peers, clients and data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,16 +68,12 @@ pub struct NodeEntry {
     /// stored data elsewhere after it.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub min_data_generation: u64,
-    /// The generation that the last `init --data-moved` began, or 0. Its first start trusts a copy of
-    /// the directory, and it never starts as a new node.
+    /// The generation that the last move of its directory to another host began, or 0.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub data_move_generation: u64,
-    /// The addresses that the node had before each such move.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub former_addresses: Vec<FormerAddress>,
-    /// Replaces [`Manifest::bootstrap_deadline_ms`] for a node that was added after the cluster's creation.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub bootstrap_deadline_ms: Option<u64>,
+    /// Whether that move is an export. Release 0.5.0 and earlier did not disable the source.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_exported: bool,
 }
 
 fn is_zero(value: &u64) -> bool {
@@ -100,6 +94,11 @@ impl NodeEntry {
             let socket = UdpSocket::bind(candidate);
             (socket.and_then(|socket| socket.connect(socket.local_addr()?))).is_ok()
         })
+    }
+
+    /// Returns the name of its replica group, or its own name if it has none.
+    pub fn get_group_name(&self) -> &String {
+        self.group.as_ref().unwrap_or(&self.name)
     }
 
     /// Returns whether both nodes are replicas of one group.
@@ -128,14 +127,9 @@ pub struct Manifest {
     /// The machines, including those without a node.
     #[serde(default)]
     pub machines: Vec<MachineSpec>,
-    /// The replica groups that have elected a leader, and the nodes without a replicated role that have stored
-    /// data. An empty directory of one is a lost disk. Nodes and commands add to their own copy of the set.
+    /// The groups and nodes that release 0.5.0 or earlier has seen with data. Only the upgrade reads it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub bootstrapped_groups: BTreeSet<String>,
-    /// The Unix time after which every replica group counts as bootstrapped, and every other durable node as
-    /// started. A cluster of release 0.3.0 or earlier has none, and its groups always count as bootstrapped.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub bootstrap_deadline_ms: Option<u64>,
     /// The nodes. Those of one group are adjacent. Stored data refers to nodes by index, so the list
     /// only grows, at its end.
     pub nodes: Vec<NodeEntry>,
@@ -171,10 +165,6 @@ impl Manifest {
             bootstrapped_groups: previous
                 .map(|manifest| manifest.bootstrapped_groups.clone())
                 .unwrap_or_default(),
-            bootstrap_deadline_ms: match previous {
-                Some(manifest) => manifest.bootstrap_deadline_ms,
-                None => Some(compute_bootstrap_deadline_ms()),
-            },
             nodes,
         })
     }

@@ -1,19 +1,14 @@
 //! What a cluster consists of: the topology that a user writes, and the manifest resolved from it.
 
-mod bootstrap;
+mod checksummed_file;
 mod directory;
-mod disk_history;
-mod empty_log;
-mod file_id;
-mod former_address;
+mod disk;
 mod legacy_directory;
 mod manifest;
-mod markers;
 mod names;
 mod pending_restore;
 mod placement;
 mod port_counter;
-mod progress;
 mod settings;
 mod topology;
 mod validation;
@@ -21,13 +16,12 @@ mod validation;
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub(crate) use checksummed_file::{load_checksummed, save_checksummed};
 pub use directory::ClusterDirectory;
 pub(crate) use directory::write_file_atomically;
-pub(crate) use disk_history::DiskHistory;
-pub(crate) use empty_log::EmptyLogEvidence;
-pub use former_address::FormerAddress;
+pub(crate) use disk::{DiskHistory, Durability};
+pub use disk::{Grant, PermitRequest, PermitScope};
 pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
-pub use markers::{RestoreMarker, StorageMarker};
 pub(crate) use names::is_loopback_host;
 pub use names::{get_listen_address, parse_address, validate_name};
 pub use settings::{Settings, SettingsOverrides};

@@ -15,8 +15,8 @@ use crate::placement::{Placement, PlacementRecord};
 use crate::tls::Certificates;
 
 pub(super) struct Deployment {
-    system: System,
-    kind: NodeKind,
+    pub system: System,
+    pub kind: NodeKind,
     pub directory: ClusterDirectory,
     /// The manifest of the start, with all later changes of the placement.
     pub manifest: Manifest,
@@ -242,6 +242,7 @@ impl Server {
             .map_err(|error| format!("malformed control request: {error}"))?
         {
             ControlRequest::Describe => {}
+            ControlRequest::Bootstrap { name, grant } => self.handle_bootstrap(&name, grant)?,
             ControlRequest::CheckStorage(other) => {
                 storage_conflicts = self.deployment.kind.list_storage_conflicts(&other)
             }
@@ -275,6 +276,8 @@ impl Server {
             placement: self.deployment.placement.clone(),
             build: self.deployment.build.clone(),
             has_incomplete_log: self.storage.is_incomplete(),
+            has_current_disk: self.storage.get_history().is_active(),
+            permit_request: self.storage.get_history().get_permit_request(),
             storage_conflicts,
             certificate_history: (self.deployment.certificates.as_ref())
                 .map(Certificates::get_history),

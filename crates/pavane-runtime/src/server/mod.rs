@@ -4,6 +4,7 @@
 //! log if none is in progress, and flushes. So a turn is a batch on every hop.
 
 mod backup;
+mod bootstrap;
 mod certificates;
 mod clients;
 mod deployment;
@@ -29,7 +30,7 @@ use pavane_core::{DroppedEvents, Event, Membership, Node, Output};
 use tokio::sync::broadcast;
 
 use crate::NodeError;
-use crate::config::{ClusterId, NodeEntry, Settings};
+use crate::config::{ClusterId, Grant, NodeEntry, Settings};
 use crate::log_text::escape_log_text;
 use crate::network::{Connections, Peers, Waker};
 use crate::storage::Storage;
@@ -93,6 +94,8 @@ pub(crate) struct Server {
     settings: Settings,
     control: Control,
     storage: Storage,
+    /// It ends the event loop, so that the node starts again.
+    grant: Option<Grant>,
     suspension_file: SuspensionFile,
     connections: Connections,
     peers: Peers,
@@ -127,8 +130,8 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    /// Serves until a stop is requested and the node has drained.
-    pub fn run_until_stopped(&mut self) -> Result<(), NodeError> {
+    /// Returns once the node has drained after a stop request, or has received a grant.
+    fn run_until_stopped(&mut self) -> Result<(), NodeError> {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.node
             .set_epoch(unix_time.saturating_sub(self.start_time.elapsed()));
@@ -153,7 +156,7 @@ impl Server {
                 }
             }
             self.record_turn();
-            if self.is_drained() || self.deployment.failure.is_some() {
+            if self.is_drained() || self.grant.is_some() || self.deployment.failure.is_some() {
                 break;
             }
             self.connections.wait_for_events(
@@ -181,7 +184,7 @@ impl Server {
     }
 
     /// Tells the application of a node that has stopped how many events it will not get.
-    pub fn report_held_events(&self) {
+    fn report_held_events(&self) {
         let count = self.node.count_held_events();
         if let Some(events) = self.events.as_ref().filter(|_| count > 0) {
             _ = events.send(Event {

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pavane_core::{Mode, Node, NodeConfig, NodeKind, System};
-use pavane_wal::Identity;
 
 use super::deployment::{Deployment, create_membership};
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
 use crate::config::{
-    ClusterDirectory, ConfigError, DiskHistory, EmptyLogEvidence, Manifest, get_listen_address,
+    ClusterDirectory, ConfigError, DiskHistory, Durability, Grant, Manifest, get_listen_address,
     is_loopback_host,
 };
 use crate::network::{Connections, Peers, Share};
@@ -27,6 +26,7 @@ impl Server {
         directory: &ClusterDirectory,
         name: &str,
         control: Control,
+        grant: Option<Grant>,
     ) -> Result<Self, NodeError> {
         let recovery_start = Instant::now();
         directory.verify_no_pending_restore()?;
@@ -55,20 +55,14 @@ impl Server {
         let is_replica = group.kind.is_replicated()
             && group.nodes.len() > 1
             && !deployment.build.has_unreplicated_data;
-        let identity = Identity {
-            cluster: manifest.cluster_id.to_string(),
-            node: entry.name.clone(),
-        };
         let path = directory.get_node_directory(name);
-        let mut history = DiskHistory::load(
-            directory,
-            &entry,
-            &manifest,
-            group.kind.is_replicated(),
-            deployment.build.has_unreplicated_data,
-            (deployment.build.has_durable_state && !group.kind.is_replicated())
-                .then(|| EmptyLogEvidence::load(directory, &entry, &manifest)),
-        )?;
+        let log_directory = directory.lock_for_start(&manifest, &entry, grant)?;
+        let durability = Durability {
+            has_durable_state: deployment.build.has_durable_state,
+            is_replicated: group.kind.is_replicated(),
+            has_unreplicated_data: deployment.build.has_unreplicated_data,
+        };
+        let mut history = DiskHistory::load(directory, &manifest, &entry, durability)?;
         let suspension_file = SuspensionFile::load(&path)?;
         let sharing_count = (manifest.nodes.iter())
             .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())
@@ -83,7 +77,7 @@ impl Server {
         let (node, writer) = suspension_file.record_panic(|| {
             recover_node(
                 &path,
-                identity,
+                log_directory,
                 is_replica
                     .then(|| Repair::plan(directory, &manifest, &entry, control.owns_process)),
                 settings.allow_lost_disk,
@@ -103,9 +97,6 @@ impl Server {
                 address: entry.address.clone(),
                 error,
             })?;
-        if !deployment.build.has_durable_state {
-            directory.record_stateless_start(&entry)?;
-        }
         deployment.record_start(&entry)?;
         tracing::info!(
             node = %entry.name,
@@ -121,6 +112,7 @@ impl Server {
         };
         Ok(Self {
             storage: Storage::spawn(writer, history, control.waker.clone())?,
+            grant: None,
             suspension_file,
             peers: Peers::new(
                 &manifest,

@@ -32,6 +32,7 @@ impl Server {
     pub(super) fn get_problem(&self) -> Option<&str> {
         self.stop_time
             .map(|_| "the node is stopping")
+            .or_else(|| self.get_permit_problem())
             .or((!self.node.is_started()).then_some(LOST_DATA_PROBLEM))
             .or(self.node.get_problem())
     }
@@ -75,7 +76,6 @@ impl Server {
                 .collect(),
             frame_count: self.node.count_frames(),
             has_durable_work: self.node.has_durable_work(),
-            has_stored_data: self.storage.has_stored_data(),
             stuck_instances: self.list_stuck_instances(),
             suspended_instances: self.suspension_file.suspensions.list_instances(),
             broken_links: (self.peers.list_broken_links())

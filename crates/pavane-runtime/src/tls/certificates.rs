@@ -122,13 +122,6 @@ impl Certificates {
         self.write_pending_files(directory)
     }
 
-    /// Returns the files with which a node connects to another.
-    pub(crate) fn select_node_files(mut self) -> Self {
-        (self.0)
-            .retain(|name, _| [AUTHORITIES_FILE, "node.pem", "node.key"].contains(&name.as_str()));
-        self
-    }
-
     /// Returns these files, with those of `update` added or in their place.
     pub fn with_files(&self, update: &Self) -> Self {
         let mut files = self.clone();

@@ -2,7 +2,6 @@
 
 use pavane::RefusalKind;
 use pavane_runtime::client::ClientError;
-use pavane_runtime::config::RestoreMarker;
 use rustix::process::Signal;
 
 use crate::fixture::*;
@@ -152,12 +151,11 @@ pub async fn emptied_plain_node_refuses_until_the_loss_is_accepted() {
         cluster.kill_node(BACK).await;
     }
 
-    let marker = RestoreMarker {
-        time_ms: 1,
-        accepts_loss: true,
-        ..RestoreMarker::default()
-    };
-    cluster.directory.save_restore_marker(BACK, marker).unwrap();
+    let node = &cluster.manifest.nodes[cluster.manifest.find_node(BACK).unwrap()];
+    cluster
+        .directory
+        .accept_loss(&cluster.manifest, node, 1)
+        .unwrap();
     cluster.start_node(BACK).await;
     assert_eq!(
         get_value(&cluster.connect_client(BACK).await, "a").await,

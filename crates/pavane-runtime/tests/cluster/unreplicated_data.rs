@@ -40,6 +40,10 @@ pub async fn replica_with_the_only_copy_of_some_data_never_starts_empty() {
         ..Manifest::resolve_topology(&topology.unwrap(), None).unwrap()
     };
     cluster.directory.save_manifest(&cluster.manifest).unwrap();
+    cluster
+        .directory
+        .issue_permit(cluster.manifest.cluster_id, NAME, 0)
+        .unwrap();
     cluster.start_node(NAME).await;
     let client = cluster.connect_client(NAME).await;
     assert_eq!(client.call(&add_blob::Request {}).await.unwrap(), 1);

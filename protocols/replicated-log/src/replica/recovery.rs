@@ -13,17 +13,23 @@ impl Replica {
         self.start_time_ms = recovery.start_time_ms;
         self.accepts_loss = recovery.accepts_loss;
         self.lost_log_end = (recovery.lost_log_end).map(|(term, index)| Position { term, index });
-        if recovery.has_lost_disk {
+        self.is_disk_unverified = recovery.is_disk_unverified;
+        if recovery.has_lost_disk && !recovery.is_disk_unverified {
             self.has_lost_log.set(true);
         }
         self.inspect_restore(recovery);
+    }
+
+    /// Whether the log may be outdated. An unverified one is stored as lost once a leader changes it.
+    pub(super) fn is_log_lost(&self) -> bool {
+        *self.has_lost_log || self.is_disk_unverified
     }
 
     /// Whether this original member has never voted, as far as its disk and its node can tell.
     pub(super) fn is_awaiting_bootstrap(&self, context: &Context) -> bool {
         *self.term == 0
             && self.get_last().index == 0
-            && !*self.has_lost_log
+            && !self.is_log_lost()
             && !self.accepts_loss
             && self.generations.get_generation(context.get_member()) == 0
     }
@@ -43,7 +49,7 @@ impl Replica {
 
     /// Whether the log may lack entries that this member has acknowledged, here or before a move.
     pub(super) fn is_log_incomplete(&self, context: &Context) -> bool {
-        *self.has_lost_log
+        self.is_log_lost()
             || self.get_last().index == 0
                 && self.generations.get_generation(context.get_member()) > 0
     }
@@ -98,7 +104,7 @@ impl Replica {
             has_unrestored_replica: self.get_restore_stage() == RestoreStage::Ended
                 && self.get_last().index > 0
                 && !self.accepts_loss,
-            has_lost_log: *self.has_lost_log && !self.accepts_loss,
+            has_lost_log: self.is_log_lost() && !self.accepts_loss,
             restore_time_ms: self.restore_time_ms,
             accepts_loss: self.accepts_loss,
             has_acceptance: self.accepts_loss,

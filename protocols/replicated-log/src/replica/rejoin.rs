@@ -50,6 +50,7 @@ impl Replica {
             self.voting_status = VotingStatus::Voting;
             self.has_lost_log.set(false);
             self.lost_log_end = None;
+            self.is_disk_unverified = false;
             self.accepts_loss = false;
             self.report_status(context);
         }
@@ -73,7 +74,7 @@ impl Replica {
             (false, true) => Some(
                 "no leader: an election needs a majority of voting replicas, or else all replicas",
             ),
-            (false, false) if *self.has_lost_log && !self.accepts_loss => Some(
+            (false, false) if self.is_log_lost() && !self.accepts_loss => Some(
                 "its stored data is lost: the data directory is empty, rolled back or a copy that may be outdated, and no leader \
                  has supplied the log. If that holds for a majority of the group, put the current directories \
                  back, or run `pavane cluster restore` or `pavane cluster accept-loss` on every machine",

@@ -118,6 +118,17 @@ fn create_partial_acceptance(bounds: Bounds) -> Scenario {
         )
 }
 
+/// Each node reports an old disk as unverified, so the replica does not store the loss at its start.
+fn report_unverified_disks(scenario: Scenario) -> Scenario {
+    scenario.map_recoveries(KIND, |restart_count, recovery| {
+        vec![Recovery {
+            has_lost_disk: restart_count > 0,
+            is_disk_unverified: restart_count > 0,
+            ..recovery
+        }]
+    })
+}
+
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     let recovery = Bounds { recoveries: 1, writes: 1, ..NONE };
@@ -130,6 +141,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 node.get_role::<Replica>().is_none_or(|replica| !replica.is_voting() || !replica.accepts_loss)
             }),
         create_partial_acceptance(emptied),
+        report_unverified_disks(create_lost_majority("unverified-majority", 3, Bounds { restarts: 2, disks: &[Disk::Old], ..recovery })),
         // No log ends after the write, so its position is a valid bound for each damaged one.
         create_lost_majority("damaged-majority", 3, Bounds { restarts: 2, disks: &[Disk::Empty], ..recovery })
             .map_recoveries(KIND, |_, recovery| {

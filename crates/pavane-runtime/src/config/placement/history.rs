@@ -1,11 +1,11 @@
 //! A node's generations, and those of them whose directories hold its data.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::Deserialize;
 
-use crate::config::disk_history::get_unix_time_ms;
-use crate::config::{ClusterDirectory, ClusterId, FormerAddress, Manifest, NodeEntry};
+use crate::config::disk::get_unix_time_ms;
+use crate::config::{ClusterDirectory, ClusterId, Manifest, NodeEntry};
 use crate::placement::PlacementRecord;
 
 /// The factor of the counter in [`NodeEntry::generation`].
@@ -35,24 +35,13 @@ impl NodeEntry {
         self.min_data_generation = self.generation;
     }
 
-    /// Records that the operator has moved the directory of `previous` to the node's new host. That outdates
-    /// the directory that an earlier move left behind, unless this one `is_correction` of that move's host.
-    pub fn record_data_move(&mut self, previous: &Self, is_correction: bool) {
+    /// Records that the directory of `previous` is exported to the node's new host. That outdates
+    /// the directory that an earlier move left behind.
+    pub fn record_export(&mut self, previous: &Self) {
         self.generation = previous.generation;
         self.advance_generation(DATA_MOVE_INCREMENT);
-        let is_new_host =
-            |former: &FormerAddress| crate::tls::get_host(&former.address) == self.get_host();
-        if !is_correction || self.former_addresses.iter().any(is_new_host) {
-            self.min_data_generation = self.min_data_generation.max(self.data_move_generation);
-        }
-        self.data_move_generation = self.generation;
-        (self.former_addresses).retain(|former| former.address != previous.address);
-        (self.former_addresses).push(FormerAddress::new(previous.address.clone()));
-    }
-
-    /// Returns whether the entry has a field that release 0.4.0 lacks, and would ignore.
-    pub(crate) fn has_data_history(&self) -> bool {
-        self.min_data_generation > 0 || self.data_move_generation > 0
+        self.min_data_generation = self.min_data_generation.max(self.data_move_generation);
+        (self.data_move_generation, self.is_exported) = (self.generation, true);
     }
 }
 
@@ -61,16 +50,14 @@ impl NodeEntry {
 #[serde(default)]
 pub(in crate::config) struct DataMovesOfVersion2 {
     nodes_with_moved_data: BTreeSet<String>,
-    former_addresses: BTreeMap<String, FormerAddress>,
 }
 
 impl Manifest {
     /// Version 2 did not record which moves left a directory behind, so all remain valid.
-    pub(in crate::config) fn migrate_from_version_2(&mut self, mut moves: DataMovesOfVersion2) {
+    pub(in crate::config) fn migrate_from_version_2(&mut self, moves: DataMovesOfVersion2) {
         for node in &mut self.nodes {
             if moves.nodes_with_moved_data.contains(&node.name) {
                 node.data_move_generation = node.generation;
-                (node.former_addresses).extend(moves.former_addresses.remove(&node.name));
             }
         }
     }

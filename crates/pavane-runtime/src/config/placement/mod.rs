@@ -29,9 +29,6 @@ pub(super) fn place_nodes(
     };
     verify_sizes(topology, previous)?;
     nodes.retain(|node| previous.find_node(&node.name).is_none());
-    for node in &mut nodes {
-        node.bootstrap_deadline_ms = Some(super::bootstrap::compute_bootstrap_deadline_ms());
-    }
     nodes.splice(..0, update_machines(machines, previous)?);
     assign_machines(machines, &mut nodes, |_| true)?;
     verify_domains(&nodes)?;
@@ -100,8 +97,7 @@ fn create_nodes(spec: &GroupSpec) -> impl Iterator<Item = NodeEntry> {
             generation: 0,
             min_data_generation: 0,
             data_move_generation: 0,
-            former_addresses: Vec::new(),
-            bootstrap_deadline_ms: None,
+            is_exported: false,
         })
     })
 }

@@ -27,6 +27,12 @@ pub(super) fn read_file_id(path: &Path, uses_generation: bool) -> u64 {
     })
 }
 
+/// Returns a value that differs after each boot of the machine.
+pub(super) fn read_boot_id() -> Option<u64> {
+    let text = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(Recovery::derive_id(&text))
+}
+
 #[allow(unsafe_code, reason = "`rustix` has no safe wrapper of this `ioctl`")]
 fn read_inode_generation(path: &Path) -> Option<u64> {
     const FS_IOC_GETVERSION: Opcode = opcode::read::<std::ffi::c_long>(b'v', 1);

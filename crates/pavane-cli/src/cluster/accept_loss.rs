@@ -1,0 +1,141 @@
+//! `accept-loss`, which lets a stopped cluster continue without data that it has acknowledged.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Result, bail, ensure};
+use pavane_runtime::config::{ClusterDirectory, NodeEntry};
+
+use super::status::StatusClient;
+use super::{Cluster, DirectoryArgument, signal, summarize_items};
+use crate::files::lock_directory;
+use crate::output::print_line;
+
+#[derive(clap::Args, Debug)]
+pub struct OfflineArguments {
+    /// Confirms that the nodes whose addresses do not respond are stopped, as on a dead machine
+    #[arg(long)]
+    skip_unreachable: bool,
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+}
+
+/// Protocols derive counters that never repeat from this time, so it must exceed all earlier ones.
+pub fn get_restore_time_ms(cluster: &Cluster, backup_time_ms: u64) -> Result<u64> {
+    let mut last_time_ms = backup_time_ms;
+    for node in &cluster.manifest.nodes {
+        last_time_ms = last_time_ms.max(
+            cluster
+                .directory
+                .load_restore_time_ms(&cluster.manifest, node)?,
+        );
+    }
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+    ensure!(
+        time_ms > last_time_ms,
+        "the clock shows Unix time {time_ms} ms, but a backup or restore took place at {last_time_ms} ms; correct the clock"
+    );
+    Ok(time_ms)
+}
+
+/// Lists the nodes that start in the directory of `cluster`, including those that have no file left in it.
+pub fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let (mut nodes, mut machines) = (Vec::new(), BTreeSet::new());
+    for node in &manifest.nodes {
+        let path = directory.get_node_directory(&node.name);
+        // A dangling link may have been copied from another machine, with its markers.
+        let has_run_here =
+            path.exists() || !path.is_symlink() && directory.has_hosted_node(manifest, node)?;
+        // A translated address is not local.
+        let is_hosted = node.is_local()
+            || has_run_here && node.generation == 0
+            || directory.has_current_directory(node, manifest.cluster_id);
+        nodes.extend(is_hosted.then_some(node));
+        machines.extend((has_run_here && node.is_local()).then_some(&node.machine));
+    }
+    // Several machines may share this host and have a directory each.
+    nodes
+        .retain(|node| machines.is_empty() || machines.contains(&node.machine) || !node.is_local());
+    Ok(nodes)
+}
+
+impl OfflineArguments {
+    /// Verifies that no node of `cluster` runs, and returns locks that keep the local ones from starting.
+    /// `tls_root` is the directory whose certificates the queries use.
+    pub(super) fn verify_stopped(&self, cluster: &Cluster, tls_root: &Path) -> Result<Vec<File>> {
+        let describe_running = |name: &str| {
+            format!("node `{name}` is running; first run `pavane cluster down` on every machine")
+        };
+        let nodes = Vec::from_iter(&cluster.manifest.nodes);
+        if let Some((node, _)) = signal::list_running_nodes(cluster, nodes.iter().copied())?.first()
+        {
+            bail!(describe_running(&node.name));
+        }
+        let queried_cluster = Cluster {
+            directory: ClusterDirectory::new(tls_root),
+            manifest: cluster.manifest.clone(),
+        };
+        let reports = StatusClient::new(&queried_cluster)?.query_nodes(&nodes)?;
+        if let Some(report) = reports.iter().find(|report| report.is_active()) {
+            bail!(describe_running(&report.name));
+        }
+        let locks = signal::lock_node_directories(cluster, nodes)?;
+        let mut silent_names = (reports.iter().filter(|report| !report.is_absent))
+            .map(|report| report.name.clone())
+            .peekable();
+        ensure!(
+            self.skip_unreachable || silent_names.peek().is_none(),
+            "these nodes may be paused or cut off instead of stopped: {}; first run `pavane cluster down` on every machine. \
+             If their machines are dead, pass --skip-unreachable",
+            summarize_items(silent_names, ", ")
+        );
+        Ok(locks)
+    }
+
+    /// Lets the next start continue with whatever the directories hold.
+    pub fn accept_loss(&self) -> Result<()> {
+        let cluster = &self.directory.open_cluster()?;
+        let root = cluster.directory.get_root();
+        let _lock = lock_directory(root)?;
+        cluster.directory.verify_no_pending_restore()?;
+        let _node_locks = self.verify_stopped(cluster, root)?;
+        let time_ms = get_restore_time_ms(cluster, 0)?;
+        for node in list_hosted_nodes(cluster)? {
+            cluster
+                .directory
+                .accept_loss(&cluster.manifest, node, time_ms)?;
+        }
+        print_line(
+            "The next start continues without the data that is lost. Run this on every machine, then `pavane cluster up`",
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pavane_runtime::config::{Manifest, Topology};
+
+    use super::*;
+
+    #[test]
+    fn copy_of_the_directory_of_another_host_has_the_local_nodes() {
+        let text = "group = [{ kind = 'shard', replicas = 2 }]\n\
+                    machine = [{ name = 'a', host = '127.0.0.2' }, { name = 'b', host = '127.0.0.1' }]";
+        let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let mut cluster = Cluster {
+            directory: ClusterDirectory::new(directory.path()),
+            manifest: Manifest::resolve_topology(&topology, None).unwrap(),
+        };
+        cluster.manifest.nodes[0].address = "192.0.2.1:1".to_owned();
+        std::fs::create_dir_all(cluster.directory.get_node_directory("shard-0-0")).unwrap();
+        let nodes = list_hosted_nodes(&cluster).unwrap();
+        assert!(nodes.iter().any(|node| node.name == "shard-0-1"));
+    }
+}

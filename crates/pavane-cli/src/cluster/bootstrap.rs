@@ -1,0 +1,149 @@
+//! Issues the permits of new nodes, and delivers them.
+
+use std::fs::File;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use pavane_runtime::bootstrap::{self, PendingNode};
+use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry, PermitScope};
+use pavane_runtime::control::ControlRequest;
+
+use super::builds::Build;
+use super::status::StatusClient;
+use super::survey::Survey;
+use super::{Cluster, summarize_items};
+use crate::output::{format_count, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A node counts as durable if its executable cannot be run here.
+fn list_durable_nodes<'a>(nodes: &'a [NodeEntry], build: &Build) -> Vec<&'a NodeEntry> {
+    let is_durable = |node: &&NodeEntry| {
+        (build.descriptions.get(&node.kind)).is_none_or(|kind| kind.has_durable_state)
+    };
+    nodes.iter().filter(is_durable).collect()
+}
+
+/// Verifies that the durable nodes that `manifest` adds are new, and not just missing from a stale `cluster.json`.
+///
+/// Each addition is recorded by a majority of the earlier nodes, so any such majority knows all of them.
+pub fn verify_added_nodes(
+    previous: &Cluster,
+    survey: &Survey,
+    manifest: &Manifest,
+    build: &Build,
+) -> Result<()> {
+    let nodes = &previous.manifest.nodes;
+    let Some(&added_node) = list_durable_nodes(&manifest.nodes[nodes.len()..], build).first()
+    else {
+        return Ok(());
+    };
+    let responses = StatusClient::new(previous)?.send_requests(
+        &previous.list_answering_nodes(survey),
+        &ControlRequest::Describe,
+    )?;
+    let mut current_count = responses
+        .iter()
+        .flatten()
+        .filter(|node| node.has_current_disk)
+        .count();
+    let new_names = (previous.directory).list_permits(manifest.cluster_id, PermitScope::AnyBoot)?;
+    for (node, report) in nodes.iter().zip(&survey.reports) {
+        if 2 * current_count <= nodes.len() && !report.has_answered() {
+            current_count += usize::from(
+                new_names.contains(&node.name)
+                    || (previous.directory).has_current_data(&previous.manifest, node)?,
+            );
+        }
+    }
+    ensure!(
+        2 * current_count > nodes.len(),
+        "only {current_count} of the {} answer or have their current directory here, so nothing shows that node `{}` \
+         is new and this cluster.json is not stale; start a majority of the nodes first",
+        format_count(nodes.len(), "node"),
+        added_node.name
+    );
+    Ok(())
+}
+
+/// Issues a permit for each durable node that `previous` lacks.
+pub fn issue_permits(
+    directory: &ClusterDirectory,
+    previous: Option<&Manifest>,
+    manifest: &Manifest,
+    build: &Build,
+) -> Result<()> {
+    let (old_nodes, new_nodes) =
+        (manifest.nodes).split_at(previous.map_or(0, |previous| previous.nodes.len()));
+    let new_nodes = list_durable_nodes(new_nodes, build);
+    for node in old_nodes.iter().filter(|_| !new_nodes.is_empty()) {
+        // A running node has been told.
+        if let Ok(lock) = File::open(directory.get_node_directory(&node.name))
+            && lock.try_lock().is_ok()
+        {
+            directory.record_placement(&node.name, manifest)?;
+        }
+    }
+    for node in new_nodes {
+        directory.issue_permit(manifest.cluster_id, &node.name, 0)?;
+    }
+    Ok(())
+}
+
+pub fn has_permits(cluster: &Cluster) -> bool {
+    let names = (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::AnyBoot);
+    names.is_ok_and(|names| !names.is_empty())
+}
+
+/// See [`bootstrap::deliver_permits`].
+pub fn offer_permits(cluster: &Cluster, scope: PermitScope) -> Result<Vec<PendingNode>> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let delivery = bootstrap::deliver_permits(&cluster.directory, &cluster.manifest, scope);
+    Ok(builder.enable_all().build()?.block_on(delivery)?)
+}
+
+/// Returns once each permit of the directory is used. Fails if no permit is left for a node that awaits one.
+pub fn deliver_permits(cluster: &Cluster, timeout: Duration) -> Result<()> {
+    let deadline = Instant::now() + timeout;
+    let mut cluster = cluster.clone();
+    let survey = Survey::run(&mut cluster)?;
+    let names =
+        (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::AnyBoot)?;
+    if names.is_empty() {
+        verify_no_waiting_node(&cluster, &survey)?;
+        return print_line("This directory has no unused permit");
+    }
+    loop {
+        let pending = offer_permits(&cluster, PermitScope::AnyBoot)?;
+        if pending.is_empty() {
+            return print_line(format_args!(
+                "Bootstrapped {}",
+                format_count(names.len(), "node")
+            ));
+        }
+        let describe_node = |node: PendingNode| format!("node {}: {}", node.name, node.reason);
+        ensure!(
+            Instant::now() < deadline,
+            "these nodes are not bootstrapped after {} s; start them with `pavane cluster up`, and repeat this command\n  {}",
+            timeout.as_secs(),
+            summarize_items(pending.into_iter().map(describe_node), "\n  ")
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn verify_no_waiting_node(cluster: &Cluster, survey: &Survey) -> Result<()> {
+    let nodes = cluster.list_answering_nodes(survey);
+    let responses = StatusClient::new(cluster)?.send_requests(&nodes, &ControlRequest::Describe)?;
+    let mut names = (nodes.iter().zip(responses))
+        .filter_map(|(node, response)| response.ok()?.permit_request.map(|_| node.name.clone()))
+        .peekable();
+    ensure!(
+        names.peek().is_none(),
+        "{} has no permit for these nodes: {}. A node is created once, and only from the directory in which `init` or \
+         `export` ran, not from a copy. If they have run before, their data is lost; see `pavane cluster status`",
+        cluster.directory.get_root().display(),
+        summarize_items(names, ", ")
+    );
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! `export`, which moves stored data to another host.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use pavane_runtime::config::{Manifest, Topology};
+
+use super::survey::Survey;
+use super::{Cluster, DirectoryArgument, relocation, signal, summarize_items};
+use crate::files::lock_directory;
+use crate::output::{format_count, print_line};
+
+#[derive(clap::Args, Debug)]
+pub struct ExportArguments {
+    /// The topology with the new hosts. Only its machines apply
+    #[arg(long, value_name = "FILE")]
+    topology: PathBuf,
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+}
+
+impl ExportArguments {
+    /// It can be repeated after an interruption, and with a `cluster.json` that has the new hosts already.
+    pub fn export_nodes(&self) -> Result<()> {
+        let topology = Topology::load(&self.topology)?;
+        let _lock = lock_directory(self.directory.open_cluster()?.directory.get_root())?;
+        let mut previous = self.directory.open_cluster()?;
+        let survey = Survey::run(&mut previous)?;
+        survey.verify_agreement()?;
+        let Manifest {
+            nodes, machines, ..
+        } = Manifest::resolve_topology(&topology, Some(&previous.manifest))?;
+        ensure!(
+            nodes.len() == previous.manifest.nodes.len(),
+            "the topology adds nodes; add them with `pavane cluster init` before or after the export"
+        );
+        let mut manifest = Manifest {
+            nodes,
+            machines,
+            ..previous.manifest.clone()
+        };
+        let build = previous.inspect_build();
+        relocation::record_new_hosts(&previous, &survey, &mut manifest, &build, true);
+
+        let Cluster { directory, .. } = &previous;
+        let sources = Vec::from_iter(manifest.nodes.iter().filter(|node| {
+            let generation = directory.load_last_generation(&node.name, manifest.cluster_id);
+            node.is_exported
+                && directory.get_node_directory(&node.name).exists()
+                && generation.unwrap_or(0) < node.data_move_generation
+        }));
+        ensure!(
+            !sources.is_empty() || manifest != previous.manifest,
+            "the topology gives no node of this directory another host"
+        );
+        relocation::apply_new_addresses(&previous, &survey, &manifest, &build)?;
+        let _node_locks = signal::lock_node_directories(&previous, sources.iter().copied())?;
+        directory.install_manifest(&manifest)?;
+        let (mut exported_count, mut omitted_names) = (0, Vec::new());
+        let mut omits_hosted_node = false;
+        for node in sources {
+            match directory.export_node(&manifest, node)? {
+                true => exported_count += 1,
+                false => {
+                    omits_hosted_node |= directory.has_hosted_node(&manifest, node)?;
+                    omitted_names.push(node.name.clone());
+                }
+            }
+            directory.record_placement(&node.name, &manifest)?;
+        }
+        print_line(format_args!(
+            "Exported {}. Run this on each machine that gets another host. Then copy its nodes/, cluster.json and bin/ there, \
+             run `pavane cluster up` there, and `pavane cluster bootstrap` on the old host",
+            format_count(exported_count, "node")
+        ))?;
+        // A start with the wrong `--machine` leaves directories of nodes that were never hosted here.
+        ensure!(
+            omitted_names.is_empty() || exported_count > 0 && !omits_hosted_node,
+            "the directories of these nodes are not their current ones, and were not exported: {}",
+            summarize_items(omitted_names.into_iter(), ", ")
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,228 @@
+//! The operations on the directory of a node that does not run.
+
+use std::fs;
+use std::path::Path;
+
+use pavane_core::Recovery;
+use pavane_wal::{Directory, Identity};
+
+use super::progress::list_recorded_clusters;
+use super::superblock::{Acceptance, DirectoryState, Superblock, draw_lineage_id};
+use super::verdict::{Verdict, decide_verdict};
+use super::{Durability, Grant, NodeDisk, PermitRequest, PermitScope, create_private_directory};
+use crate::NodeError;
+use crate::config::directory::has_entries;
+use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry};
+
+impl NodeDisk {
+    /// Returns the verdict and the end of the log. A corrupt log counts as empty.
+    fn inspect_log(&self) -> Result<(Verdict, u64), ConfigError> {
+        self.verify_identity()?;
+        let end_offset = Directory::find_end_offset(&self.get_path(".")).unwrap_or(0);
+        let facts = self.read_facts(end_offset, Durability::UNREPLICATED);
+        Ok((decide_verdict(&facts), end_offset))
+    }
+
+    pub(super) fn create_permit_request(&self, verdict: Verdict) -> Option<PermitRequest> {
+        let lineage_id = self.superblock.lineage_id;
+        matches!(verdict, Verdict::Uncreated | Verdict::Exported).then(|| PermitRequest {
+            directory_id: Recovery::derive_id(&(lineage_id, self.file_ids)),
+            export_id: (verdict == Verdict::Exported).then_some(lineage_id),
+        })
+    }
+
+    /// Stores the superblock of an empty directory, whose next files would pass for those of an earlier release.
+    pub(super) fn mark_if_empty(&mut self) -> Result<(), ConfigError> {
+        match self.superblock.state {
+            DirectoryState::Empty => self.save_superblock(self.superblock.clone()),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl ClusterDirectory {
+    /// Locks the directory of `node` for a start, and makes it current if `grant` or a permit here allows that.
+    pub(crate) fn lock_for_start(
+        &self,
+        manifest: &Manifest,
+        node: &NodeEntry,
+        mut grant: Option<Grant>,
+    ) -> Result<Directory, NodeError> {
+        let (cluster_id, name) = (manifest.cluster_id, &node.name);
+        self.verify_owner(name, cluster_id)?;
+        let identity = Identity {
+            cluster: cluster_id.to_string(),
+            node: name.clone(),
+        };
+        let log_directory = Directory::lock(&self.get_node_directory(name), identity)?;
+        let mut disk = NodeDisk::load(self, manifest, node)?;
+        disk.mark_if_empty()?;
+        let mut permit = self.lock_permit(cluster_id, name, PermitScope::ThisBoot)?;
+        if permit.is_none() && grant.is_none() {
+            return Ok(log_directory);
+        }
+        let (verdict, mut end_offset) = disk.inspect_log()?;
+        let request = disk.create_permit_request(verdict);
+        if let (None, Some(permit), Some(request)) = (grant, &mut permit, request) {
+            grant = permit.grant_request(request)?;
+        }
+        let Some(grant) = grant.filter(|grant| Some(grant.request) == request) else {
+            return Ok(log_directory);
+        };
+        // A replica that has waited for the permit has stored that its disk is lost.
+        if verdict == Verdict::Uncreated && std::mem::take(&mut end_offset) > 0 {
+            _ = fs::remove_dir_all(log_directory.set_aside_outdated_files()?);
+        }
+        disk.activate_directory(end_offset, grant.restore_time_ms)?;
+        permit.map(|permit| permit.remove_file()).transpose()?;
+        tracing::info!(node = %name, is_export = verdict == Verdict::Exported, "used its permit");
+        Ok(log_directory)
+    }
+
+    /// Lets the next start of `node` continue with whatever its directory holds. The caller has locked that.
+    pub fn accept_loss(
+        &self,
+        manifest: &Manifest,
+        node: &NodeEntry,
+        time_ms: u64,
+    ) -> Result<(), ConfigError> {
+        let path = self.get_node_directory(&node.name);
+        create_private_directory(&path).map_err(|error| ConfigError::from_io(&path, error))?;
+        let mut disk = NodeDisk::load(self, manifest, node)?;
+        disk.verify_identity()?;
+        let acceptance = Acceptance {
+            time_ms,
+            scope_id: disk.compute_scope_id(),
+        };
+        disk.save_superblock(Superblock {
+            acceptance: Some(acceptance),
+            ..disk.superblock.clone()
+        })
+    }
+
+    /// Returns the [`Recovery::restore_time_ms`] that is stored here for `node`, or that of a pending acceptance.
+    pub fn load_restore_time_ms(
+        &self,
+        manifest: &Manifest,
+        node: &NodeEntry,
+    ) -> Result<u64, ConfigError> {
+        let NodeDisk {
+            superblock,
+            summary,
+            ..
+        } = NodeDisk::load(self, manifest, node)?;
+        let time_ms = superblock
+            .acceptance
+            .map_or(0, |acceptance| acceptance.time_ms);
+        Ok(time_ms
+            .max(superblock.operator_time_ms)
+            .max(summary.restore_time_ms))
+    }
+
+    /// Returns whether `node` has had a current directory here, which may be lost since.
+    pub fn has_hosted_node(
+        &self,
+        manifest: &Manifest,
+        node: &NodeEntry,
+    ) -> Result<bool, ConfigError> {
+        let disk = NodeDisk::load(self, manifest, node)?;
+        Ok(disk.progress.get_record().is_some() || disk.has_legacy_marker())
+    }
+
+    /// Returns whether the directory of the stopped or paused `node` has all that it has acknowledged.
+    pub fn has_current_data(
+        &self,
+        manifest: &Manifest,
+        node: &NodeEntry,
+    ) -> Result<bool, ConfigError> {
+        Ok(NodeDisk::load(self, manifest, node)?.inspect_log()?.0 == Verdict::Current)
+    }
+
+    /// Disables the current directory of `node`, and issues a permit for one copy of it. Returns false, and changes
+    /// nothing, if it is not here. The caller has locked the directory.
+    ///
+    /// An export whose permit is unused can be repeated, for another address.
+    pub fn export_node(&self, manifest: &Manifest, node: &NodeEntry) -> Result<bool, ConfigError> {
+        let (cluster_id, name) = (manifest.cluster_id, &node.name);
+        let source = NodeEntry {
+            data_move_generation: 0,
+            is_exported: false,
+            ..node.clone()
+        };
+        let mut disk = NodeDisk::load(self, manifest, &source)?;
+        let (verdict, mut end_offset) = disk.inspect_log()?;
+        let mut superblock = disk.superblock.clone();
+        let _permit = if let DirectoryState::Exported {
+            end_offset: exported_offset,
+            ..
+        } = superblock.state
+        {
+            end_offset = exported_offset;
+            match self.lock_permit(cluster_id, name, PermitScope::AnyBoot)? {
+                Some(permit) if permit.is_unused_export(superblock.lineage_id) => permit,
+                _ => return Ok(false),
+            }
+        } else if verdict == Verdict::Current {
+            // No directory can use the permit before the source is disabled.
+            superblock.lineage_id = draw_lineage_id();
+            let permit = self.create_permit(cluster_id, name, 0, Some(superblock.lineage_id))?;
+            permit.sync_file()?;
+            permit
+        } else {
+            return Ok(false);
+        };
+        superblock.state = DirectoryState::Exported {
+            end_offset,
+            generation: node.generation,
+        };
+        disk.begin_lineage(superblock, end_offset).map(|()| true)
+    }
+
+    fn list_record_directories(&self) -> impl Iterator<Item = std::path::PathBuf> + use<> {
+        let entries = fs::read_dir(self.get_root().join("markers"));
+        entries
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(|entry| entry.path())
+    }
+
+    /// Lists the cluster of each progress record here.
+    pub fn list_recorded_clusters(&self) -> impl Iterator<Item = ClusterId> {
+        self.list_record_directories()
+            .flat_map(|path| list_recorded_clusters(&path))
+    }
+
+    /// Verifies that the node called `name` has files, which name their cluster, or that it may assign
+    /// its empty directory to `cluster_id`. It may not if only another cluster has stored data here.
+    fn verify_owner(&self, name: &str, cluster_id: ClusterId) -> Result<(), ConfigError> {
+        if has_entries(&self.get_node_directory(name))
+            || self.list_recorded_clusters().any(|id| id == cluster_id)
+        {
+            return Ok(());
+        }
+        // Other nodes of this cluster may have written records since that listing.
+        self.list_recorded_clusters().find(|id| *id != cluster_id).map_or(Ok(()), |stored_id| {
+            let message = format!(
+                "the file describes cluster {cluster_id}, but this data directory belongs to cluster {stored_id}, \
+                 so node `{name}` does not start. Put that cluster's cluster.json back, or delete nodes/ and \
+                 markers/ to discard that cluster"
+            );
+            Err(ConfigError::from_message(&self.get_manifest_path(), message))
+        })
+    }
+
+    /// Deletes the progress records of other clusters than `cluster_id`.
+    pub(in crate::config) fn remove_foreign_records(
+        &self,
+        cluster_id: ClusterId,
+    ) -> Result<(), ConfigError> {
+        let is_foreign = |path: &Path| list_recorded_clusters(path).any(|id| id != cluster_id);
+        (self
+            .list_record_directories()
+            .filter(|path| is_foreign(path)))
+        .try_for_each(|path| {
+            fs::remove_dir_all(&path).map_err(|error| ConfigError::from_io(&path, error))
+        })
+    }
+}

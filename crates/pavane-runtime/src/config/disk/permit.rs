@@ -1,0 +1,239 @@
+//! The file `permits/NAME`, which allows one directory to become that of a node, once.
+//!
+//! The command that creates or exports a node issues it. It is void in a copy, and is bound durably to
+//! the first directory that requests it, before that directory learns of it (journal/bootstrap-permits.md).
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use pavane_core::Recovery;
+use serde::{Deserialize, Serialize};
+
+use super::file_id::{read_boot_id, read_file_id};
+use crate::config::checksummed_file::{decode_checksummed, encode_checksummed};
+use crate::config::{ClusterDirectory, ClusterId, ConfigError};
+
+const PERMIT_VERSION: u32 = 1;
+
+/// Describes a directory that a permit would make current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PermitRequest {
+    /// It differs in each other directory, and in a copy of this one.
+    pub(super) directory_id: u64,
+    /// The lineage of the export that the directory holds. Without one it is empty.
+    pub(super) export_id: Option<u64>,
+}
+
+/// The answer to a [`PermitRequest`]. It has no effect on any other directory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    pub(crate) request: PermitRequest,
+    pub(super) restore_time_ms: u64,
+}
+
+/// The permits that a caller uses.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PermitScope {
+    /// Those that were issued since the machine's boot. A disk image preserves the identity of a file, so
+    /// each machine that starts from one would otherwise create the cluster again.
+    ThisBoot,
+    /// All, which needs an explicit command.
+    AnyBoot,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PermitContents {
+    cluster_id: ClusterId,
+    /// The [id](read_file_id) of this file.
+    file_id: u64,
+    mount_id: u64,
+    restore_time_ms: u64,
+    export_id: Option<u64>,
+    directory_id: Option<u64>,
+}
+
+/// Identifies the boot and the device of the file at `path`.
+fn read_mount_id(path: &Path) -> u64 {
+    let device = fs::metadata(path).ok().map(|metadata| metadata.dev());
+    Recovery::derive_id(&(read_boot_id(), device))
+}
+
+/// A valid permit, which is locked.
+pub(crate) struct Permit {
+    path: PathBuf,
+    file: File,
+    contents: PermitContents,
+}
+
+impl Permit {
+    /// It overwrites the file in place, which keeps its id. A torn write makes the permit void.
+    fn write_contents(&self) -> io::Result<()> {
+        let bytes = encode_checksummed(PERMIT_VERSION, &self.contents);
+        self.file.write_all_at(&bytes, 0)?;
+        self.file.set_len(bytes.len() as u64)
+    }
+
+    pub(super) fn sync_file(&self) -> Result<(), ConfigError> {
+        (self.path.ancestors().take(3))
+            .try_for_each(|path| File::open(path)?.sync_all())
+            .map_err(|error| ConfigError::from_io(&self.path, error))
+    }
+
+    pub fn is_for_export(&self) -> bool {
+        self.contents.export_id.is_some()
+    }
+
+    /// Returns whether the permit is for the export `export_id`, and no directory has received it.
+    pub(super) fn is_unused_export(&self, export_id: u64) -> bool {
+        (self.contents.export_id, self.contents.directory_id) == (Some(export_id), None)
+    }
+
+    /// Durably binds the permit to the directory of `request`. Returns `None` if it is for another one.
+    pub fn grant_request(&mut self, request: PermitRequest) -> Result<Option<Grant>, ConfigError> {
+        if self.contents.export_id != request.export_id
+            || *self
+                .contents
+                .directory_id
+                .get_or_insert(request.directory_id)
+                != request.directory_id
+        {
+            return Ok(None);
+        }
+        (self.write_contents().and_then(|()| self.file.sync_all()))
+            .map_err(|error| ConfigError::from_io(&self.path, error))?;
+        Ok(Some(Grant {
+            request,
+            restore_time_ms: self.contents.restore_time_ms,
+        }))
+    }
+
+    /// It needs no sync if the permit is bound, and is otherwise only a precaution.
+    pub fn remove_file(self) -> Result<(), ConfigError> {
+        fs::remove_file(&self.path).map_err(|error| ConfigError::from_io(&self.path, error))
+    }
+}
+
+impl ClusterDirectory {
+    fn get_permit_directory(&self) -> PathBuf {
+        self.get_root().join("permits")
+    }
+
+    /// Lets the node called `name` start once with an empty directory. Call it only for a node that has never
+    /// existed in the cluster `cluster_id`. `restore_time_ms` becomes [`Recovery::operator_time_ms`].
+    pub fn issue_permit(
+        &self,
+        cluster_id: ClusterId,
+        name: &str,
+        restore_time_ms: u64,
+    ) -> Result<(), ConfigError> {
+        self.create_permit(cluster_id, name, restore_time_ms, None)
+            .map(drop)
+    }
+
+    pub(super) fn create_permit(
+        &self,
+        cluster_id: ClusterId,
+        name: &str,
+        restore_time_ms: u64,
+        export_id: Option<u64>,
+    ) -> Result<Permit, ConfigError> {
+        let path = self.get_permit_directory().join(name);
+        let create_file = || {
+            (DirBuilder::new().recursive(true).mode(0o700)).create(self.get_permit_directory())?;
+            _ = fs::remove_file(&path);
+            let permit = Permit {
+                file: (File::options().write(true).create_new(true).mode(0o600)).open(&path)?,
+                contents: PermitContents {
+                    cluster_id,
+                    file_id: read_file_id(&path, true),
+                    mount_id: read_mount_id(&path),
+                    restore_time_ms,
+                    export_id,
+                    directory_id: None,
+                },
+                path: path.clone(),
+            };
+            permit.write_contents().map(|()| permit)
+        };
+        create_file().map_err(|error| ConfigError::from_io(&path, error))
+    }
+
+    /// Returns the permit of the node called `name`, unless it is missing or void.
+    pub(crate) fn lock_permit(
+        &self,
+        cluster_id: ClusterId,
+        name: &str,
+        scope: PermitScope,
+    ) -> Result<Option<Permit>, ConfigError> {
+        let path = self.get_permit_directory().join(name);
+        let mut bytes = Vec::new();
+        let mut read_file = || {
+            let mut file = File::options().read(true).write(true).open(&path)?;
+            file.lock()?;
+            file.read_to_end(&mut bytes).map(|_| file)
+        };
+        let file = match read_file() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.map_err(|error| ConfigError::from_io(&path, error))?,
+        };
+        let contents = decode_checksummed::<PermitContents>(&bytes, PERMIT_VERSION)
+            .map_err(|message| ConfigError::from_message(&path, message))?
+            .filter(|contents| {
+                (contents.cluster_id, contents.file_id) == (cluster_id, read_file_id(&path, true))
+                    && (scope == PermitScope::AnyBoot || contents.mount_id == read_mount_id(&path))
+            });
+        Ok(contents.map(|contents| Permit {
+            path,
+            file,
+            contents,
+        }))
+    }
+
+    /// Lists the nodes for which this directory has a valid permit, by name.
+    pub fn list_permits(
+        &self,
+        cluster_id: ClusterId,
+        scope: PermitScope,
+    ) -> Result<Vec<String>, ConfigError> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(self.get_permit_directory())
+            .into_iter()
+            .flatten()
+            .flatten()
+        {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            names.extend(self.lock_permit(cluster_id, &name, scope)?.map(|_| name));
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    /// Returns the lock that one of the nodes here holds while it delivers the permits, unless there are none.
+    pub(crate) fn open_delivery_lock(&self) -> Option<File> {
+        let path = self.get_permit_directory();
+        crate::config::directory::has_entries(&path).then(|| File::open(path).ok())?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn permit_of_another_boot_needs_the_explicit_command() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary.path());
+        let mut permit = directory.create_permit(ClusterId(1), "a", 0, None).unwrap();
+        let count_permits = |cluster_id| {
+            [PermitScope::ThisBoot, PermitScope::AnyBoot]
+                .map(|scope| directory.list_permits(cluster_id, scope).unwrap().len())
+        };
+        assert_eq!(count_permits(ClusterId(1)), [1, 1]);
+        assert_eq!(count_permits(ClusterId(2)), [0, 0]);
+        permit.contents.mount_id ^= 1;
+        permit.write_contents().unwrap();
+        assert_eq!(count_permits(ClusterId(1)), [0, 1]);
+    }
+}

@@ -1,0 +1,350 @@
+//! `markers/NAME.progress/`, which records outside a node's directory which lineage is the current one, and
+//! the offset up to which it was synced (journal/lost-history.md).
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::create_private_directory;
+use super::file_id::{read_boot_id, read_file_id};
+use super::verdict::RecordFacts;
+use crate::config::{ClusterId, ConfigError};
+
+/// Versions 1 and 2 end before `summary`. Version 1 has [file ids](read_file_id) without inode generations.
+const RECORD_VERSION: u32 = 3;
+/// The least time between two renames of a record. Each costs a block of the file system's journal.
+const RENAME_INTERVAL: Duration = Duration::from_secs(1);
+const LINK_EXTENSION: &str = "link";
+
+/// What a machine remembers of a node's starts, also after the loss of its directory.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct StartSummary {
+    /// See [`Recovery::restore_time_ms`].
+    pub restore_time_ms: u64,
+    pub max_start_time_ms: u64,
+    /// Whether the replica has not voted since a start on a lost disk.
+    pub is_incomplete: bool,
+}
+
+/// It has a constant size below one sector, and is overwritten in place.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct ProgressRecord {
+    version: u32,
+    cluster_id: u128,
+    pub generation: u64,
+    /// The two ids differ only while the superblock is being replaced.
+    pub lineage_ids: [u64; 2],
+    /// The [file ids](read_file_id) of the superblock and of this record.
+    pub superblock_file_id: u64,
+    pub record_file_id: u64,
+    /// Updates are not synced, so `end_offset` is exact only in this boot of the machine, or if `is_final`.
+    pub boot_id: u64,
+    is_final: bool,
+    pub end_offset: u64,
+    pub summary: StartSummary,
+}
+
+impl ProgressRecord {
+    pub fn new(
+        cluster_id: ClusterId,
+        generation: u64,
+        end_offset: u64,
+        summary: StartSummary,
+    ) -> Self {
+        Self {
+            version: RECORD_VERSION,
+            cluster_id: cluster_id.0,
+            generation,
+            lineage_ids: [0; 2],
+            superblock_file_id: 0,
+            record_file_id: 0,
+            boot_id: read_boot_id().unwrap_or(0),
+            is_final: false,
+            end_offset,
+            summary,
+        }
+    }
+
+    fn load(path: &Path) -> Option<Self> {
+        let mut bytes = fs::read(path).ok()?;
+        let version = u32::from_le_bytes(*bytes.first_chunk()?);
+        if version < RECORD_VERSION {
+            bytes.extend(pavane_core::encode(&StartSummary::default()));
+        }
+        (borsh::from_slice(&bytes).ok()).filter(|_| (1..=RECORD_VERSION).contains(&version))
+    }
+}
+
+/// Lists the cluster of each record in `record_directory`.
+pub(super) fn list_recorded_clusters(
+    record_directory: &Path,
+) -> impl Iterator<Item = ClusterId> + use<> {
+    let entries = fs::read_dir(record_directory).into_iter().flatten();
+    entries.filter_map(|entry| {
+        Some(ClusterId(
+            ProgressRecord::load(&entry.ok()?.path())?.cluster_id,
+        ))
+    })
+}
+
+/// Identifies the record at `path` and the symbolic link to it. `cp` overwrites a regular file in
+/// place, which keeps its id, but it replaces a link.
+fn read_record_id(path: &Path, version: u32) -> u64 {
+    let read_id = |path: &Path| read_file_id(path, version > 1);
+    read_id(path) ^ read_id(&path.with_extension(LINK_EXTENSION))
+}
+
+/// The file name `START` or `START.RENAME` of a record. Each start and each rename uses a higher one. An
+/// earlier copy of `markers/` therefore cannot overwrite the latest record in place, and keep its id.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct RecordName {
+    start_number: u64,
+    rename_count: u64,
+}
+
+impl RecordName {
+    fn parse(text: &str) -> Option<Self> {
+        let (start_number, rename_count) = text.split_once('.').unwrap_or((text, "0"));
+        Some(Self {
+            start_number: start_number.parse().ok()?,
+            rename_count: rename_count.parse().ok()?,
+        })
+    }
+
+    fn get_path(self, directory: &Path) -> PathBuf {
+        directory.join(match self.rename_count {
+            0 => self.start_number.to_string(),
+            count => format!("{}.{count}", self.start_number),
+        })
+    }
+}
+
+fn read_modification_time(path: &Path) -> Option<SystemTime> {
+    fs::metadata(path).and_then(|file| file.modified()).ok()
+}
+
+/// The progress records of one node.
+pub(super) struct Progress {
+    record_directory: PathBuf,
+    /// The records in `record_directory`, ascending.
+    record_names: Vec<RecordName>,
+    /// The time of the last rename, and whether the offset has changed since.
+    rename_time: Option<Instant>,
+    needs_rename: bool,
+    record: Option<(PathBuf, ProgressRecord)>,
+    /// The file of `record`, from [`Self::begin_recording`] on.
+    file: Option<File>,
+}
+
+impl Progress {
+    pub fn load(record_directory: PathBuf, cluster_id: ClusterId) -> Result<Self, ConfigError> {
+        let entries = match fs::read_dir(&record_directory) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                return Err(ConfigError::from_io(&record_directory, error));
+            }
+            result => result.into_iter().flatten(),
+        };
+        let mut record_names: Vec<_> = entries
+            .filter_map(|entry| RecordName::parse(entry.ok()?.file_name().to_str()?))
+            .collect();
+        record_names.sort_unstable();
+        // A crash during a start can leave an incomplete file after the previous one.
+        let records = record_names.iter().rev().filter_map(|name| {
+            let path = name.get_path(&record_directory);
+            let record = ProgressRecord::load(&path)?;
+            (record.cluster_id == cluster_id.0).then_some((path, record))
+        });
+        // After a return to release 0.4.0, which sees no renamed record, the latest one has a lower name.
+        let record = records.reduce(|latest, (path, record)| {
+            let is_later = record.version == 1
+                && latest.1.version > 1
+                && record.record_file_id == read_record_id(&path, 1)
+                && read_modification_time(&path) > read_modification_time(&latest.0);
+            if is_later { (path, record) } else { latest }
+        });
+        Ok(Self {
+            record_directory,
+            record_names,
+            rename_time: None,
+            needs_rename: false,
+            record,
+            file: None,
+        })
+    }
+
+    pub fn get_record(&self) -> Option<&ProgressRecord> {
+        self.record.as_ref().map(|(_, record)| record)
+    }
+
+    pub fn read_record_time(&self) -> Option<SystemTime> {
+        read_modification_time(&self.record.as_ref()?.0)
+    }
+
+    /// Compares the record with a superblock. `file_ids` are its ids without and with the inode's generation.
+    pub fn read_facts(&self, lineage_id: u64, file_ids: [u64; 2]) -> Option<RecordFacts> {
+        let (path, record) = self.record.as_ref()?;
+        Some(RecordFacts {
+            has_same_lineage: record.lineage_ids.contains(&lineage_id),
+            is_original: record.record_file_id == read_record_id(path, record.version),
+            is_directory_original: record.superblock_file_id
+                == file_ids[usize::from(record.version > 1)],
+            // The node syncs equal ids before it appends anything.
+            is_exact: record.is_final
+                || record.lineage_ids[0] != record.lineage_ids[1]
+                || Some(record.boot_id) == read_boot_id(),
+            end_offset: record.end_offset,
+            generation: record.generation,
+        })
+    }
+
+    pub fn is_recording(&self) -> bool {
+        self.file.is_some()
+    }
+
+    /// Durably replaces all earlier records.
+    pub fn begin_recording(&mut self, record: ProgressRecord) -> Result<(), ConfigError> {
+        self.create_record(record)
+            .map_err(|error| ConfigError::from_io(&self.record_directory, error))
+    }
+
+    fn create_record(&mut self, mut record: ProgressRecord) -> io::Result<()> {
+        create_private_directory(&self.record_directory)?;
+        let start_number =
+            (self.record_names.last()).map_or(1, |last| last.start_number.saturating_add(1));
+        let name = RecordName {
+            start_number,
+            rename_count: 0,
+        };
+        let path = name.get_path(&self.record_directory);
+        let file = (File::options().write(true).create_new(true).mode(0o600)).open(&path)?;
+        // Only its id is used. Without symbolic links, the file's id alone identifies the record.
+        _ = symlink(
+            start_number.to_string(),
+            path.with_extension(LINK_EXTENSION),
+        );
+        // A record that outlasts its link in a power loss would count as a copy.
+        File::open(&self.record_directory)?.sync_all()?;
+        record.record_file_id = read_record_id(&path, RECORD_VERSION);
+        file.write_all_at(&pavane_core::encode(&record), 0)?;
+        file.sync_all()?;
+        for old_name in std::mem::replace(&mut self.record_names, vec![name]) {
+            let old_path = old_name.get_path(&self.record_directory);
+            _ = fs::remove_file(old_path.with_extension(LINK_EXTENSION));
+            fs::remove_file(old_path)?;
+        }
+        (self.record, self.file) = (Some((path, record)), Some(file));
+        Ok(())
+    }
+
+    /// Records that the log is synced up to `end_offset`. It has no effect before [`Self::begin_recording`].
+    pub fn record_offset(&mut self, end_offset: u64) -> Result<(), ConfigError> {
+        self.needs_rename = true;
+        // With an offset of 0 after a power loss, the record would cover an emptied log.
+        let is_first = self
+            .get_record()
+            .is_some_and(|record| record.end_offset == 0);
+        self.update_record(is_first, |record| record.end_offset = end_offset)
+    }
+
+    /// Renames the record if its offset has changed, at most once in [`RENAME_INTERVAL`].
+    pub fn poll_rename(&mut self) {
+        if self.needs_rename
+            && self
+                .rename_time
+                .is_none_or(|time| time.elapsed() >= RENAME_INTERVAL)
+        {
+            self.rename_record();
+        }
+    }
+
+    /// It needs no sync, since the record is valid under either name. It fails if `markers/` was deleted,
+    /// which the next start finds.
+    fn rename_record(&mut self) {
+        (self.needs_rename, self.rename_time) = (false, Some(Instant::now()));
+        let (Some(_), Some((path, _)), [name]) =
+            (&self.file, &mut self.record, &mut self.record_names[..])
+        else {
+            return;
+        };
+        name.rename_count += 1;
+        let new_path = name.get_path(&self.record_directory);
+        if fs::rename(&path, &new_path).is_ok() {
+            *path = new_path;
+        }
+    }
+
+    /// Records that no output will depend on a later offset. If this write is lost, a copy of the
+    /// directory counts as outdated after the next boot.
+    pub fn record_stop(&mut self) {
+        _ = self.update_record(false, |record| record.is_final = true);
+        self.rename_record();
+        self.file = None;
+    }
+
+    pub fn update_record(
+        &mut self,
+        needs_sync: bool,
+        change: impl FnOnce(&mut ProgressRecord),
+    ) -> Result<(), ConfigError> {
+        let (Some(file), Some((path, record))) = (&self.file, &mut self.record) else {
+            return Ok(());
+        };
+        change(record);
+        file.write_all_at(&pavane_core::encode(record), 0)
+            .and_then(|()| if needs_sync { file.sync_data() } else { Ok(()) })
+            .map_err(|error| ConfigError::from_io(path, error))
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.record_stop();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_record_of_release_0_4_0_outranks_a_renamed_one() {
+        for (time, expected_offset) in [
+            (SystemTime::now() + 3600 * RENAME_INTERVAL, 100),
+            (SystemTime::UNIX_EPOCH, 200),
+        ] {
+            let temporary = tempfile::tempdir().unwrap();
+            let load_progress =
+                || Progress::load(temporary.path().to_owned(), ClusterId(1)).unwrap();
+            let create_record = |end_offset| {
+                ProgressRecord::new(ClusterId(1), 0, end_offset, StartSummary::default())
+            };
+            for _ in 0..2 {
+                load_progress().begin_recording(create_record(200)).unwrap();
+            }
+
+            // That release sees no renamed record, and renames none.
+            let mut progress = load_progress();
+            progress.record_names.clear();
+            progress.begin_recording(create_record(100)).unwrap();
+            let record_id = read_record_id(&progress.record.as_ref().unwrap().0, 1);
+            let change_record = |record: &mut ProgressRecord| {
+                (record.version, record.record_file_id) = (1, record_id)
+            };
+            progress.update_record(false, change_record).unwrap();
+            let file = progress.file.take().unwrap();
+            let summary_bytes = pavane_core::encode(&StartSummary::default()).len() as u64;
+            file.set_len(file.metadata().unwrap().len() - summary_bytes)
+                .unwrap();
+            file.set_modified(time).unwrap();
+
+            assert_eq!(
+                load_progress().get_record().unwrap().end_offset,
+                expected_offset
+            );
+        }
+    }
+}

@@ -38,6 +38,11 @@ pub fn verify_added_nodes(
     else {
         return Ok(());
     };
+    ensure!(
+        survey.accepts_nodes(&manifest.nodes[nodes.len()..]),
+        "the running build cannot record that the durable node `{}` is added; first deploy the new build, and then add the nodes",
+        added_node.name
+    );
     let responses = StatusClient::new(previous)?.send_requests(
         &previous.list_answering_nodes(survey),
         &ControlRequest::Describe,

@@ -150,8 +150,9 @@ impl InstallArguments {
                     ..previous.clone()
                 }
         });
-        directory.install_manifest(&manifest)?;
+        // After an interruption, a repetition would not take the nodes of the manifest for new ones.
         bootstrap::issue_permits(&directory, previous_manifest, &manifest, &build)?;
+        directory.install_manifest(&manifest)?;
         let cluster = Cluster {
             directory,
             manifest,

@@ -425,13 +425,20 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             cluster.inspect_build().mark_if_served(&cluster)
         }
         ClusterCommand::Init { directory, install } => {
+            let cluster = install.install_cluster(directory.resolve_directory()?)?;
             let Cluster {
                 directory,
                 manifest,
-            } = install.install_cluster(directory.resolve_directory()?)?;
+            } = &cluster;
             let nodes = format_count(manifest.nodes.len(), "node");
+            let hint = match bootstrap::has_permits(&cluster)
+                && !manifest.nodes.iter().all(NodeEntry::is_local)
+            {
+                true => ". Once they run on their machines, run `pavane cluster bootstrap` here",
+                false => "",
+            };
             print_line(format_args!(
-                "Prepared {nodes} in {}",
+                "Prepared {nodes} in {}{hint}",
                 directory.get_root().display()
             ))
         }

@@ -162,14 +162,7 @@ pub fn apply_new_addresses(
             verify_new_addresses(&previous.manifest, &reports, manifest, build, survey)?;
             super::certificates::cover_new_hosts(previous, manifest, build)?;
             // A build that cannot run beside the added nodes learns of them when it is replaced.
-            let accepts_nodes = |running: &BuildDescription| {
-                (added_nodes.iter()).all(|node| running.scalable_kinds.contains(&node.kind))
-            };
-            if survey
-                .builds
-                .iter()
-                .all(|(running, _)| accepts_nodes(running))
-            {
+            if survey.accepts_nodes(added_nodes) {
                 locks.renew_locks()?;
                 return publish_placement(previous, survey, manifest.get_placement());
             }

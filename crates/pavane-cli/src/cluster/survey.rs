@@ -250,6 +250,15 @@ impl Survey {
         Ok(reasons)
     }
 
+    /// Returns whether each running build can work beside `added_nodes`.
+    pub fn accepts_nodes(&self, added_nodes: &[NodeEntry]) -> bool {
+        (self.builds.iter()).all(|(build, _)| {
+            added_nodes
+                .iter()
+                .all(|node| build.scalable_kinds.contains(&node.kind))
+        })
+    }
+
     /// Returns whether a node has a process, which may be paused.
     pub fn has_process(&self, cluster: &Cluster) -> bool {
         let mut nodes = cluster.manifest.nodes.iter().zip(&self.reports);

@@ -143,7 +143,10 @@ impl NodeDisk {
         self.legacy_trust = Some(LegacyTrust {
             of_empty_log: is_restored && restore.is_unwritten
                 || !has_restored_data && self.has_served_without_writing(manifest),
-            of_other_log: is_restored || !has_lineage && self.precedes_records(restore.time_ms),
+            of_other_log: is_restored
+                || !has_lineage
+                    && !self.summary.is_incomplete
+                    && self.precedes_records(restore.time_ms),
             of_moved_log: self.is_moved_without_export(),
         });
     }

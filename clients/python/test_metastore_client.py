@@ -230,8 +230,11 @@ class ClientTest(unittest.TestCase):
         nodes, snapshot = self.data_directory / "nodes", self.data_directory / "snapshot"
         self.client.commit_writes({"rollback": "old"})
         self.run_cluster_command("down")
-        # A node would recognize the copy by these files and by its marker.
-        shutil.copytree(nodes, snapshot, ignore=shutil.ignore_patterns("start", "lineage.json"))
+        shutil.copytree(nodes, snapshot)
+        record_pattern = "markers/*.progress/*[0-9]"
+        records = {
+            path.parent: path.read_bytes() for path in self.data_directory.glob(record_pattern)
+        }
         self.run_cluster_command("up")
         self.client.commit_writes({"rollback": "new"})
         page = {"from": 1, "limit": 1}
@@ -240,7 +243,10 @@ class ClientTest(unittest.TestCase):
         bounds_reader.call_procedure("read_log", {"from": 1, "limit": 0})
         self.run_cluster_command("down")
         shutil.rmtree(nodes)
-        shutil.rmtree(self.data_directory / "markers")
+        for path in self.data_directory.glob(record_pattern):
+            # As in a snapshot, the record stays an original: bytes 52 to 60 are its id.
+            old_record = records[path.parent]
+            path.write_bytes(old_record[:52] + path.read_bytes()[52:60] + old_record[60:])
         snapshot.rename(nodes)
         self.run_cluster_command("up")
         self.assertRaises(HistoryLostError, self.client.read_keys, ["rollback"])

@@ -69,7 +69,7 @@ impl ExportArguments {
             directory.record_placement(&node.name, &manifest)?;
         }
         print_line(format_args!(
-            "Exported {}. Run this on each machine that gets another host. Then copy its nodes/, cluster.json and bin/ there, \
+            "Exported {}. Run this on each machine that gets another host. Then prepare the new host, copy nodes/ there, \
              run `pavane cluster up` there, and `pavane cluster bootstrap` on the old host",
             format_count(exported_count, "node")
         ))?;

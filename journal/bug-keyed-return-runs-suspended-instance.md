@@ -11,8 +11,8 @@ With the call in a `within`, the caller panicked again. The healthy keyed instan
 so it takes the result in a step of its own, after the test of its scopes. A timeout, `abandon` or `discard` drops the result.
 A fix is often deployed before `retry`, and no part id covers the definition of a result type. The result therefore has the hash of its type, and another build refuses it.
 
-**Siblings.** No other task continues a frame of another instance. A durable caller whose first panic directly follows the return still suspends the keyed instance,
-in whose step it runs.
+**Siblings.** No other task continues a frame of another instance. A durable caller whose first panic directly follows the return suspended the keyed instance,
+in whose step it runs. That part of the step, with what it calls and spawns, now counts as the caller's.
 
 **Tests.** `a_keyed_instance_does_not_return_into_a_suspended_caller` in `crates/pavane/tests/language/suspensions.rs` failed before.
 `pending_returns.rs` beside it covers each resolution, restarts, a failed scope and a changed type.

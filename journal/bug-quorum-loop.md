@@ -19,7 +19,8 @@ volatile loop does not.
 
 ## The collector
 
-One dead node also stops the collector, since a sweep needs a report of every role. `the_collector_continues_without_one_node` is expected to fail.
+One dead node also stopped the collector, since a sweep needed a report of every role. It now [excludes that node](collector-exclusion.md).
+The frames from before the exclusion still wait, so `the_collector_continues_without_one_node` is expected to fail.
 
 Ending a round without the reports that are missing after `abandon_timeout` was tried. That test then passed, and
 `a_frame_is_kept_while_a_node_that_it_never_addressed_is_silent` failed: a frame was reclaimed, and the message of the returning node was lost.

@@ -17,11 +17,12 @@ and those of the same name in any instance of a timer or condition. After `aband
 | Put the procedure into the counter | It changes the address of every durable instance, and misses those of 0.4.0 |
 | Abandon the repeats too | In a loop over items, it drops the valid ones |
 
-**Siblings.** A timer whose message panics at another role is fixed too. **Open:** if a callee of the timer binds that name, its role cannot tell the instance from that of a request,
-which must keep running. That needs the trigger in each message, or a suspension that reaches other nodes.
+**Siblings.** A timer whose message panics at another role is fixed too. If a callee of the timer binds that name, its role must tell the instance from that of a request
+or of another timer, which keep running. So 16 bits of a durable instance's counter hold a hash of its timer or condition, which changes no format. One bit would have held every timer's calls.
+**Open:** a name that the member of a group binds gets a new counter, so the loop of a request repeats its panic.
 
 **Tests.** Seven tests of `crates/pavane/tests/language/suspensions.rs` failed before the fix.
-`a_timer_does_not_repeat_the_panic_of_a_name_that_its_callee_binds` is expected to fail.
+`a_retry_loop_does_not_repeat_the_panic_of_a_name_that_a_group_binds` is expected to fail.
 
 **Cost.** `suspended.json` has version 2, and version 1 still opens. Each durable step visits up to 256 callers, and its lineage.
 A loop on another role keeps running, and each of its attempts leaves a stored frame until `retry`.

@@ -60,7 +60,7 @@ pub struct FrameId {
     pub origin: Member,
     /// The boot nonce of `origin`, or its term if it is replicated.
     pub nonce: u64,
-    /// The number of earlier instances of the procedure under `nonce`, below one flag bit.
+    /// Numbers the instances of the procedure under `nonce`, below one flag bit and a trigger tag.
     pub counter: u64,
     /// A hash of the procedure, calls, loop indices and name, above two flag bits.
     pub path: u64,
@@ -72,6 +72,9 @@ impl FrameId {
     const FLAG_MASK: u64 = 3;
     /// Set in the `counter` of each durable instance that version 0.5.0 or a later one starts.
     const VERSIONED_CALLS_BIT: u64 = 1 << 63;
+    /// In the `counter` of a durable instance that a timer or condition has started, a nonzero hash of its procedure.
+    const TRIGGER_TAG_MASK: u64 = !Self::VERSIONED_CALLS_BIT & !Self::NUMBER_MASK;
+    const NUMBER_MASK: u64 = (1 << 47) - 1;
 
     pub(crate) fn create_root(
         origin: Member,
@@ -87,6 +90,26 @@ impl FrameId {
             counter: counter | (Self::VERSIONED_CALLS_BIT * u64::from(is_durable)),
             path,
         }
+    }
+
+    /// Returns the number of the instance under its origin and nonce.
+    pub(crate) fn get_number(self) -> u64 {
+        self.counter & Self::NUMBER_MASK
+    }
+
+    /// Returns the tag of the timer or condition that has started this durable instance, or 0.
+    pub(crate) fn get_trigger_tag(self) -> u64 {
+        self.counter & Self::TRIGGER_TAG_MASK
+    }
+
+    /// Returns the tag for this root address, which a timer or condition has started.
+    pub(crate) fn compute_trigger_tag(self) -> u64 {
+        (self.path & Self::TRIGGER_TAG_MASK).max(Self::NUMBER_MASK + 1)
+    }
+
+    pub(crate) fn add_trigger_tag(mut self, tag: u64) -> Self {
+        self.counter |= tag;
+        self
     }
 
     /// Returns the site of a call with several names, for [`Self::derive_child`]. `versioned_site`
@@ -166,10 +189,10 @@ impl fmt::Debug for FrameId {
         let Self {
             origin,
             nonce,
-            counter,
             path,
+            ..
         } = self;
-        let counter = counter & !Self::VERSIONED_CALLS_BIT;
+        let counter = self.get_number();
         write!(formatter, "{origin:?}.{nonce}.{counter}.{:04x}", path >> 48)
     }
 }

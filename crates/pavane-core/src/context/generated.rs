@@ -44,6 +44,7 @@ impl Context<'_> {
         let parent = if self.frame.is_shared() {
             self.services
                 .allocate_root(self.part, self.frame.is_durable())
+                .add_trigger_tag(self.frame.get_trigger_tag())
         } else {
             self.frame
         };

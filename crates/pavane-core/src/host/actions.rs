@@ -95,6 +95,8 @@ pub struct FrameStatus<'a> {
     pub wait: Wait,
     /// Whether the frame is durable, and is collected once no message can reach it.
     pub is_passive: bool,
+    /// Whether flow control postpones its next step.
+    pub is_paused: bool,
     /// The state; `None` if only messages that overtook its start are here.
     pub frame: Option<&'a dyn Frame>,
 }
@@ -135,6 +137,7 @@ impl Host {
             part: entry.part,
             wait: entry.wait,
             is_passive: entry.is_passive(),
+            is_paused: self.is_paused(slot),
             frame: entry.frame.as_deref(),
         }
     }

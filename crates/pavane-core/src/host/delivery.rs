@@ -90,6 +90,7 @@ impl Host {
     }
 
     pub fn handle_acknowledgement(&mut self, message: &Message, number: &crate::SequenceNumber) {
+        self.note_contact(message.header.sender);
         self.has_stepped = true;
         let (channels, limit) = (
             &mut self.services.channels,
@@ -101,6 +102,7 @@ impl Host {
     }
 
     pub fn handle_deferral(&mut self, message: &Message, number: &crate::SequenceNumber) {
+        self.note_contact(message.header.sender);
         self.services
             .channels
             .handle_deferral(&message.header, number);

@@ -64,6 +64,8 @@ pub(crate) struct Services {
     /// The number of instances of each procedure under `nonce`, sorted. Separate counters keep the
     /// state independent of the order in which different procedures started.
     pub(super) counters: Vec<(PartId, u64)>,
+    /// The least number of a new durable instance. The collector raises it to tell later instances from earlier ones.
+    pub(super) minimum_number: u64,
     /// By some bits of a part's id, its likely index in `counters`.
     counter_hints: [u8; 64],
     pub(super) channels: Channels,
@@ -87,6 +89,7 @@ impl Services {
             step_lineage: None,
             role,
             counters: Vec::new(),
+            minimum_number: 0,
             counter_hints: [0; 64],
             channels: Channels::default(),
             awaited_groups: AwaitedGroups::default(),
@@ -128,9 +131,15 @@ impl Services {
             index = self.find_or_add_counter(part.id);
             self.counter_hints[hint] = index as u8;
         }
-        let counter = self.counters[index].1;
-        self.counters[index].1 += 1;
+        let counter = (self.counters[index].1).max(self.minimum_number * u64::from(is_durable));
+        self.counters[index].1 = counter + 1;
         FrameId::create_root(self.member, self.nonce, counter, part.id, is_durable)
+    }
+
+    /// Returns a number above that of each instance under `nonce`, and at least `minimum_number`.
+    pub(super) fn get_next_number(&self) -> u64 {
+        let counters = self.counters.iter().map(|entry| entry.1);
+        counters.fold(self.minimum_number, u64::max)
     }
 
     #[cold]

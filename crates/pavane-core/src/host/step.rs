@@ -2,6 +2,7 @@
 
 use super::entry::{Child, Entry, Handle, Timeout};
 use super::services::StepLineage;
+use super::suspension::Attribution;
 use super::waiters::Registration;
 use super::{Effect, Host, Surroundings};
 use crate::{
@@ -23,10 +24,10 @@ pub(super) enum Task {
         parent: Handle,
         child: Handle,
     },
-    /// The first step of an instance that was spawned while a panic would suspend no frame.
-    StartUnattributed(Handle),
-    /// Follows the calls and returns of a task for which the attribution of the step was removed.
-    RestoreAttribution,
+    /// The first step of a spawned instance, with the attribution of the code that has spawned it.
+    StartSpawned(Handle, Option<Box<Attribution>>),
+    /// Follows the calls and returns of a task for which the attribution of the step was replaced.
+    RestoreAttribution(Box<Attribution>),
     /// `result` is `None` if the child was abandoned.
     Return {
         parent: Handle,
@@ -127,32 +128,42 @@ impl Host {
     fn run_tasks(&mut self, surroundings: &mut Surroundings) {
         // A restart forgets the volatile frames that are older than this step, so a panic in one of
         // them, or in what they call or spawn, would not repeat. No durable frame is blamed for it.
-        let (mut started_handles, mut attribution) = (Vec::new(), None);
-        while let Some(task) = self.tasks.pop_front() {
-            let removes_attribution = match task {
-                Task::RestoreAttribution => {
-                    self.restore_attribution(attribution.take().expect("it was removed before"));
+        let mut started_handles = Vec::new();
+        while let Some(mut task) = self.tasks.pop_front() {
+            match task {
+                Task::RestoreAttribution(attribution) => {
+                    self.replace_attribution(*attribution);
                     continue;
                 }
-                _ if !self.is_attributed() => false,
+                Task::StartSpawned(handle, ref mut attribution)
+                    if attribution.is_some() || self.is_attributed() =>
+                {
+                    self.override_attribution(
+                        attribution.take().map(|boxed| *boxed).unwrap_or_default(),
+                    );
+                    started_handles.extend(self.is_volatile(handle).then_some(handle));
+                }
+                _ if !self.is_attributed() => {}
                 Task::Continue(handle) | Task::StartLaterBlock(handle) => {
                     started_handles.extend(self.is_volatile(handle).then_some(handle));
-                    false
                 }
-                Task::Return { parent, .. } => {
-                    self.is_volatile(parent)
-                        && !started_handles.iter().rev().any(|&handle| handle == parent)
+                Task::Return { parent, .. }
+                    if self.is_volatile(parent)
+                        && !started_handles.iter().rev().any(|&handle| handle == parent) =>
+                {
+                    self.override_attribution(Attribution::default());
                 }
-                Task::StartUnattributed(_) => true,
-                Task::BlockCaller { .. } => false,
-            };
-            if removes_attribution {
-                attribution = Some(self.take_attribution());
-                self.tasks.push_front(Task::RestoreAttribution);
+                _ => {}
             }
             self.run_task(surroundings, task)
                 .expect("a frame decodes the result of its own call");
         }
+    }
+
+    /// Replaces the attribution of the step until the running task, with its calls and returns, has ended.
+    fn override_attribution(&mut self, attribution: Attribution) {
+        let previous = Box::new(self.replace_attribution(attribution));
+        self.tasks.push_front(Task::RestoreAttribution(previous));
     }
 
     fn is_volatile(&self, handle: Handle) -> bool {
@@ -188,7 +199,7 @@ impl Host {
     fn run_task(&mut self, surroundings: &mut Surroundings, task: Task) -> io::Result<()> {
         let (Task::Continue(handle)
         | Task::StartLaterBlock(handle)
-        | Task::StartUnattributed(handle)
+        | Task::StartSpawned(handle, _)
         | Task::BlockCaller { parent: handle, .. }
         | Task::Return { parent: handle, .. }) = task
         else {
@@ -198,8 +209,8 @@ impl Host {
             return Ok(());
         };
         let wake = match &task {
-            Task::Continue(_) | Task::StartUnattributed(_) => Wake::Continue,
-            Task::RestoreAttribution => return Ok(()),
+            Task::Continue(_) | Task::StartSpawned(..) => Wake::Continue,
+            Task::RestoreAttribution(_) => return Ok(()),
             Task::StartLaterBlock(_) => match self.find_failed_scope(surroundings, slot) {
                 Some(caller) => return self.resume_frame(surroundings, caller, Wake::Condition),
                 None => Wake::Continue,
@@ -248,6 +259,11 @@ impl Host {
         slot: usize,
         wake: Wake,
     ) -> io::Result<()> {
+        // After a panic of the caller, the keyed instance repeats its step and stores the result.
+        if self.entries.slots[slot].id.is_durable() {
+            self.override_attribution(Attribution::default());
+            self.begin_attribution(slot);
+        }
         if let Some(caller) = self.find_failed_scope(surroundings, slot) {
             return self.resume_frame(surroundings, caller, Wake::Condition);
         }
@@ -456,10 +472,8 @@ impl Host {
 
     fn queue_first_step(&mut self, slot: usize) {
         let handle = self.entries.get_handle(slot);
-        self.tasks.push_back(match self.is_attributed() {
-            true => Task::Continue(handle),
-            false => Task::StartUnattributed(handle),
-        });
+        self.tasks
+            .push_back(Task::StartSpawned(handle, self.copy_attribution()));
     }
 
     /// `index` is the number of `par` blocks that start before the frame at `slot`.

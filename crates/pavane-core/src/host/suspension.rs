@@ -84,9 +84,11 @@ impl Suspension {
         else {
             return false;
         };
-        // The trigger may be on another node, which knows no suspension.
+        // The trigger may be on another node, which knows no suspension. Version 0.5.0 stored no tags.
+        let has_same_tag =
+            id.get_trigger_tag() != 0 && id.get_trigger_tag() == entry.id.get_trigger_tag();
         let is_started_by_trigger =
-            entry.part.procedure.is_recurring && entry.part.trigger.is_none();
+            (has_same_tag || entry.part.procedure.is_recurring) && entry.part.trigger.is_none();
         if is_started_by_trigger && self.resolution.is_none() {
             return true;
         }
@@ -110,6 +112,7 @@ struct RunningStep {
 }
 
 /// The values of `running_step` and `running_caller_paths` in [`Suspensions`].
+#[derive(Default)]
 pub(super) struct Attribution(Option<RunningStep>, Vec<u64>);
 
 /// The suspensions of a node. The runtime shares it with the node, and reads it after a panic.
@@ -270,18 +273,25 @@ impl Host {
         }
     }
 
-    /// Lets a panic suspend no frame until [`Self::restore_attribution`].
-    pub(super) fn take_attribution(&self) -> Attribution {
+    /// Returns the attribution of the running step, if it has one.
+    #[inline]
+    pub(super) fn copy_attribution(&self) -> Option<Box<Attribution>> {
         let shared = &self.suspended.shared;
-        Attribution(
-            shared.running_step.take(),
-            shared.running_caller_paths.take(),
-        )
+        let step = shared.running_step.get()?;
+        let caller_paths = shared.running_caller_paths.borrow().clone();
+        Some(Box::new(Attribution(Some(step), caller_paths)))
     }
 
-    pub(super) fn restore_attribution(&self, Attribution(step, caller_paths): Attribution) {
-        self.suspended.shared.running_step.set(step);
-        *self.suspended.shared.running_caller_paths.borrow_mut() = caller_paths;
+    /// Sets the frame that a panic suspends, and returns the previous one.
+    pub(super) fn replace_attribution(
+        &self,
+        Attribution(step, caller_paths): Attribution,
+    ) -> Attribution {
+        let shared = &self.suspended.shared;
+        Attribution(
+            shared.running_step.replace(step),
+            shared.running_caller_paths.replace(caller_paths),
+        )
     }
 
     pub(super) fn list_callers(&self, slot: usize) -> impl Iterator<Item = usize> {

@@ -183,9 +183,14 @@ impl Host {
         token: Option<u64>,
     ) -> io::Result<()> {
         let Trigger { part, info, .. } = self.triggers[index];
+        let frame = (info.create)(arguments)?;
+        let mut id = self.services.allocate_root(part, part.procedure.is_durable);
+        if part.procedure.is_durable && part.procedure.is_recurring {
+            id = id.add_trigger_tag(id.compute_trigger_tag());
+        }
         let start = FrameStart {
-            frame: (info.create)(arguments)?,
-            id: self.services.allocate_root(part, part.procedure.is_durable),
+            frame,
+            id,
             part,
             token,
             trigger_index: Some(index as u16),

@@ -94,7 +94,9 @@ impl Server {
         for status in self
             .node
             .list_blocked_frames(STUCK_SECONDS)
-            .filter(|status| matches!(status.wait, Wait::Message | Wait::Condition))
+            .filter(|status| {
+                status.is_paused || matches!(status.wait, Wait::Message | Wait::Condition)
+            })
             .filter(|status| status.frame.is_some() || status.id.is_durable())
         {
             let own_members = [
@@ -146,7 +148,9 @@ impl Server {
 
 fn describe_frame(status: &FrameStatus, may_be_orphaned: bool) -> StuckInstance {
     let procedure = status.part.procedure;
-    let cause = if status.wait == Wait::Message {
+    let cause = if status.is_paused {
+        "the acknowledgement of its earlier messages"
+    } else if status.wait == Wait::Message {
         "a message"
     } else {
         "a condition"

@@ -71,6 +71,8 @@ fn a_durable_quorum_loop_continues_without_one_member() {
         Cluster::recover_with_parameters(system, kind, vec![Log::new(); 4], parameters).unwrap();
     cluster.send_request(0, quorum::run::Request {});
     cluster.deliver_messages(|message| get_receiver(message) != 3);
+    let is_paused = cluster.nodes[0].list_frames().any(|frame| frame.is_paused);
+    assert_eq!(is_paused, cluster.responses.is_empty());
     assert_eq!(cluster.responses.len(), 1, "the loop has stopped");
 }
 

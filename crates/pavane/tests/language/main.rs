@@ -12,6 +12,7 @@ declare_isolated_modules!(logged_migrations);
 mod case;
 mod atomic_calls;
 mod cluster;
+mod excluded_members;
 mod explorer;
 
 mod call_sites;

@@ -72,6 +72,30 @@ choreography! {
         }
     }
 
+    durable on request retry_through_group() at gateway: Gateway {
+        loop {
+            let gateways: [Gateway] = gateway.(context.list_members::<Gateway>());
+            let worker: Worker = gateways.(context.get_single_member::<Worker>());
+            worker.{ _ = 100 / self.addend; }
+            sleep gateway.(ATTEMPT_TIMEOUT);
+        }
+    }
+
+    durable procedure load() at gateway: Gateway { sleep gateway.(Duration::from_secs(1)); }
+
+    procedure divide_at_once(divisor: u64) at gateway: Gateway {
+        gateway.{ self.quotients.push(100 / (divisor + self.addend)); }
+    }
+
+    durable on request divide_after_keyed_call(divisor: u64, is_spawned: bool) at gateway: Gateway {
+        call load() at gateway key (0_u8);
+        if gateway.(is_spawned) {
+            spawn divide_at_once(divisor) at gateway;
+        } else {
+            call divide_at_once(divisor) at gateway;
+        }
+    }
+
     on request select_timer(index: u8) at gateway: Gateway { gateway.{ *self.timer_index = index; } }
 
     durable on timer call_periodically at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 1) limit (9) {
@@ -86,6 +110,16 @@ choreography! {
 
     durable on timer delegate_periodically at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 3) limit (9) {
         call divide_remotely(0) at gateway;
+    }
+
+    durable on timer delegate_to_group at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 4) {
+        let gateways: [Gateway] = gateway.(context.list_members::<Gateway>());
+        gateway.(0) -> gateways.divisor: u64;
+        call divide_remotely(divisor) at gateways;
+    }
+
+    durable on timer delegate_valid_divisor at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 5) {
+        call divide_remotely(4) at gateway;
     }
 }
 
@@ -227,11 +261,33 @@ fn the_later_instances_of_a_timer_run_after_one_is_abandoned() {
     assert_eq!(node.cluster.count_frames(), [0]);
 }
 
-/// An open bug. It is expected to fail: the worker cannot tell that a timer has started the caller.
 #[test]
-#[should_panic(expected = "the node has panicked again")]
 fn a_timer_does_not_repeat_the_panic_of_a_name_that_its_callee_binds() {
-    RestartedNode::restart_after_panic(select_timer::Request { index: 3 });
+    for index in [3, 4] {
+        let mut node = RestartedNode::restart_after_panic(select_timer::Request { index });
+        node.run_request(first_caller::Request { divisor: 5 });
+        assert_eq!(*node.get_gateway().quotients, [20]);
+        node.run_request(select_timer::Request { index: 5 });
+        assert!(node.get_gateway().quotients.contains(&25));
+        node.retry_after_repair();
+        assert!(node.get_gateway().quotients.contains(&100));
+    }
+}
+
+#[test]
+fn a_panic_after_a_keyed_call_suspends_only_its_caller() {
+    for is_spawned in [false, true] {
+        assert_only_one_is_suspended(
+            divide_after_keyed_call::Request {
+                divisor: 0,
+                is_spawned,
+            },
+            divide_after_keyed_call::Request {
+                divisor: 5,
+                is_spawned,
+            },
+        );
+    }
 }
 
 #[test]
@@ -246,4 +302,11 @@ fn a_keyed_instance_does_not_return_into_a_suspended_caller() {
     node.retry_after_repair();
     assert_eq!(*node.get_gateway().quotients, [0, 100]);
     assert_eq!(node.cluster.count_frames(), [0]);
+}
+
+/// An open bug. A name that the member of a group binds has the address of a new instance.
+#[test]
+#[should_panic(expected = "the node has panicked again")]
+fn a_retry_loop_does_not_repeat_the_panic_of_a_name_that_a_group_binds() {
+    RestartedNode::restart_after_panic(retry_through_group::Request {});
 }

@@ -189,7 +189,7 @@ fn only_the_panics_of_durable_callers_suspend_an_instance_with_mixed_callers() {
         let instance = suspensions.suspend_running_frame("a message");
         assert_eq!(
             instance.map(|instance| instance.procedure).as_deref(),
-            (failing_index % 2 == 1).then_some("Waits::await_open"),
+            (failing_index % 2 == 1).then_some("Waits::run_durable_caller"),
             "{failing_index}"
         );
     }

@@ -9,19 +9,21 @@
 //! - A passive entry that is not reachable from a root never takes another step.
 //!
 //! An entry that has been passive for `abandon_timeout` starts a [`Sweep`], which asks every role
-//! for its references. Until then the collector sends and stores nothing. Its state is volatile,
+//! for its references, or continues under an [`Exclusion`]. Until then the collector sends and stores nothing. Its state is volatile,
 //! and its messages may be lost, which only delays the collection. See `journal/durable-collection.md`.
 
+mod exclusion;
 mod references;
 mod scan;
 mod sweep;
 
 use super::{Host, Surroundings};
 use crate::{
-    Delivery, FrameId, Header, Member, Membership, Message, Output, PartId, RoleId, Wake, decode,
-    encode,
+    Delivery, FrameId, Header, Member, MemberMap, Membership, Message, Output, PartId, RoleId,
+    Wake, decode, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use exclusion::{Exclusion, ExclusionProbe, ExclusionReport};
 use references::{Watches, get_target, is_call_passed, list_message_references};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, time::Duration};
@@ -60,6 +62,7 @@ struct Probe {
     /// The version of the receiver's report in the previous round.
     previous: Option<Version>,
     targets: BTreeSet<FrameId>,
+    exclusion: Option<ExclusionProbe>,
 }
 
 /// The answer to a [`Probe`].
@@ -76,6 +79,7 @@ struct Report {
     changed: BTreeSet<FrameId>,
     /// The target of a passive entry, and a probed target that the entry references.
     edges: BTreeSet<(FrameId, FrameId)>,
+    exclusion: Option<ExclusionReport>,
 }
 
 /// The payload of a message to [`PartId::COLLECTOR`], after the id of the receiving role.
@@ -90,6 +94,12 @@ pub(super) struct Collector {
     /// The entries that have been passive for `abandon_timeout`, and await a sweep.
     suspects: BTreeSet<FrameId>,
     sweep: Option<Sweep>,
+    /// The members for which sweeps do not wait. The checker has no timeout that creates it.
+    #[borsh(skip)]
+    exclusion: Option<Exclusion>,
+    /// For each member that a probe has excluded, `counter` at that probe or at the member's last answer since.
+    #[borsh(skip)]
+    contact_counters: MemberMap<u64>,
     /// The time at which the last round started.
     #[borsh(skip)]
     round_time: Option<Duration>,
@@ -178,7 +188,7 @@ impl Host {
             return watch_deadline;
         }
         let delay = match collector.sweep {
-            // A round that lacks a report for this long has lost a message.
+            // A round that lacks a report for this long has lost a message or a member.
             Some(_) => timeout,
             None if collector.suspects.len() < BATCH_SIZE => timeout / SWEEPS_PER_TIMEOUT,
             None => Duration::ZERO,
@@ -186,6 +196,12 @@ impl Host {
         let start_time = (collector.round_time).map_or(now, |time| time.saturating_add(delay));
         if now < start_time {
             return start_time.min(watch_deadline);
+        }
+        let hosts = list_hosts(&surroundings.environment.config.membership);
+        (collector.exclusion).take_if(|exclusion| !exclusion.has_hosts(&hosts));
+        if let Some(sweep) = &collector.sweep {
+            let members = sweep.list_silent_members(collector.exclusion.as_ref());
+            collector.exclusion = Some(Exclusion::new(members, &hosts));
         }
         self.start_sweep(surroundings);
         now
@@ -268,7 +284,8 @@ impl Host {
             return;
         };
         self.collector.round_time = Some(now);
-        for (host, probe) in sweep.start_round(round, reply_role) {
+        for (host, probe) in sweep.start_round(round, reply_role, self.collector.exclusion.as_ref())
+        {
             self.send_collector_message(host, &Body::Probe(probe));
         }
     }
@@ -314,9 +331,23 @@ impl Host {
                 // A node that the sweep does not ask may hold references. The suspects return later.
                 let known_count = node_count.max(report.node_count);
                 (self.collector.sweep).take_if(|sweep| sweep.node_count < known_count);
-                let sweep = self.collector.sweep.as_mut();
-                match sweep.map_or(Progress::Waiting, |sweep| sweep.add_report(report)) {
+                let Collector {
+                    sweep, exclusion, ..
+                } = &mut self.collector;
+                if exclusion
+                    .take_if(|exclusion| exclusion.is_excluded(message.header.sender))
+                    .is_some()
+                {
+                    *sweep = sweep.take().map(Sweep::restart_sweep);
+                    self.start_round(now);
+                    return Ok(());
+                }
+                let (sweep, exclusion) = (sweep.as_mut(), exclusion.as_mut());
+                match sweep.map_or(Progress::Waiting, |sweep| {
+                    sweep.add_report(report, exclusion)
+                }) {
                     Progress::Waiting => {}
+                    Progress::Invalid => self.collector.sweep = None,
                     Progress::RoundEnded => self.start_round(now),
                     Progress::Finished(garbage) => {
                         self.collector.sweep = None;

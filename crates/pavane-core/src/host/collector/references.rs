@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-fn get_instance_target(id: FrameId) -> FrameId {
+pub(super) fn get_instance_target(id: FrameId) -> FrameId {
     FrameId { path: 0, ..id }
 }
 

@@ -152,6 +152,8 @@ impl Host {
                 rooted: &scan.rooted & &probe.targets,
                 changed,
                 edges: edges.copied().collect(),
+                exclusion: (probe.exclusion.as_ref())
+                    .map(|probe| self.answer_exclusion(probe, version)),
             };
             self.send_collector_message(*receiver, &Body::Report(report));
         }

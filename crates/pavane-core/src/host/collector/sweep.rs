@@ -6,8 +6,9 @@
 //! received a reference to it. At an instant between those rounds, only passive entries referenced
 //! it and no message did (the double collect of Mattern's termination detection). That is stable.
 
-use super::{HostAddress, Probe, Report, Version};
-use crate::{FrameId, RoleId};
+use super::references::get_instance_target;
+use super::{Exclusion, HostAddress, Probe, Report, Version};
+use crate::{FrameId, Member, MemberSet, RoleId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,8 @@ pub(super) enum Progress {
     Waiting,
     /// Another round is needed.
     RoundEnded,
+    /// An excluded member may have received an address that no root references.
+    Invalid,
     /// No root reaches these targets.
     Finished(BTreeSet<FrameId>),
 }
@@ -27,8 +30,12 @@ pub(super) struct Sweep {
     /// The number of nodes from which the hosts were listed.
     pub node_count: usize,
     round: Option<Version>,
-    /// The indices of the hosts that have not reported in this round.
+    /// Whether the probes of this round have the `minimum_number` of an exclusion.
+    has_minimum: bool,
+    /// The indices of the hosts that have not reported in this round, apart from excluded ones.
     pending: BTreeSet<u32>,
+    #[borsh(skip)]
+    suspects: BTreeSet<FrameId>,
     /// The targets that no root is known to reach.
     candidates: BTreeSet<FrameId>,
     /// The targets of the previous round.
@@ -38,24 +45,56 @@ pub(super) struct Sweep {
     edges: BTreeMap<FrameId, BTreeSet<FrameId>>,
 }
 
+fn is_excluded(exclusion: Option<&Exclusion>, member: Member) -> bool {
+    exclusion.is_some_and(|exclusion| exclusion.is_excluded(member))
+}
+
 impl Sweep {
     pub fn new(suspects: BTreeSet<FrameId>, hosts: Vec<HostAddress>, node_count: usize) -> Self {
         Self {
             node_count,
             hosts: hosts.into_iter().map(|host| (host, None)).collect(),
             round: None,
+            has_minimum: false,
             pending: BTreeSet::new(),
-            candidates: suspects,
+            candidates: suspects.clone(),
+            suspects,
             watched: BTreeSet::new(),
             reachable: BTreeSet::new(),
             edges: BTreeMap::new(),
         }
     }
 
-    /// Returns the probe for each host.
-    pub fn start_round(&mut self, round: Version, reply_role: RoleId) -> Vec<(HostAddress, Probe)> {
+    /// Forgets all reports, because an exclusion has ended.
+    pub fn restart_sweep(self) -> Self {
+        let hosts = self.hosts.into_iter().map(|pair| pair.0);
+        Self::new(self.suspects, hosts.collect(), self.node_count)
+    }
+
+    /// Lists the members that the round waits for, and those of `exclusion`.
+    pub fn list_silent_members(&self, exclusion: Option<&Exclusion>) -> MemberSet {
+        let members = self.hosts.iter().map(|pair| pair.0.member).zip(0..);
+        let silent = members.filter(|&(member, index)| {
+            self.pending.contains(&index) || is_excluded(exclusion, member)
+        });
+        silent.map(|pair| pair.0).collect()
+    }
+
+    /// Returns the probe for each host. The report of an excluded one ends its exclusion.
+    pub fn start_round(
+        &mut self,
+        round: Version,
+        reply_role: RoleId,
+        exclusion: Option<&Exclusion>,
+    ) -> Vec<(HostAddress, Probe)> {
         self.round = Some(round);
-        self.pending = (0..self.hosts.len() as u32).collect();
+        self.has_minimum = exclusion
+            .and_then(Exclusion::get_requested_number)
+            .is_some();
+        let indices = 0..self.hosts.len() as u32;
+        self.pending = indices
+            .filter(|&index| !is_excluded(exclusion, self.hosts[index as usize].0.member))
+            .collect();
         let create_probe = |(&(host, previous), host_index)| {
             let probe = Probe {
                 round,
@@ -63,27 +102,56 @@ impl Sweep {
                 reply_role,
                 previous,
                 targets: self.candidates.clone(),
+                exclusion: exclusion.map(Exclusion::create_probe),
             };
             (host, probe)
         };
         self.hosts.iter().zip(0..).map(create_probe).collect()
     }
 
-    pub fn add_report(&mut self, report: Report) -> Progress {
+    pub fn add_report(
+        &mut self,
+        report: Report,
+        mut exclusion: Option<&mut Exclusion>,
+    ) -> Progress {
         if self.round != Some(report.round) || !self.pending.remove(&report.host_index) {
             return Progress::Waiting;
         }
-        self.hosts[report.host_index as usize].1 = Some(report.version);
+        let (host, version) = &mut self.hosts[report.host_index as usize];
+        *version = Some(report.version);
+        if let Some(exclusion) = &mut exclusion
+            && !report.exclusion.is_some_and(|answer| {
+                exclusion.add_report(host.member, report.host_index, answer, self.has_minimum)
+            })
+        {
+            return Progress::Invalid;
+        }
         self.reachable.extend(report.rooted);
         self.reachable
             .extend(report.changed.intersection(&self.watched));
         for (source, target) in report.edges {
             self.edges.entry(source).or_default().insert(target);
         }
-        if self.pending.is_empty() {
-            self.finish_round()
-        } else {
-            Progress::Waiting
+        match exclusion {
+            _ if !self.pending.is_empty() => Progress::Waiting,
+            Some(exclusion) if !exclusion.is_established() => Progress::RoundEnded,
+            Some(exclusion) => {
+                self.add_excluded_references(exclusion);
+                self.finish_round()
+            }
+            None => self.finish_round(),
+        }
+    }
+
+    /// Stands for the reports of the excluded members.
+    fn add_excluded_references(&mut self, exclusion: &Exclusion) {
+        for &target in &self.candidates {
+            if exclusion.may_hold(target) {
+                self.reachable.insert(target);
+            } else {
+                // They can derive the target from any address of its instance in an unacknowledged message.
+                (self.edges.entry(get_instance_target(target)).or_default()).insert(target);
+            }
         }
     }
 

@@ -1,0 +1,148 @@
+//! The collector continues without a node that does not answer, and keeps each frame which that node can reach.
+
+use crate::case::*;
+use crate::cluster::{ABANDON_TIMEOUT, Cluster, get_receiver};
+use pavane::__private::{Message, PartId};
+
+const SILENT_INDEX: usize = 2;
+
+choreography! {
+    protocol Exclusions;
+    use role crate::case::Peer;
+    node peer { Peer }
+
+    durable on request withhold() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        b.(None)? -> a._: ();
+    }
+
+    /// The address of `a` moves through `b` to the silent node, which holds it at a gate.
+    durable on request relay() -> u32 at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        a.(()) -> b._: ();
+        let silent: Peer = b.(get_peer(context, 2));
+        b.(()) -> silent._: ();
+        wait silent.(self.value > 0);
+        silent.(7) -> a.x: u32;
+        return a.(x);
+    }
+
+    /// The silent node derives the address of `c`, which no message to that node contains.
+    durable on request derive_address() at a: Peer {
+        let silent: Peer = a.(get_peer(context, 2));
+        a.(()) -> silent._: ();
+        let c: Peer = silent.(get_peer(context, 0));
+        silent.(()) -> c._: ();
+        wait silent.(self.value > 0);
+        silent.(7) -> c.x: u32;
+        c.{ self.stored.set(x); }
+    }
+
+    on request open_gate() at a: Peer {
+        a.{ self.value = 1; }
+    }
+}
+
+fn is_from_silent_node(message: &Message) -> bool {
+    message.header.sender.get_node_index() == Some(SILENT_INDEX)
+}
+
+fn involves_silent_node(message: &Message) -> bool {
+    is_from_silent_node(message) || get_receiver(message) == SILENT_INDEX
+}
+
+/// Runs for several sweeps, and loses the messages that satisfy `is_lost`.
+fn run_sweeps(cluster: &mut Cluster, is_lost: impl Fn(&Message) -> bool) {
+    for _ in 0..16 {
+        cluster.advance_time(ABANDON_TIMEOUT / 4);
+        cluster.deliver_messages(|message| !is_lost(message));
+        cluster.in_flight.clear();
+    }
+}
+
+/// Returns a cluster in which node 0 has excluded the silent node, and keeps one frame for it.
+fn start_with_exclusion() -> Cluster {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 3);
+    cluster.send_request(0, withhold::Request {});
+    run_sweeps(&mut cluster, involves_silent_node);
+    cluster
+}
+
+fn restart_node(cluster: &mut Cluster, node_index: usize) {
+    let mut restarted =
+        Cluster::recover(describe_system(), nodes::peer(), cluster.logs.clone()).unwrap();
+    cluster.nodes[node_index] = restarted.nodes.swap_remove(node_index);
+    cluster.logs[node_index] = restarted.logs.swap_remove(node_index);
+}
+
+fn end_silence(cluster: &mut Cluster) {
+    cluster.send_request(SILENT_INDEX, open_gate::Request {});
+    run_sweeps(cluster, |_| false);
+    assert_eq!(cluster.count_frames(), [0; 3]);
+}
+
+fn assert_relay_completes(mut cluster: Cluster) {
+    run_sweeps(&mut cluster, involves_silent_node);
+    end_silence(&mut cluster);
+    let expected = Ok(pavane::encode(&7_u32).into());
+    assert!(
+        cluster.responses.contains(&expected),
+        "{:?}",
+        cluster.responses
+    );
+}
+
+#[test]
+fn the_frames_of_later_instances_are_reclaimed_without_the_node() {
+    let mut cluster = start_with_exclusion();
+    for node_index in [1, 0, 1] {
+        (0..100).for_each(|_| cluster.send_request(0, withhold::Request {}));
+        run_sweeps(&mut cluster, involves_silent_node);
+        assert_eq!(cluster.count_frames(), [1, 0, 0]);
+        restart_node(&mut cluster, node_index);
+        run_sweeps(&mut cluster, involves_silent_node);
+    }
+    end_silence(&mut cluster);
+}
+
+#[test]
+fn a_frame_is_kept_if_the_node_acknowledges_its_address_after_the_exclusion() {
+    for has_restart in [false, true] {
+        let mut cluster = start_with_exclusion();
+        cluster.send_request(0, relay::Request {});
+        cluster.deliver_messages(|message| message.header.part != PartId::COLLECTOR);
+        if has_restart {
+            restart_node(&mut cluster, 1);
+        }
+        assert_relay_completes(cluster);
+    }
+}
+
+#[test]
+fn a_frame_is_kept_if_the_node_has_derived_its_address_from_an_unacknowledged_message() {
+    let mut cluster = start_with_exclusion();
+    cluster.send_request(1, derive_address::Request {});
+    cluster.deliver_messages(|message| get_receiver(message) != 1);
+    assert_eq!(cluster.count_frames(), [2, 0, 1]);
+    run_sweeps(&mut cluster, involves_silent_node);
+    end_silence(&mut cluster);
+    assert_eq!(*cluster.nodes[0].get_role::<Peer>().unwrap().stored, 7);
+}
+
+#[test]
+fn a_frame_is_kept_if_its_instance_starts_before_every_host_watches_the_node() {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 3);
+    cluster.send_request(0, withhold::Request {});
+    cluster.deliver_messages(|_| true);
+    cluster.advance_time(ABANDON_TIMEOUT);
+    cluster.deliver_messages(|message| !involves_silent_node(message));
+    cluster.advance_time(ABANDON_TIMEOUT);
+    // Only node 0 has had the first probe of the exclusion.
+    cluster.deliver_messages(|message| get_receiver(message) == 0);
+    (0..2).for_each(|_| cluster.send_request(0, relay::Request {}));
+    cluster.deliver_messages(|message| message.header.part != PartId::COLLECTOR);
+    cluster.deliver_messages(|message| !involves_silent_node(message));
+    run_sweeps(&mut cluster, involves_silent_node);
+    assert_eq!(cluster.count_frames(), [3, 0, 2]);
+    assert_relay_completes(cluster);
+}

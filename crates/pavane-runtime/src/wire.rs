@@ -13,7 +13,7 @@ use crate::config::ClusterId;
 use crate::network::Announcement;
 
 /// The version of this protocol. Both sides must have the same one.
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 /// The first bytes of a connection. No HTTP request or TLS record starts with the first of them.
 pub(crate) const PREAMBLE: [u8; 5] = [0xF0, b'P', b'V', b'N', WIRE_VERSION];
 /// The longest encoded request, and the longest HTTP body: 16 MiB.

@@ -32,6 +32,16 @@ pub trait Disk {
         Poll::Ready(self.read(offset, length))
     }
 
+    /// Whether [`Self::take_damaged_ranges`] would return any.
+    fn has_damage(&self) -> bool {
+        false
+    }
+
+    /// Returns the offsets that were found unreadable since the last call, including those of each failed read.
+    fn take_damaged_ranges(&self) -> Vec<std::ops::Range<u64>> {
+        Vec::new()
+    }
+
     /// Returns this node's share of the free space, if it is known.
     fn get_free_bytes(&self) -> Option<u64> {
         None
@@ -241,7 +251,7 @@ impl Environment {
     fn select_hint_value(&self, hint: Hint, value_count: u64) -> u64 {
         // Index 0 of a flag is true.
         match (self.timing.is_fault_free, hint) {
-            (true, Hint::Stopping | Hint::Disconnected(_)) => return 1,
+            (true, Hint::Stopping | Hint::Disconnected(_) | Hint::Damage) => return 1,
             (true, Hint::Rank) | (false, _) => {}
             (true, _) => return 0,
         }

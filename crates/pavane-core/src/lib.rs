@@ -55,8 +55,8 @@ pub use byte_string::ByteString;
 pub use codec::{
     Codec, Data, MissingEncoding, Value, decode, encode, encode_into, read_slice, write_slice,
 };
-pub use context::Context;
 pub use context::hints::MachinePressure;
+pub use context::{Context, DamageReport};
 pub use durable::{Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table};
 pub use environment::{Disk, Mode, NodeConfig, Observations};
 pub use gather::{Join, JoinFunction, Joined, Max, Min, Replies, join_encoded};

@@ -71,6 +71,9 @@ pub(crate) enum Hint {
     Disconnected(Member),
     BatchDue(Member),
     PayloadReady(u64),
+    Damage,
+    /// With the number of candidates.
+    DamagedIndex(usize),
     EntriesSupplied,
     SuppliedEntryCount,
     /// The number of values that were read before it, since each draw is a new one.

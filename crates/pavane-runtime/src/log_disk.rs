@@ -1,6 +1,7 @@
 //! The node's reads of its write-ahead log, and the free space beside it.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::task::Poll;
 use std::thread::JoinHandle;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use pavane_core::Disk;
 use pavane_wal::{Error, Reader};
 
-use crate::repair::restart_process;
+use crate::scrubber::Scrubber;
 
 /// The least size of a background read.
 const READ_AHEAD_BYTES: usize = 512 << 10;
@@ -22,35 +23,46 @@ const FREE_SPACE_INTERVAL: Duration = Duration::from_millis(250);
 /// Bytes of the log, after their offset.
 type Extent = (u64, Bytes);
 
+struct BackgroundRead {
+    requested_range: Range<u64>,
+    thread: JoinHandle<Result<Extent, Error>>,
+}
+
 pub(crate) struct LogDisk {
     reader: Reader,
     path: PathBuf,
     /// The nodes with a log on this host, which are presumed to share the file system.
     sharing_count: u64,
-    /// The argument of [`restart_process`], if damage restarts the process.
-    next_restart_count: Option<u32>,
+    scrubber: Scrubber,
     free_space: Cell<Option<(Instant, Option<u64>)>>,
     /// The result of the last background read.
     extent: RefCell<Extent>,
-    background_read: RefCell<Option<JoinHandle<Result<Extent, Error>>>>,
+    background_read: RefCell<Option<BackgroundRead>>,
 }
 
 impl LogDisk {
+    /// `damaged_ranges` are the offsets that recovery could not read.
     pub fn new(
         reader: Reader,
         path: PathBuf,
         sharing_count: usize,
-        next_restart_count: Option<u32>,
-    ) -> Self {
-        Self {
+        damaged_ranges: Vec<Range<u64>>,
+    ) -> io::Result<Self> {
+        let sharing_count = sharing_count.max(1) as u64;
+        Ok(Self {
+            scrubber: Scrubber::spawn(reader.clone(), sharing_count, damaged_ranges)?,
             reader,
             path,
-            sharing_count: sharing_count.max(1) as u64,
-            next_restart_count,
+            sharing_count,
             free_space: Cell::default(),
             extent: RefCell::default(),
             background_read: RefCell::default(),
-        }
+        })
+    }
+
+    fn report_failure(&self, range: Range<u64>, error: Error) -> io::Error {
+        self.scrubber.report_damage(range);
+        io::Error::other(error)
     }
 }
 
@@ -62,28 +74,40 @@ fn read_extent(reader: &Reader, offset: u64, length: usize) -> Result<Extent, Er
         }
         result => result,
     };
-    Ok((offset, bytes?))
+    // The damage may lie in the part that was read ahead.
+    Ok((
+        offset,
+        bytes.or_else(|_| reader.read_range(offset, length))?,
+    ))
 }
 
 impl Disk for LogDisk {
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        let result = self.reader.read_range(offset, length);
-        if let (Err(error), Some(restart_count)) = (&result, self.next_restart_count)
-            && (error.is_corruption() || error.is_unreadable())
-        {
-            restart_process(restart_count);
-        }
-        result.map_err(io::Error::other)
+        (self.reader.read_range(offset, length))
+            .map_err(|error| self.report_failure(offset..offset + length as u64, error))
+    }
+
+    fn has_damage(&self) -> bool {
+        self.scrubber.has_damage()
+    }
+
+    fn take_damaged_ranges(&self) -> Vec<Range<u64>> {
+        self.scrubber.take_damaged_ranges()
     }
 
     fn poll_read(&self, offset: u64, length: usize) -> Poll<io::Result<Bytes>> {
+        let requested_range = offset..offset + length as u64;
         let (mut extent, mut handle) =
             (self.extent.borrow_mut(), self.background_read.borrow_mut());
-        if let Some(finished) = handle.take_if(|handle| handle.is_finished()) {
-            match finished.join() {
+        if let Some(finished) = handle.take_if(|read| read.thread.is_finished()) {
+            match finished.thread.join() {
                 Ok(Ok(result)) => *extent = result,
-                // The failed range may be another one, which has been deleted since.
-                _ => return Poll::Ready(self.read(offset, length)),
+                Ok(Err(error)) if finished.requested_range == requested_range => {
+                    return Poll::Ready(Err(self.report_failure(requested_range, error)));
+                }
+                // That range may have been deleted since.
+                Ok(Err(_)) => {}
+                Err(_) => return Poll::Ready(self.read(offset, length)),
             }
         }
         if let Some(start) = offset.checked_sub(extent.0).map(|start| start as usize)
@@ -95,7 +119,12 @@ impl Disk for LogDisk {
             let (reader, builder) = (self.reader.clone(), thread::Builder::new());
             let read = move || read_extent(&reader, offset, length);
             match builder.name("wal-reader".to_owned()).spawn(read) {
-                Ok(spawned) => *handle = Some(spawned),
+                Ok(thread) => {
+                    *handle = Some(BackgroundRead {
+                        requested_range,
+                        thread,
+                    })
+                }
                 Err(_) => return Poll::Ready(self.read(offset, length)),
             }
         }

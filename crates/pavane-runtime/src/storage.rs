@@ -1,6 +1,7 @@
 //! Recovery from the write-ahead log, and the thread that appends to it.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::JoinHandle;
@@ -13,26 +14,26 @@ use crate::NodeError;
 use crate::config::DiskHistory;
 use crate::log_disk::LogDisk;
 use crate::network::Waker;
-use crate::repair::Repair;
-use crate::salvage::find_log_end;
+use crate::replica_group::ReplicaGroup;
 
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
 
 /// Replays the `directory` at `path` into a node from `create_node`, and starts that
-/// node. `repair` is given if its group can supply all its data. Otherwise corruption is an error.
+/// node. `group` is given if it can supply all its data. Otherwise corruption is an error.
 /// A node with the only copy of some data is not started if that is lost, unless `allow_lost_disk`.
 pub(crate) fn recover_node(
     path: &Path,
     directory: Directory,
-    repair: Option<Repair>,
+    group: Option<ReplicaGroup>,
     allow_lost_disk: bool,
     sharing_count: usize,
     history: &mut DiskHistory,
     create_node: impl Fn() -> Node,
 ) -> Result<(Node, Writer), NodeError> {
+    let is_replica = group.is_some();
     // Its log may belong to a history that a restore has discarded since, and would then never be replaced.
-    if repair.is_some() && history.is_left_behind() {
+    if is_replica && history.is_left_behind() {
         let destination = directory.set_aside_outdated_files()?;
         tracing::warn!(destination = %destination.display(), "set aside the log from before a move; rejoining with an empty disk");
     }
@@ -41,28 +42,25 @@ pub(crate) fn recover_node(
         error,
     };
     crate::backup::import_image(path, &directory, &create_node).map_err(create_error)?;
-    let replay_log = |starts_at_checkpoint,
-                      repair: Option<&Repair>,
-                      history: &mut DiskHistory|
-     -> Result<_, NodeError> {
+    let replay_log = |starts_at_checkpoint, history: &mut DiskHistory| -> Result<_, NodeError> {
         let mut node = create_node();
-        if let Some(rank) = repair.and_then(Repair::get_rank) {
-            node.set_rank(rank);
-        }
         let mut recovery = directory.recover(Options {
             starts_at_checkpoint,
+            copies_metadata: is_replica,
             ..Options::default()
         })?;
         while let Some((offset, record)) = recovery.read_record()? {
             node.recover(offset, &record).map_err(create_error)?;
+            recovery.copy_missing_metadata(|| node.list_payload_ranges(offset))?;
         }
+        let damaged_ranges = recovery.take_damaged_ranges();
         let writer = recovery.finish()?;
         let disk = LogDisk::new(
             writer.create_reader(),
             path.to_owned(),
             sharing_count,
-            repair.and_then(Repair::get_next_restart_count),
-        );
+            damaged_ranges,
+        )?;
         node.set_disk(Box::new(disk));
         let recovery = history.record_start(writer.get_end_offset())?;
         // A log decides itself whether its other replicas still have the data.
@@ -76,32 +74,24 @@ pub(crate) fn recover_node(
         }
         Ok((node, writer))
     };
-    let Some(mut repair) = repair else {
-        return replay_log(false, None, history).map_err(|error| match error {
+    let Some(mut group) = group else {
+        return replay_log(false, history).map_err(|error| match error {
             NodeError::Storage(error) if error.is_corruption() => NodeError::Corrupt(error),
             error => error,
         });
     };
-    if !repair.verifies_log {
-        match replay_log(true, Some(&repair), history) {
-            Ok(recovered) => {
-                repair.schedule_restart()?;
-                return Ok(recovered);
-            }
-            // After a failed write of a marker, `history` no longer describes the disk.
-            Err(error @ NodeError::Config(_)) => return Err(error),
-            // The replay of the whole log decides.
-            Err(_) => {}
-        }
+    // After a failed write of a marker, `history` no longer describes the disk. After any other error, the
+    // replay of the whole log decides.
+    if let result @ (Ok(_) | Err(NodeError::Config(_))) = replay_log(true, history) {
+        return result;
     }
-    repair.record_verification();
-    let error = match replay_log(false, Some(&repair), history) {
+    let error = match replay_log(false, history) {
         Err(NodeError::Storage(error)) if error.is_corruption() => error,
         // A transient failure, which several machines may share, must not cost their logs.
         Err(NodeError::Storage(first)) if first.is_unreadable() => {
-            match replay_log(false, Some(&repair), history) {
+            match replay_log(false, history) {
                 Err(NodeError::Storage(error)) if error.to_string() == first.to_string() => {
-                    if !repair.wait_for_complete_majority() {
+                    if !group.wait_for_complete_majority() {
                         return Err(NodeError::Unreadable(error));
                     }
                     error
@@ -111,16 +101,14 @@ pub(crate) fn recover_node(
         }
         result => return result,
     };
-    if let Some(end) = find_log_end(&directory, history, create_node()) {
-        history.save_lost_log_end(end)?;
-    }
     let destination = directory.set_aside_files()?;
     tracing::error!(%error, destination = %destination.display(), "set corrupt files aside; rejoining with an empty disk");
-    replay_log(false, Some(&repair), history)
+    replay_log(false, history)
 }
 
 struct Append {
     write: Write,
+    payload_ranges: Vec<Range<u64>>,
     retained_offset: u64,
     checkpoint_offset: u64,
 }
@@ -131,7 +119,8 @@ impl Append {
         let mut writer = writer.lock().map_err(|_| NodeError::Panicked)?;
         writer.delete_prefix(self.retained_offset);
         writer.set_checkpoint(self.checkpoint_offset);
-        let end_offset = writer.append(self.write.offset, &[&self.write.bytes])?;
+        let end_offset =
+            writer.append_record(self.write.offset, &self.write.bytes, &self.payload_ranges)?;
         Ok(Completion {
             byte_count: self.write.bytes.len(),
             duration: start.elapsed(),
@@ -291,6 +280,7 @@ impl Storage {
         self.is_writing = true;
         self.write_start = Instant::now();
         let append = Append {
+            payload_ranges: node.list_payload_ranges(write.offset),
             write,
             retained_offset,
             checkpoint_offset,

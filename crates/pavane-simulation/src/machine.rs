@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use pavane_core::{Disk, Message, Node, Output, Recovery, Watermark};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
-use std::{io, time::Duration};
+use std::{io, ops::Range, time::Duration};
 
 /// The synced records of one node, by offset.
 pub type Records = BTreeMap<u64, Bytes>;
@@ -13,16 +13,37 @@ pub type Records = BTreeMap<u64, Bytes>;
 struct SharedDisk {
     records: Arc<Mutex<Records>>,
     free_bytes: Arc<Mutex<Option<u64>>>,
+    damage: Arc<Mutex<Damage>>,
+}
+
+#[derive(Default)]
+struct Damage {
+    offsets: BTreeSet<u64>,
+    /// What the node has found and not taken.
+    found_ranges: Vec<Range<u64>>,
 }
 
 impl Disk for SharedDisk {
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let (mut damage, range) = (self.damage.lock().unwrap(), offset..offset + length as u64);
+        if damage.offsets.range(range.clone()).next().is_some() {
+            damage.found_ranges.push(range);
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         let records = self.records.lock().unwrap();
         let (start, record) = records
             .range(..=offset)
             .next_back()
             .ok_or(io::ErrorKind::NotFound)?;
         Ok(record.slice((offset - start) as usize..).slice(..length))
+    }
+
+    fn has_damage(&self) -> bool {
+        !self.damage.lock().unwrap().found_ranges.is_empty()
+    }
+
+    fn take_damaged_ranges(&self) -> Vec<Range<u64>> {
+        std::mem::take(&mut self.damage.lock().unwrap().found_ranges)
     }
 
     fn get_free_bytes(&self) -> Option<u64> {
@@ -74,6 +95,18 @@ impl Machine {
         self.last_sync_duration.max(pending_duration)
     }
 
+    /// Makes each read fail that includes a synced occurrence of `pattern`. Returns whether there is one.
+    pub fn damage_bytes(&mut self, pattern: &[u8]) -> bool {
+        let mut offsets = Vec::new();
+        for (start, record) in self.copy_disk() {
+            let windows = (start..).zip(record.windows(pattern.len()));
+            offsets
+                .extend(windows.filter_map(|(offset, bytes)| (bytes == pattern).then_some(offset)));
+        }
+        self.disk.damage.lock().unwrap().offsets.extend(&offsets);
+        !offsets.is_empty()
+    }
+
     /// Sets the free space that the disk reports.
     pub fn set_free_bytes(&mut self, byte_count: u64) {
         *self.disk.free_bytes.lock().unwrap() = Some(byte_count);
@@ -90,6 +123,11 @@ impl Machine {
         for (&offset, record) in self.copy_disk().range(start_offset..) {
             node.recover(offset, record).unwrap();
         }
+        let mut damage = self.disk.damage.lock().unwrap();
+        damage.found_ranges = (damage.offsets.range(start_offset..))
+            .map(|&offset| offset..offset + 1)
+            .collect();
+        drop(damage);
         node.set_disk(Box::new(self.disk.clone()));
         node.set_time(now);
         if let Some(rank) = self.rank {

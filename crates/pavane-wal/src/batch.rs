@@ -24,6 +24,10 @@ impl BatchHeader {
         (self.first_sector_index).saturating_add(block_index as u32 * BLOCK_SECTOR_COUNT)
     }
 
+    pub fn get_last_block_sector_index(&self) -> u32 {
+        self.get_sector_index(self.get_encoded_bytes().saturating_sub(1) / BODY_BYTES)
+    }
+
     pub fn get_encoded_bytes(&self) -> usize {
         self.payload_bytes as usize + self.record_count as usize * LENGTH_BYTES
     }
@@ -82,7 +86,7 @@ pub(crate) fn encode_batch(
 }
 
 /// Iterates over the offsets and records of a batch.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Records {
     offset: u64,
     payload: Bytes,

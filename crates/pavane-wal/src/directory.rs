@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crate::error::IoContext;
 use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::metadata::get_metadata_path;
 use crate::segment::{Segment, parse_segment_sequence};
 use crate::{Error, Identity, Options, Recovery, Result};
 
@@ -110,7 +111,11 @@ impl Directory {
         let (handle, path) = (File::open(path).ok()?, path.to_owned());
         let directory = Arc::new(LockedDirectory { path, handle });
         let manifest = Manifest::load(&directory).ok()??;
-        Recovery::open(directory, manifest, Options::default())
+        let options = Options {
+            copies_metadata: true,
+            ..Options::default()
+        };
+        Recovery::open(directory, manifest, options)
             .and_then(Recovery::read_end_offset)
             .ok()
     }
@@ -141,7 +146,7 @@ impl Directory {
             self.locked
                 .list_segments()?
                 .into_iter()
-                .map(|(_, path)| path),
+                .flat_map(|(_, path)| [get_metadata_path(&path), path]),
         );
         for path in paths.iter().filter(|path| path.exists()) {
             let name = path.file_name().expect("a directory entry has a name");

@@ -25,6 +25,8 @@ struct SegmentEntry {
 /// The position of a synced batch.
 pub(crate) struct BatchLocation {
     pub sequence: u64,
+    /// The end of the batches of the segment that recovery skipped.
+    pub skipped_end_offset: u64,
     /// The batch, without its record count, and the end of the synced sectors of the segment.
     /// `None` if recovery skipped the batch.
     pub batch: Option<(BatchHeader, u32)>,
@@ -116,7 +118,10 @@ impl Index {
     /// Returns the batch that holds the byte at `offset`.
     pub fn find_batch(&self, offset: u64) -> Result<BatchLocation> {
         self.verify_range(offset, 1)?;
-        let segment = &self.segments[self.find_segment(offset).expect("the offset is retained")];
+        let segment_index = self.find_segment(offset).expect("the offset is retained");
+        let segment = &self.segments[segment_index];
+        let end_offset =
+            (self.segments.get(segment_index + 1)).map_or(self.end_offset, |next| next.offset);
         let batches = &segment.batches;
         let index = batches.partition_point(|batch| batch.offset <= offset);
         let header = batches[..index].last().map(|batch| BatchHeader {
@@ -127,6 +132,7 @@ impl Index {
         });
         Ok(BatchLocation {
             sequence: segment.sequence,
+            skipped_end_offset: batches.first().map_or(end_offset, |batch| batch.offset),
             batch: header.zip(Some(segment.end_sector_index)),
         })
     }

@@ -31,6 +31,7 @@ mod error;
 mod index;
 mod maintenance;
 mod manifest;
+mod metadata;
 mod options;
 mod reader;
 mod recovery;
@@ -44,7 +45,7 @@ pub use directory::Directory;
 pub use error::{Error, Result};
 pub use manifest::Identity;
 pub use options::{Allocation, Options};
-pub use reader::Reader;
+pub use reader::{Reader, Verification};
 pub use recovery::Recovery;
 pub use writer::Writer;
 

@@ -1,16 +1,17 @@
 //! The thread that prepares and recycles segments, so that an append changes no metadata.
 
-use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
+use std::{fs, io};
 
 use crate::directory::LockedDirectory;
 use crate::error::IoContext;
 use crate::manifest::{LogStart, MANIFEST_NAME, Manifest};
+use crate::metadata::{MetadataFile, get_metadata_path};
 use crate::segment::{Segment, get_segment_path};
 use crate::{Error, Result};
 
@@ -30,6 +31,22 @@ struct Worker {
     directory: Arc<LockedDirectory>,
     manifest: Manifest,
     free_paths: Vec<PathBuf>,
+    copies_metadata: bool,
+}
+
+/// A segment has a metadata file only with [`crate::Options::copies_metadata`].
+fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Deletes the segment at `path` and its metadata file.
+pub(crate) fn delete_segment(path: &Path) -> Result<()> {
+    let metadata_path = get_metadata_path(path);
+    ignore_missing_file(fs::remove_file(&metadata_path)).add_context("delete", &metadata_path)?;
+    fs::remove_file(path).add_context("delete", path)
 }
 
 impl Worker {
@@ -90,15 +107,21 @@ impl Worker {
         if self.free_paths.contains(&destination) {
             self.free_paths.retain(|path| *path != destination);
         } else if let Some(path) = self.free_paths.pop() {
+            let metadata_path = get_metadata_path(&path);
+            ignore_missing_file(fs::rename(&metadata_path, get_metadata_path(&destination)))
+                .add_context("rename", &metadata_path)?;
             fs::rename(&path, destination).add_context("rename", &path)?;
         }
-        let segment = Segment::create(
+        let mut segment = Segment::create(
             directory,
             self.manifest.log_id,
             sequence,
             sector_count,
             prewrite,
         )?;
+        if self.copies_metadata {
+            segment.metadata = Some(MetadataFile::create(&segment, self.manifest.log_id)?);
+        }
         // The file must be durable before the manifest lists it.
         self.directory.sync_entries()?;
         self.manifest.end_sequence += 1;
@@ -123,10 +146,7 @@ impl Worker {
             .free_paths
             .len()
             .saturating_sub(max_free_count as usize);
-        for path in self.free_paths.drain(..excess_count) {
-            fs::remove_file(&path).add_context("delete", &path)?;
-        }
-        Ok(())
+        (self.free_paths.drain(..excess_count)).try_for_each(|path| delete_segment(&path))
     }
 }
 
@@ -138,7 +158,11 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn spawn(directory: Arc<LockedDirectory>, manifest: Manifest) -> Result<Self> {
+    pub fn spawn(
+        directory: Arc<LockedDirectory>,
+        manifest: Manifest,
+        copies_metadata: bool,
+    ) -> Result<Self> {
         let (commands, command_receiver) = mpsc::channel();
         let (result_sender, results) = mpsc::channel();
         // Deleting them would make the file system discard their blocks, which delays every sync.
@@ -147,6 +171,7 @@ impl Maintenance {
         let mut worker = Worker {
             directory: directory.clone(),
             manifest,
+            copies_metadata,
             free_paths: files.into_iter().map(|(_, path)| path).collect(),
         };
         let thread = thread::Builder::new()

@@ -31,6 +31,11 @@ pub struct Options {
     /// Off by default, because only a later read finds damage to the skipped records, and a long gap
     /// looks like the end of the log. Turn it on if peers hold the data (`journal/recovery-time.md`).
     pub starts_at_checkpoint: bool,
+    /// Whether [`Writer::append_record`](crate::Writer::append_record) keeps a second copy of each record
+    /// without its payloads, which recovery returns in place of a damaged one. Off by default, because
+    /// the caller must then obtain the payloads elsewhere. Turn it on if peers hold them
+    /// (`journal/entry-repair.md`).
+    pub copies_metadata: bool,
 }
 
 impl Options {
@@ -46,6 +51,7 @@ impl Default for Options {
             max_segment_bytes: 16 << 20,
             allocation: Allocation::default(),
             starts_at_checkpoint: false,
+            copies_metadata: false,
         }
     }
 }

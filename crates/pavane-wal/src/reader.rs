@@ -1,18 +1,30 @@
 //! Reading synced ranges while the writer runs.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
 use bytes::Bytes;
 
-use crate::Result;
 use crate::batch::Records;
-use crate::block::{BODY_BYTES, BatchHeader, BlockState};
-use crate::index::SharedIndex;
+use crate::block::{BLOCK_BYTES, BODY_BYTES, BatchHeader, BlockState};
+use crate::index::{BatchLocation, SharedIndex};
 use crate::segment::{BlockReader, Segment};
+use crate::{Error, Result};
 
 /// Readers are mostly sequential: a follower that catches up, or a client that follows the log.
 const READ_AHEAD_SECTOR_COUNT: u32 = 256;
+
+/// The result of [`Reader::verify_batch`].
+#[derive(Debug, Default)]
+pub struct Verification {
+    /// The offset at which the next call continues.
+    pub end_offset: u64,
+    /// The size of the verified blocks on disk.
+    pub disk_bytes: u64,
+    /// The offsets that cannot be read, ascending.
+    pub damaged_ranges: Vec<Range<u64>>,
+}
 
 /// Reads synced ranges of the log and verifies their checksums. Each clone has its own buffer.
 pub struct Reader {
@@ -94,17 +106,12 @@ impl Reader {
         offset: u64,
     ) -> Result<(&'a mut BlockReader, BatchHeader, u32)> {
         let location = self.index.lock().find_batch(offset)?;
-        cached.take_if(|blocks| blocks.segment.sequence != location.sequence);
-        let blocks = match cached {
-            Some(blocks) => blocks,
-            None => {
-                let segment = Segment::open(&self.directory, self.log_id, location.sequence)?;
-                cached.insert(BlockReader::new(segment, READ_AHEAD_SECTOR_COUNT))
-            }
-        };
-        let (batch, end_sector_index) = match location.batch {
-            Some(batch) => batch,
-            None => (blocks.find_batch(offset)?, blocks.segment.sector_count),
+        let blocks = self.open_segment(cached, location.sequence)?;
+        let Some((batch, end_sector_index)) =
+            find_batch(blocks, &location, offset)?.filter(|(batch, _)| batch.offset <= offset)
+        else {
+            let cause = format!("each block of the batch at offset {offset} fails its checksum");
+            return Err(Error::new_corruption(&blocks.segment.path, cause));
         };
         Ok((blocks, batch, end_sector_index))
     }
@@ -121,16 +128,78 @@ impl Reader {
         let mut position = (offset - batch.offset) as usize;
         let end_position = (end_offset.min(batch.get_end_offset()) - batch.offset) as usize;
         while position < end_position {
-            let sector_index = batch.get_sector_index(position / BODY_BYTES);
-            let (state, body) = blocks.read_block(sector_index, end_sector_index)?;
-            if !matches!(state, BlockState::Valid { header, .. } if header.offset == batch.offset) {
-                return Err(blocks.create_error(sector_index, "fails its checksum"));
-            }
+            let body = blocks.read_body(batch, position / BODY_BYTES, end_sector_index)?;
             let bytes = &body[position % BODY_BYTES..];
             let length = bytes.len().min(end_position - position);
             output.extend_from_slice(&bytes[..length]);
             position += length;
         }
         Ok(())
+    }
+
+    fn open_segment<'a>(
+        &self,
+        cached: &'a mut Option<BlockReader>,
+        sequence: u64,
+    ) -> Result<&'a mut BlockReader> {
+        let blocks = match cached.take() {
+            Some(blocks) if blocks.segment.sequence == sequence => blocks,
+            _ => BlockReader::new(
+                Segment::open(&self.directory, self.log_id, sequence)?,
+                READ_AHEAD_SECTOR_COUNT,
+            ),
+        };
+        Ok(cached.insert(blocks))
+    }
+
+    /// Verifies the first retained batch that ends after `offset`. Returns `None` at the end of the log.
+    /// Blocks in this reader's buffer are not read again, so each pass over the log needs a new clone.
+    pub fn verify_batch(&self, offset: u64) -> Result<Option<Verification>> {
+        let index = self.index.lock();
+        let offset = offset.max(index.retained_offset);
+        let Ok(location) = index.find_batch(offset) else {
+            return Ok(None);
+        };
+        drop(index);
+        let mut cached = self.blocks.lock().expect("no thread panics during a read");
+        let mut damaged_ranges = Vec::new();
+        let blocks = match self.open_segment(&mut cached, location.sequence) {
+            Err(error) if error.is_corruption() || error.is_unreadable() => None,
+            result => Some(result?),
+        };
+        let (valid_offset, end_offset) = if let Some(blocks) = blocks
+            && let Some((batch, end_sector_index)) = find_batch(blocks, &location, offset)?
+        {
+            blocks.verify_batch(batch, end_sector_index, &mut damaged_ranges)?;
+            (batch.offset, batch.get_end_offset())
+        } else {
+            let end_offset = (location.batch).map_or(location.skipped_end_offset, |(batch, _)| {
+                batch.get_end_offset()
+            });
+            (end_offset, end_offset)
+        };
+        if valid_offset > offset {
+            damaged_ranges.insert(0, offset..valid_offset);
+        }
+        // A segment that was deleted meanwhile only looks damaged.
+        let retained_offset = self.index.lock().retained_offset;
+        damaged_ranges.retain(|range| range.end > retained_offset);
+        Ok(Some(Verification {
+            end_offset,
+            disk_bytes: (end_offset - offset).div_ceil(BODY_BYTES as u64) * BLOCK_BYTES as u64,
+            damaged_ranges,
+        }))
+    }
+}
+
+/// Returns [`BatchLocation::batch`], or else the result of [`BlockReader::find_batch`].
+fn find_batch(
+    blocks: &mut BlockReader,
+    location: &BatchLocation,
+    offset: u64,
+) -> Result<Option<(BatchHeader, u32)>> {
+    match location.batch {
+        None => Ok((blocks.find_batch(offset)?).zip(Some(blocks.segment.sector_count))),
+        batch => Ok(batch),
     }
 }

@@ -4,6 +4,7 @@
 //! valid block from that point on must therefore belong to a batch at the offset where the log
 //! ends. Writing resumes in a new segment, so a torn batch is never overwritten or completed.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use crate::block::{BLOCK_SECTOR_COUNT, BatchHeader, BlockState};
 use crate::directory::LockedDirectory;
 use crate::index::Index;
 use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::metadata::{BatchMetadata, MetadataFile};
 use crate::segment::{BlockReader, FIRST_DATA_SECTOR, Segment};
 use crate::{Error, Options, Result, Writer};
 
@@ -28,12 +30,74 @@ struct SegmentScan {
     blocks: BlockReader,
     next_sector_index: u32,
     max_gap_sector_count: u32,
+    /// The last batch, if it has one record and the metadata file lacks it.
+    uncopied_record: Option<(BatchHeader, Bytes)>,
 }
 
 impl SegmentScan {
-    /// Returns the complete batch at `offset`, or `None` if the rest of the segment holds at most
-    /// a torn one.
-    fn read_batch(&mut self, offset: u64) -> Result<Option<(BatchHeader, Records)>> {
+    /// Returns the header of the first batch that ends after `offset`, from its blocks or its metadata.
+    fn find_batch(&mut self, offset: u64) -> Result<Option<BatchHeader>> {
+        let batches = self
+            .blocks
+            .segment
+            .metadata
+            .iter()
+            .flat_map(|file| file.batches.values());
+        let copy =
+            (batches.map(|batch| batch.header)).find(|header| header.get_end_offset() > offset);
+        let headers = self.blocks.find_batch(offset)?.into_iter().chain(copy);
+        Ok(headers.min_by_key(|header| header.offset))
+    }
+
+    /// Like [`Self::read_batch`], but restores a damaged batch that the metadata file describes.
+    fn recover_batch(
+        &mut self,
+        offset: u64,
+        damaged_ranges: &mut Vec<Range<u64>>,
+    ) -> Result<Option<(BatchHeader, Records)>> {
+        let (sector_index, sector_count) =
+            (self.next_sector_index, self.blocks.segment.sector_count);
+        let Some(metadata) = &mut self.blocks.segment.metadata else {
+            return self.read_batch(offset, sector_count);
+        };
+        let Some(copy) = metadata.batches.remove(&sector_index) else {
+            let is_synced = metadata.batches.range(sector_index..).next().is_some();
+            let batch = self.read_batch(offset, sector_count)?;
+            if batch.is_none() && is_synced {
+                return Err(self
+                    .blocks
+                    .create_error(sector_index, "was synced, and is incomplete"));
+            }
+            self.uncopied_record = (batch.clone().filter(|(header, _)| header.record_count == 1))
+                .and_then(|(header, mut records)| Some((header, records.next()?.1)));
+            return Ok(batch);
+        };
+        match self.read_batch(offset, copy.end_sector_index.min(sector_count)) {
+            Ok(None) => {}
+            Err(error) if error.is_corruption() || error.is_unreadable() => {}
+            result => return result,
+        }
+        let header = copy.header;
+        let records = (header.offset == offset && header.get_encoded_bytes() <= MAX_BATCH_BYTES)
+            .then(|| Records::decode_batch(header, copy.encode_batch()?.into()))
+            .flatten()
+            .ok_or_else(|| {
+                self.blocks
+                    .create_error(sector_index, "has invalid metadata")
+            })?;
+        self.blocks
+            .verify_batch(header, sector_count, damaged_ranges)?;
+        self.next_sector_index = copy.end_sector_index;
+        Ok(Some((header, records)))
+    }
+
+    /// Returns the complete batch at `offset`, or `None` if the sectors before `limit_sector_index`
+    /// hold at most a torn one.
+    fn read_batch(
+        &mut self,
+        offset: u64,
+        limit_sector_index: u32,
+    ) -> Result<Option<(BatchHeader, Records)>> {
         let first_sector_index = self.next_sector_index;
         let end_sector_index = self.blocks.segment.sector_count;
         let mut batch_header = None;
@@ -41,7 +105,8 @@ impl SegmentScan {
         let mut is_torn = false;
         let mut next_index = first_sector_index;
         let mut gap_start = first_sector_index;
-        while next_index < end_sector_index && next_index - gap_start < self.max_gap_sector_count {
+        while next_index < limit_sector_index && next_index - gap_start < self.max_gap_sector_count
+        {
             let sector_index = next_index;
             let (header, body) = match self.blocks.read_block(sector_index, end_sector_index)? {
                 (
@@ -115,6 +180,7 @@ pub struct Recovery {
     records: Records,
     /// Records that end at or before this offset are not returned.
     start_offset: u64,
+    damaged_ranges: Vec<Range<u64>>,
 }
 
 impl Recovery {
@@ -132,6 +198,7 @@ impl Recovery {
             next_sequence: manifest.start.sequence,
             manifest,
             scan: None,
+            damaged_ranges: Vec::new(),
             records: Records::default(),
         };
         if options.starts_at_checkpoint && options.is_worth_skipping(skipped_offsets) {
@@ -153,7 +220,23 @@ impl Recovery {
             let mut scan = self.open_scan(sequence)?;
             let min_offset = self.index.end_offset;
             let offsets = min_offset..=last_scan.as_ref().map_or(min_offset, |_| self.start_offset);
-            let header = scan.blocks.find_header(FIRST_DATA_SECTOR)?;
+            let header = match scan
+                .blocks
+                .find_header(FIRST_DATA_SECTOR..FIRST_DATA_SECTOR + 1)?
+            {
+                Some((_, header)) => Some(header),
+                None => {
+                    self.load_metadata(&mut scan);
+                    let metadata = scan.blocks.segment.metadata.as_ref();
+                    // A search would read all of the prepared successor of the active segment.
+                    if sequence + 1 == self.manifest.end_sequence
+                        && metadata.is_none_or(|file| file.batches.is_empty())
+                    {
+                        break;
+                    }
+                    scan.find_batch(min_offset)?
+                }
+            };
             let Some(header) = header.filter(|header| {
                 offsets.contains(&header.offset) && header.first_sector_index == FIRST_DATA_SECTOR
             }) else {
@@ -165,11 +248,20 @@ impl Recovery {
         }
         let mut scan =
             last_scan.ok_or_else(|| self.create_error("no segment holds the checkpoint"))?;
-        let header = scan.blocks.find_batch(self.start_offset)?;
+        self.load_metadata(&mut scan);
+        let header = (scan.find_batch(self.start_offset)?)
+            .filter(|header| header.offset <= self.start_offset)
+            .ok_or_else(|| self.create_error("no batch holds the checkpoint"))?;
         (self.index.end_offset, scan.next_sector_index) =
             (header.offset, header.first_sector_index);
         self.scan = Some(scan);
         Ok(())
+    }
+
+    fn load_metadata(&self, scan: &mut SegmentScan) {
+        let segment = &mut scan.blocks.segment;
+        segment.metadata = (self.options.copies_metadata)
+            .then(|| MetadataFile::load(segment, self.manifest.log_id));
     }
 
     fn open_scan(&self, sequence: u64) -> Result<SegmentScan> {
@@ -182,6 +274,7 @@ impl Recovery {
         Ok(SegmentScan {
             blocks: BlockReader::new(segment, READ_AHEAD_SECTOR_COUNT),
             next_sector_index: FIRST_DATA_SECTOR,
+            uncopied_record: None,
             max_gap_sector_count: if self.has_skipped_records() {
                 MAX_GAP_SECTOR_COUNT
             } else {
@@ -211,7 +304,8 @@ impl Recovery {
     fn load_batch(&mut self) -> Result<bool> {
         loop {
             if let Some(scan) = &mut self.scan
-                && let Some((header, records)) = scan.read_batch(self.index.end_offset)?
+                && let Some((header, records)) =
+                    scan.recover_batch(self.index.end_offset, &mut self.damaged_ranges)?
             {
                 self.index
                     .add_batch(scan.blocks.segment.sequence, header, scan.next_sector_index);
@@ -222,55 +316,38 @@ impl Recovery {
             if self.next_sequence >= self.manifest.end_sequence {
                 return Ok(false);
             }
-            self.scan = Some(self.open_scan(self.next_sequence)?);
+            let mut scan = self.open_scan(self.next_sequence)?;
+            self.load_metadata(&mut scan);
+            self.scan = Some(scan);
             self.next_sequence += 1;
         }
     }
 
-    /// Continues at the next valid batch that follows the records so far. Returns whether there is one.
-    fn skip_damage(&mut self) -> Result<bool> {
-        loop {
-            if let Some(scan) = &mut self.scan {
-                let end_sector_index = scan.blocks.segment.sector_count;
-                for sector_index in scan.next_sector_index..end_sector_index {
-                    if let (BlockState::Valid { header, .. }, _) =
-                        scan.blocks.read_block(sector_index, end_sector_index)?
-                        && header.first_sector_index == sector_index
-                        && header.offset > self.index.end_offset
-                    {
-                        (self.index.end_offset, scan.next_sector_index) =
-                            (header.offset, sector_index);
-                        return Ok(true);
-                    }
-                }
-            }
-            if self.next_sequence >= self.manifest.end_sequence {
-                return Ok(false);
-            }
-            self.scan = self.open_scan(self.next_sequence).ok();
-            self.next_sequence += 1;
+    /// With [`Options::copies_metadata`], copies the metadata of the record that was read last, if it has
+    /// no valid copy. For the result of `list_payload_ranges`, see [`Writer::append_record`].
+    pub fn copy_missing_metadata(
+        &mut self,
+        list_payload_ranges: impl FnOnce() -> Vec<Range<u64>>,
+    ) -> Result<()> {
+        if let Some(scan) = &mut self.scan
+            && let Some((header, record)) = scan.uncopied_record.take()
+            && let Some(metadata) = &mut scan.blocks.segment.metadata
+        {
+            let ranges = list_payload_ranges();
+            metadata.append_batch(BatchMetadata::new(
+                header,
+                scan.next_sector_index,
+                &record,
+                &ranges,
+            ))?;
         }
+        Ok(())
     }
 
-    /// Iterates over the records of a corrupt log, and omits the damaged batches. It ends with an error
-    /// if no valid batch follows a damaged one.
-    pub fn iter_intact_records(self) -> impl Iterator<Item = Result<(u64, Bytes)>> {
-        let mut remaining = Some(self);
-        std::iter::from_fn(move || {
-            let mut recovery = remaining.take()?;
-            let result = recovery.read_intact_record().transpose()?;
-            remaining = result.is_ok().then_some(recovery);
-            Some(result)
-        })
-    }
-
-    fn read_intact_record(&mut self) -> Result<Option<(u64, Bytes)>> {
-        loop {
-            match self.read_record() {
-                Err(error) if error.is_corruption() && self.skip_damage()? => {}
-                result => return result,
-            }
-        }
+    /// Returns the unreadable offsets of the records so far, ascending. Each record that overlaps one
+    /// was restored from its metadata, and has zeros for all its payloads.
+    pub fn take_damaged_ranges(&mut self) -> Vec<Range<u64>> {
+        std::mem::take(&mut self.damaged_ranges)
     }
 
     pub(crate) fn read_end_offset(mut self) -> Result<u64> {
@@ -345,8 +422,8 @@ mod tests {
             }
             segment.write_sectors(FIRST_DATA_SECTOR, sectors).unwrap();
             let segment = Segment::open(temporary.path(), 0, 0).unwrap();
-            let mut scan = SegmentScan { blocks: BlockReader::new(segment, 16), next_sector_index: FIRST_DATA_SECTOR, max_gap_sector_count: u32::MAX };
-            match scan.read_batch(0) {
+            let mut scan = SegmentScan { blocks: BlockReader::new(segment, 16), next_sector_index: FIRST_DATA_SECTOR, max_gap_sector_count: u32::MAX, uncopied_record: None };
+            match scan.recover_batch(0, &mut Vec::new()) {
                 Ok(Some((header, records))) => {
                     let lengths: Vec<usize> = records.map(|(_, record)| record.len()).collect();
                     prop_assert_eq!(lengths.len(), header.record_count as usize);

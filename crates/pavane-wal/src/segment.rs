@@ -13,6 +13,7 @@ use crate::block::{
 };
 use crate::directory::FILE_MODE;
 use crate::error::IoContext;
+use crate::metadata::{MetadataFile, find_salt};
 use crate::{Error, FORMAT_VERSION, READABLE_VERSIONS, Result};
 
 /// The first full block is the segment header.
@@ -62,6 +63,8 @@ pub(crate) struct Segment {
     pub salt: u64,
     /// The length of the file when it was opened.
     pub sector_count: u32,
+    /// Present while the segment is written or recovered with [`crate::Options::copies_metadata`].
+    pub metadata: Option<MetadataFile>,
 }
 
 impl Segment {
@@ -103,22 +106,36 @@ impl Segment {
             result => result.add_context("open", &path)?,
         };
         let mut segment = Self::from_file(file, path, sequence)?;
-        let mut buffer = SectorBuffer::default();
-        let sectors = buffer.get_sectors(FIRST_DATA_SECTOR);
-        segment.read_sectors(0, sectors)?;
-        segment.salt = decode_header(&sectors[0]).0;
-        let mut block = [[0; SECTOR_BYTES]; _];
-        let state = unseal_block(sectors, segment.salt, 0, &mut block);
+        let block = match segment.read_header_block() {
+            Err(error) if error.is_corruption() || error.is_unreadable() => {
+                segment.salt = find_salt(&segment.path, (log_id, sequence)).ok_or(error)?;
+                return Ok(segment);
+            }
+            result => result?,
+        };
         let mut headers =
             READABLE_VERSIONS.map(|version| encode_segment_header(version, log_id, sequence));
-        let cause = if !matches!(state, BlockState::Valid { .. }) {
-            "the segment header fails its checksum"
-        } else if !headers.any(|header| block[0][get_body_range(1)].starts_with(&header)) {
-            "the segment header names another log or sequence number"
-        } else {
-            return Ok(segment);
-        };
-        Err(Error::new_corruption(&segment.path, cause))
+        if !headers.any(|header| block[0][get_body_range(1)].starts_with(&header)) {
+            let cause = "the segment header names another log or sequence number";
+            return Err(Error::new_corruption(&segment.path, cause));
+        }
+        Ok(segment)
+    }
+
+    /// Returns the verified first block, and adopts its salt.
+    fn read_header_block(&mut self) -> Result<FullBlock> {
+        let mut buffer = SectorBuffer::default();
+        let sectors = buffer.get_sectors(FIRST_DATA_SECTOR);
+        self.read_sectors(0, sectors)?;
+        self.salt = decode_header(&sectors[0]).0;
+        let mut block = [[0; SECTOR_BYTES]; _];
+        match unseal_block(sectors, self.salt, 0, &mut block) {
+            BlockState::Valid { .. } => Ok(block),
+            _ => Err(Error::new_corruption(
+                &self.path,
+                "the segment header fails its checksum",
+            )),
+        }
     }
 
     fn from_file(file: File, path: PathBuf, sequence: u64) -> Result<Self> {
@@ -133,6 +150,7 @@ impl Segment {
             path,
             sequence,
             salt: 0,
+            metadata: None,
             sector_count,
         })
     }
@@ -212,6 +230,8 @@ pub(crate) struct BlockReader {
     buffer: SectorBuffer,
     /// The sectors in `buffer` that can no longer change.
     buffered_range: Range<u32>,
+    /// The sectors of the last read-ahead that failed. They are read one block at a time.
+    unreadable_range: Range<u32>,
     block: Box<FullBlock>,
     /// The sector index and the state of `block`.
     block_state: Option<(u32, BlockState)>,
@@ -224,6 +244,7 @@ impl BlockReader {
             read_ahead_sector_count,
             buffer: SectorBuffer::default(),
             buffered_range: 0..0,
+            unreadable_range: 0..0,
             block: Box::new([[0; SECTOR_BYTES]; _]),
             block_state: None,
         }
@@ -261,12 +282,24 @@ impl BlockReader {
         let required_end = end_sector_index.min(sector_index.saturating_add(BLOCK_SECTOR_COUNT));
         if sector_index < self.buffered_range.start || required_end > self.buffered_range.end {
             let start = sector_index - sector_index % BLOCK_SECTOR_COUNT;
-            let end = (start.saturating_add(self.read_ahead_sector_count))
+            let mut end = (start.saturating_add(self.read_ahead_sector_count))
                 .clamp(required_end, end_sector_index);
-            let count = (end - start).next_multiple_of(BLOCK_SECTOR_COUNT);
+            if self.unreadable_range.contains(&start) {
+                end = required_end;
+            }
             self.buffered_range = 0..0;
-            self.segment
-                .read_sectors(start, self.buffer.get_sectors(count))?;
+            let mut fill_buffer = |end: u32| {
+                let count = (end - start).next_multiple_of(BLOCK_SECTOR_COUNT);
+                (self.segment).read_sectors(start, self.buffer.get_sectors(count))
+            };
+            match fill_buffer(end) {
+                // The bad sector may belong to a later block.
+                Err(error) if error.is_unreadable() && end > required_end => {
+                    (self.unreadable_range, end) = (start..end, required_end);
+                    fill_buffer(end)?;
+                }
+                result => result?,
+            }
             self.buffered_range = start..end;
         }
         let Range { start, end } = self.buffered_range;

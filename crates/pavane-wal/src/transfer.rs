@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crate::directory::LockedDirectory;
 use crate::error::IoContext;
+use crate::maintenance::delete_segment;
 use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::{Directory, Error, Options, Recovery, Result, Writer};
 
@@ -28,7 +29,7 @@ impl Directory {
     pub fn create_log(&self, start_offset: u64) -> Result<Writer> {
         self.verify_unused()?;
         for (_, path) in self.locked.list_segments()? {
-            std::fs::remove_file(&path).add_context("remove", &path)?;
+            delete_segment(&path)?;
         }
         let mut manifest = Manifest::new(self.identity.clone());
         (

@@ -1,15 +1,17 @@
 //! Appending: one write and one sync for each batch.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::batch::{encode_batch, plan_batch};
 use crate::block::{
-    BLOCK_SECTOR_COUNT, BODY_BYTES, SECTOR_BYTES, SectorBuffer, compute_sector_count,
+    BLOCK_SECTOR_COUNT, BODY_BYTES, BatchHeader, SECTOR_BYTES, SectorBuffer, compute_sector_count,
 };
 use crate::directory::LockedDirectory;
 use crate::index::{Index, SharedIndex};
 use crate::maintenance::{Command, Maintenance};
 use crate::manifest::Manifest;
+use crate::metadata::BatchMetadata;
 use crate::segment::{FIRST_DATA_SECTOR, Segment};
 use crate::{Allocation, Error, MAX_RECORD_BYTES, Options, Reader, Result};
 
@@ -32,6 +34,7 @@ fn convert_to_sector_count(segment_bytes: u64) -> u32 {
 struct ActiveSegment {
     segment: Segment,
     next_sector_index: u32,
+    last_header: BatchHeader,
     batch_count: usize,
     encoded_bytes: usize,
     is_successor_requested: bool,
@@ -43,6 +46,7 @@ impl ActiveSegment {
         Self {
             segment,
             next_sector_index: FIRST_DATA_SECTOR,
+            last_header: BatchHeader::default(),
             batch_count: 0,
             encoded_bytes: 0,
             is_successor_requested: false,
@@ -138,7 +142,7 @@ impl Writer {
             buffer: SectorBuffer::default(),
             active: None,
             checkpoint_offset: manifest.checkpoint.start,
-            maintenance: Maintenance::spawn(directory.clone(), manifest)?,
+            maintenance: Maintenance::spawn(directory.clone(), manifest, options.copies_metadata)?,
             failure: None,
             _directory: directory,
         })
@@ -188,6 +192,29 @@ impl Writer {
         Ok(self.get_end_offset())
     }
 
+    /// Like [`Self::append`] for one record. With [`Options::copies_metadata`], it also copies the bytes
+    /// outside `payload_ranges`, which are disjoint, ascending offsets within the record.
+    pub fn append_record(
+        &mut self,
+        offset: u64,
+        record: &[u8],
+        payload_ranges: &[Range<u64>],
+    ) -> Result<u64> {
+        let end_offset = self.append(offset, &[record])?;
+        let active = self.active.as_mut().expect("a batch was appended");
+        if let Some(metadata) = &mut active.segment.metadata {
+            let batch = BatchMetadata::new(
+                active.last_header,
+                active.next_sector_index,
+                record,
+                payload_ranges,
+            );
+            (metadata.append_batch(batch))
+                .inspect_err(|error| self.failure = Some(error.to_string()))?;
+        }
+        Ok(end_offset)
+    }
+
     /// Writes and syncs the longest prefix of `records` that fits a batch, and returns its length.
     fn append_batch(&mut self, records: &[impl AsRef<[u8]>]) -> Result<usize> {
         let mut header = plan_batch(self.get_end_offset(), records);
@@ -223,6 +250,7 @@ impl Writer {
         (self.index.lock()).add_batch(segment.sequence, header, active.next_sector_index);
 
         active.encoded_bytes += header.get_encoded_bytes();
+        active.last_header = header;
         active.batch_count += 1;
         if active.next_sector_index > active.segment.sector_count / 2 {
             active.request_successor(&self.maintenance, &self.options);

@@ -41,7 +41,7 @@
 pub use pavane_checker as checker;
 pub use pavane_core::Watermark;
 pub use pavane_core::{
-    BootNonce, ByteString, Call, Cell, Changeable, Condition, Context, Data, Durable,
+    BootNonce, ByteString, Call, Cell, Changeable, Condition, Context, DamageReport, Data, Durable,
     DurableSchema, EncodeAs, Event, Gauge, Gauges, Join, Joined, Logged, Max, Member, MemberMap,
     MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Port, Recovery, RecoveryId, Refusal,
     RefusalKind, Replies, Responder, Role, Schema, Sequence, Signal, SpillSequence, System, Table,

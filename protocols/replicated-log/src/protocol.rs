@@ -14,6 +14,7 @@ use crate::messages::{
 use crate::replica::{
     Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, Pin, PullBackoff, Restore, VotingStatus,
 };
+use crate::replica::{Damage, EntryDiscarded, EntryQuery, EntryReport, RepairReply, RepairRequest};
 use pavane::{ScenarioFlag, prelude::*};
 use std::collections::BTreeMap;
 
@@ -28,15 +29,16 @@ choreography! {
     protocol ReplicatedLog;
 
     /// Stores the log, votes, and applies committed entries to the replicated role.
+    #[pavane(migrate(log_end: Cell<Position> => |_, _| ()))]
     role Replica[] {
         /// The highest term seen. A replica votes only by raising it, so at most once in a term.
         durable term: Cell<Term>,
         /// The term and payload of each entry.
         durable log: SpillSequence<Term>,
-        /// The last entry of `log`. Each record that changes it holds it whole, so it outlasts damage of earlier ones.
-        durable log_end: Cell<Position>,
-        /// [`Recovery::lost_log_end`] of this node, until it is voting.
-        lost_log_end: Option<Position>,
+        /// The payloads that replace damaged ones of `log`.
+        durable repaired_payloads: SpillSequence<Position>,
+        /// The entries of `log` that are damaged or repaired.
+        damage: Damage,
         /// The index before the role's checkpoint, if `log` was kept from an earlier one. A rebuild starts after it.
         durable rebuild_base: Cell<u64>,
         /// Whether the node started with an empty or outdated disk, and has not been voting since.
@@ -177,6 +179,7 @@ choreography! {
     on start start_replica at replica: Replica {
         replica.{ self.inspect_disk(context.get_recovery()); self.suspect_leader(context); }
         replica.{ self.record_own_generation(context.get_recovery().generation, context); }
+        replica.{ self.index_repaired_payloads(); }
     }
 
     /// The last third of `election_timeout` counts from this step. After a pause of all processes,
@@ -200,7 +203,7 @@ choreography! {
     /// Elects a leader with the votes of a majority. The pre-vote raises no term and fails while
     /// a majority hears from a leader, so a replica that is cut off disturbs nobody.
     on timer elect at candidate: Replica from self.election_timer
-        when (self.is_voting() && !self.has_leader() && !self.is_rebuilding(context)) limit (32)
+        when (self.is_voting() && !self.has_leader() && !self.is_rebuilding(context) && self.can_read_log(context)) limit (32)
     {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.election_timer.set(self.draw_retry_delay(context), context); }
@@ -397,6 +400,40 @@ choreography! {
         follower.{ self.end_pull(term, chunk.into_value(), context); }
     }
 
+    // Repair. A damaged entry keeps its position in the log, so no replica takes it for a missing one.
+
+    on timer detect_damage at replica: Replica every (HINT_INTERVAL) when (context.has_damage_report()) {
+        replica.{ self.record_damage(context); }
+    }
+
+    /// Copies damaged entries from any replica that has them. It needs no leader, and no intact log.
+    on condition repair_entries at replica: Replica when (self.needs_repair()) interval (HINT_INTERVAL) {
+        if let Some(request) = replica.(self.begin_repair(context)) {
+            let request: RepairRequest = replica.(request);
+            let sources: [Replica] = replica.(context.list_group());
+            replica.(request.clone()) -> sources.request: RepairRequest;
+            sources.(self.serve_repair(&request, context).map(Max))? -> replica.reply: join Max<RepairReply>
+                until count(1) or timeout (self.get_repair_timeout(&request));
+            replica.{ self.end_repair(request, reply.into_value(), context); }
+            if let Some(query) = replica.(self.create_entry_query(context)) {
+                let query: EntryQuery = replica.(query);
+                call discard_uncommitted_entry(query) at replica;
+            }
+        }
+    }
+
+    /// Discards an entry of which no intact copy exists, if no majority has stored it.
+    #[allow(partial_gather)]
+    procedure discard_uncommitted_entry(query: EntryQuery) at replica: Replica {
+        let peers: [Replica] = replica.(context.list_group());
+        replica.(query.clone()) -> peers.query: EntryQuery;
+        peers.(self.report_entry(query, context))? -> replica.reports: join EntryReport
+            until all or timeout (self.quorum_timeout);
+        if replica.(reports.into_value().is_some_and(|report| self.discard_damaged_entry(&query, report, context))) {
+            emit replica.(EntryDiscarded { entry: query.entry });
+        }
+    }
+
     // Rejoin. Raft trusts a restarted replica's disk; this log does not.
 
     /// Admits a restarted replica once it holds an entry that was created after its restart and
@@ -429,7 +466,7 @@ choreography! {
     /// A group in which a majority has lost its disks elects nobody. A voting majority vouches for
     /// the log, so it is first left to `elect`, which keeps the epoch.
     #[allow(partial_gather)]
-    on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader()) limit (32) {
+    on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader() && self.can_read_log(context)) limit (32) {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.recovery_timer.set(self.draw_recovery_delay(context), context); }
         let voters: [Replica] = candidate.(context.list_group());

@@ -1,4 +1,4 @@
-//! Replicas whose logs are damaged before their checkpoints, or cannot be read.
+//! Replicas whose logs are damaged, or cannot be read.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use metastore::{Write, read_log};
 use metastore_cli::StoreClient;
 
-use crate::support::{Cluster, expect_success, wait_until};
+use crate::support::{Cluster, wait_until};
 
 const COMMIT_COUNT: u64 = 400;
 const VALUE_BYTES: usize = 256 << 10;
@@ -80,33 +80,44 @@ async fn verify_log_entry(client: &StoreClient, number: u64) {
     assert!(entries[0].writes[0].value.as_deref() == Some(&create_value(number)[..]));
 }
 
+/// Waits until the node called `name` has repaired `entry_count` entries or more, and knows of no other damage.
+pub fn wait_for_repair(cluster: &Cluster, name: &str, entry_count: u64) {
+    wait_until(|| {
+        let output = cluster
+            .create_pavane_command(&["status", "--json"])
+            .output();
+        let status: serde_json::Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        status["nodes"].as_array().unwrap().iter().any(|node| {
+            node["name"] == name
+                && node["gauges"]["log_repaired_entries"].as_u64() >= Some(entry_count)
+                && node["gauges"]["log_damaged_entries"] == 0
+        })
+    });
+    assert!(!get_node_path(cluster, name).join("corrupt-1").exists());
+}
+
 #[tokio::test]
-async fn replicas_repair_old_damage_one_at_a_time_and_more_than_once() {
+async fn replicas_repair_old_damage_more_than_once() {
     let cluster = start_cluster();
     let client = cluster.create_client();
     for number in 1..=COMMIT_COUNT {
         commit_value(&client, number).await;
     }
     let [first, second] = ["shard-0-0", "shard-0-1"];
-    let wait_for_repair = |name: &str, repair_count: u32| {
-        let path = get_node_path(&cluster, name).join(format!("corrupt-{repair_count}"));
-        wait_until(|| path.exists());
-    };
     wait_until(|| cluster.wait_for_leader("shard-0") == first);
     damage_value(&cluster, first, 20);
     damage_value(&cluster, second, 20);
     verify_log_entry(&client, 20).await;
-    wait_for_repair(first, 1);
+    wait_for_repair(&cluster, first, 1);
     cluster.run_pavane(&["status", "--wait"]);
 
+    // The next start skips the damaged segments.
+    cluster.run_pavane(&["restart", first]);
     wait_until(|| cluster.wait_for_leader("shard-0") == first);
-    // Two installations of other builds delete the running one.
-    let executable_path = cluster.get_directory().join("bin/shard");
-    fs::copy(&executable_path, executable_path.with_extension("new")).unwrap();
-    fs::rename(executable_path.with_extension("new"), executable_path).unwrap();
+    verify_log_entry(&client, 20).await;
     damage_value(&cluster, first, 40);
     verify_log_entry(&client, 40).await;
-    wait_for_repair(first, 2);
+    wait_for_repair(&cluster, first, 2);
     cluster.run_pavane(&["status", "--wait"]);
     verify_log_entry(&client, COMMIT_COUNT).await;
 }
@@ -157,7 +168,7 @@ async fn majority_with_damaged_logs_recovers_from_a_current_replica() {
     damage_value(&cluster, &names[2], 2);
     cluster.run_pavane(&["up"]);
     for name in &names[1..] {
-        assert!(get_node_path(&cluster, name).join("corrupt-1").exists());
+        wait_for_repair(&cluster, name, 1);
     }
     for number in 1..=4 {
         verify_log_entry(&client, number).await;
@@ -174,7 +185,6 @@ async fn majority_with_damaged_logs_recovers_after_a_further_restart() {
     for (name, number) in names[1..].iter().zip([3, 2]) {
         damage_value(&cluster, name, number);
         cluster.run_pavane(&["start", name]);
-        assert!(get_node_path(&cluster, name).join("corrupt-1").exists());
     }
     cluster.apply_action("kill", &names[1..]);
     cluster.run_pavane(&["up"]);
@@ -183,9 +193,7 @@ async fn majority_with_damaged_logs_recovers_after_a_further_restart() {
     }
 }
 
-/// Each entry is intact on two replicas, but no replica copies one from a log that was set aside.
 #[tokio::test]
-#[should_panic(expected = "its stored data is lost")]
 async fn majority_with_damaged_logs_supplies_the_commit_that_the_intact_replica_missed() {
     let cluster = start_cluster();
     let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
@@ -195,29 +203,69 @@ async fn majority_with_damaged_logs_supplies_the_commit_that_the_intact_replica_
     cluster.apply_action("kill", &names[..2]);
     damage_value(&cluster, &names[0], 3);
     damage_value(&cluster, &names[1], 2);
-    cluster.apply_action("start", &names);
-    let output = cluster
-        .create_pavane_command(&["up", "--timeout", "5"])
-        .output();
-    // A panic would keep its directory.
-    drop(cluster);
-    expect_success(output.unwrap());
+    cluster.run_pavane(&["up"]);
+    for number in 1..=5 {
+        verify_log_entry(&client, number).await;
+    }
 }
 
 #[tokio::test]
-async fn majority_with_damaged_logs_refuses_a_replica_that_missed_a_commit() {
+async fn all_replicas_recover_from_the_only_intact_copy_of_each_entry() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    replicate_values(&cluster, &client, &names).await;
+    cluster.apply_action("kill", &names);
+    for (name, numbers) in names.iter().zip([[1, 2], [3, 4]]) {
+        numbers
+            .into_iter()
+            .for_each(|number| damage_value(&cluster, name, number));
+    }
+    // This includes the headers of the segments, and the last batch.
+    for path in list_segments(&cluster, &names[2]) {
+        let file = File::options().write(true).open(path).unwrap();
+        let zeros = vec![0; file.metadata().unwrap().len() as usize];
+        file.write_all_at(&zeros, 0).unwrap();
+    }
+    cluster.run_pavane(&["up"]);
+    for name in &names {
+        wait_for_repair(&cluster, name, 2);
+    }
+    cluster.apply_action("kill", &names);
+    cluster.run_pavane(&["up"]);
+    for number in 1..=4 {
+        verify_log_entry(&client, number).await;
+    }
+}
+
+#[tokio::test]
+async fn running_replicas_repair_damage_that_no_request_reads() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    replicate_values(&cluster, &client, &names).await;
+    for (name, number) in names.iter().zip(1..) {
+        damage_value(&cluster, name, number);
+    }
+    for name in &names {
+        wait_for_repair(&cluster, name, 1);
+    }
+}
+
+#[tokio::test]
+async fn majority_with_one_damaged_commit_refuses_the_replica_that_missed_it() {
     let cluster = start_cluster();
     let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
     cluster.apply_action("kill", &names[2..]);
     replicate_values(&cluster, &client, &names[..2]).await;
     cluster.apply_action("kill", &names[..2]);
-    damage_value(&cluster, &names[0], 3);
-    damage_value(&cluster, &names[1], 2);
+    damage_value(&cluster, &names[0], 4);
+    damage_value(&cluster, &names[1], 4);
     let output = cluster
         .create_pavane_command(&["up", "--timeout", "8"])
         .output()
         .unwrap();
     assert!(!output.status.success(), "the shard serves");
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(stderr.contains("no other replica has supplied"), "{stderr}");
 }
 
 #[tokio::test]

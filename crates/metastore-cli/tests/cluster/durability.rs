@@ -215,11 +215,11 @@ fn replica_with_damage_before_its_checkpoint_rejoins_without_an_operator() {
         std::fs::write(path, bytes).unwrap();
     }
     cluster.apply_action("start", &replicas);
-    wait_until(|| directory.join("corrupt-1").is_dir());
+    crate::damaged_logs::wait_for_repair(&cluster, &damaged, 1);
     cluster.wait_for_leader("shard-0");
     let log_path = cluster.get_directory().join(format!("logs/{damaged}.log"));
     let log = std::fs::read_to_string(log_path).unwrap();
-    assert_eq!(log.matches("recovery_ms").count(), 3, "{log}");
+    assert_eq!(log.matches("recovery_ms").count(), 2, "{log}");
     for Write { key, value } in (0..VALUE_COUNT).map(create_write) {
         let items = runtime.block_on(client.read_keys(vec![key])).unwrap();
         assert_eq!(items[0].value, value);

@@ -33,7 +33,7 @@ pub(crate) struct Hints {
 
 impl Context<'_> {
     /// A guard may only delay a step, so the timing with which the checker lists steps gives true.
-    fn read_flag(&self, hint: Hint, value: bool) -> bool {
+    pub(super) fn read_flag(&self, hint: Hint, value: bool) -> bool {
         let index = self.environment.read_hint(hint, 2);
         if index == Some(0) {
             (self.environment).record_read(|reads| reads.has_fault_flag = true);

@@ -1,9 +1,11 @@
 //! The node's services to local code.
 
+mod damage;
 mod entries;
 mod generated;
 pub(crate) mod hints;
 
+pub use damage::DamageReport;
 pub(crate) use entries::EntryReads;
 
 use crate::environment::Environment;

@@ -96,6 +96,10 @@ pub trait Durable: Value {
         None
     }
 
+    /// Adds the offsets of the spilled payloads after `start_offset`, whose bytes a replay ignores.
+    #[doc(hidden)]
+    fn collect_payload_ranges(&self, _start_offset: u64, _ranges: &mut Vec<std::ops::Range<u64>>) {}
+
     /// In a replicated role, returns the first entry of the group's log that the value would like to
     /// [read again](crate::Context::request_entries). A replica keeps it while its disk has room.
     fn get_retained_index(&self) -> Option<u64> {

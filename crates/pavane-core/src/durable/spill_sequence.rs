@@ -3,7 +3,7 @@
 use super::{Binding, Conversion};
 use crate::codec::read_slice;
 use crate::timing::Hint;
-use crate::{Context, Data, Disk, Durable, Sequence, encode_into};
+use crate::{Context, DamageReport, Data, Disk, Durable, Sequence, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{fmt, io, marker::PhantomData, ops::Range, panic::UnwindSafe, task::Poll};
@@ -20,6 +20,16 @@ struct Element<M> {
     offset: Option<u64>,
     /// Always present while `offset` is absent or not synced.
     payload: Option<Bytes>,
+}
+
+impl<M> Element<M> {
+    fn get_offsets(&self) -> Option<Range<u64>> {
+        (self.offset).map(|offset| offset..offset + u64::from(self.length))
+    }
+}
+
+fn expect_intact(index: u64, result: io::Result<Option<Bytes>>) -> Option<Bytes> {
+    result.unwrap_or_else(|error| panic!("cannot read element {index}: {error}"))
 }
 
 /// Makes a [`SpillSequence`] fail the test for interior mutability, from which only a durable field of
@@ -70,16 +80,33 @@ impl<M> SpillSequence<M> {
     /// # Panics
     /// If the disk fails to return it intact, which stops the node.
     pub fn read_payload(&self, index: u64, context: &Context) -> Option<Bytes> {
-        let read = |disk: &dyn Disk, offset, length| Poll::Ready(disk.read(offset, length));
-        match self.load_payload(index, context, read) {
-            Poll::Ready(payload) => payload,
-            Poll::Pending => unreachable!("the read blocks"),
-        }
+        expect_intact(index, self.try_read_payload(index, context))
     }
 
     /// Like [`Self::read_payload`], without blocking. After `Pending`, call it again in a later step.
     /// The checker explores both results.
     pub fn poll_payload(&self, index: u64, context: &Context) -> Poll<Option<Bytes>> {
+        (self.try_poll_payload(index, context)).map(|result| expect_intact(index, result))
+    }
+
+    /// Like [`Self::read_payload`], for a role that can obtain a damaged payload elsewhere.
+    ///
+    /// # Errors
+    /// If the disk fails to return it intact. The next [`DamageReport`] then includes it.
+    pub fn try_read_payload(&self, index: u64, context: &Context) -> io::Result<Option<Bytes>> {
+        let read = |disk: &dyn Disk, offset, length| Poll::Ready(disk.read(offset, length));
+        match self.load_payload(index, context, read) {
+            Poll::Ready(result) => result,
+            Poll::Pending => unreachable!("the read blocks"),
+        }
+    }
+
+    /// Like [`Self::poll_payload`], with the errors of [`Self::try_read_payload`].
+    pub fn try_poll_payload(
+        &self,
+        index: u64,
+        context: &Context,
+    ) -> Poll<io::Result<Option<Bytes>>> {
         if self.get_payload_length(index) > Some(0)
             && context.environment.read_hint(Hint::PayloadReady(index), 2) == Some(1)
         {
@@ -95,21 +122,47 @@ impl<M> SpillSequence<M> {
         index: u64,
         context: &Context,
         read: impl FnOnce(&dyn Disk, u64, usize) -> Poll<io::Result<Bytes>>,
-    ) -> Poll<Option<Bytes>> {
+    ) -> Poll<io::Result<Option<Bytes>>> {
         let Some(element) = self.elements.get(index) else {
-            return Poll::Ready(None);
+            return Poll::Ready(Ok(None));
         };
         if element.payload.is_some() || element.length == 0 {
-            return Poll::Ready(Some(element.payload.clone().unwrap_or_default()));
+            return Poll::Ready(Ok(Some(element.payload.clone().unwrap_or_default())));
         }
         let offset = element.offset.expect("an evicted payload has an offset");
         let disk = context.environment.disk.as_deref();
         let disk = disk.expect("a node that evicts payloads has a disk");
-        read(disk, offset, element.length as usize).map(|payload| {
-            Some(payload.unwrap_or_else(|error| {
-                panic!("cannot read element {index} at offset {offset}: {error}")
-            }))
-        })
+        read(disk, offset, element.length as usize).map_ok(Some)
+    }
+
+    /// Returns the indices of the payloads that overlap `report`. The checker explores each single one, and none.
+    pub fn list_damaged_indices(&self, report: &DamageReport, context: &Context) -> Vec<u64> {
+        let has_payload = |&index: &u64| self.get_payload_length(index) > Some(0);
+        if context.environment.is_checked() {
+            let mut indices = self.get_range().filter(has_payload);
+            let count = indices.clone().count();
+            let choice =
+                (context.environment).read_hint(Hint::DamagedIndex(count), count as u64 + 1);
+            return Vec::from_iter(choice.and_then(|choice| indices.nth(choice as usize)));
+        }
+        // Offsets ascend. Only the elements of a replaced value, which are the first, and unlogged ones have none.
+        let is_searchable =
+            (self.elements.get_first()).is_some_and(|element| element.offset.is_some());
+        let mut indices = Vec::new();
+        for range in &report.ranges {
+            let start = self.elements.find_partition_point(|element| {
+                is_searchable
+                    && (element.get_offsets()).is_some_and(|offsets| offsets.end <= range.start)
+            });
+            let overlapping = ((start..).zip(self.elements.iter_from(start)))
+                .filter_map(|(index, element)| Some((index, element.get_offsets()?)))
+                .take_while(|(_, offsets)| offsets.start < range.end)
+                .filter_map(|(index, offsets)| (offsets.end > range.start).then_some(index));
+            indices.extend(overlapping.filter(has_payload));
+        }
+        indices.sort_unstable();
+        indices.dedup();
+        indices
     }
 
     /// Appends an element and returns its index.
@@ -236,6 +289,15 @@ impl<M: Data> Durable for SpillSequence<M> {
     fn get_retained_offset(&self) -> Option<u64> {
         let mut elements = self.has_offsets.then(|| self.elements.iter_from(0))?;
         elements.find_map(|element| element.offset)
+    }
+
+    fn collect_payload_ranges(&self, start_offset: u64, ranges: &mut Vec<Range<u64>>) {
+        let offsets = self
+            .elements
+            .iter_from(0)
+            .rev()
+            .map_while(Element::get_offsets);
+        ranges.extend(offsets.take_while(|offsets| offsets.start > start_offset));
     }
 
     fn handle_synced(&mut self, end_offset: u64) {

@@ -148,6 +148,18 @@ impl Node {
         Some(Write { offset, bytes })
     }
 
+    /// Returns the ascending offsets of the spilled payloads in the record at `offset`, which must be the
+    /// last one that was taken or recovered. [`Node::recover`] ignores their bytes.
+    pub fn list_payload_ranges(&mut self, offset: u64) -> Vec<std::ops::Range<u64>> {
+        let mut ranges = Vec::new();
+        for host in &mut self.hosts {
+            (host.role.state)
+                .visit_durable(&mut |_, field| field.collect_payload_ranges(offset, &mut ranges));
+        }
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges
+    }
+
     /// Announces that every record that ends at or before `end_offset` is synced.
     pub fn handle_synced(&mut self, end_offset: u64) {
         self.hosts
@@ -256,15 +268,6 @@ impl Node {
             *total = value.saturating_add(*total);
         }
         totals
-    }
-
-    /// Lists the gauges of the roles on the node's own disk, which need not have started.
-    pub fn list_stored_gauges(&self) -> Vec<crate::Gauge> {
-        let mut gauges = Vec::new();
-        for host in &self.hosts {
-            host.role.state.collect_gauges(&mut gauges);
-        }
-        gauges
     }
 
     /// Returns what the roles last passed to `Context::set_voting`.

@@ -13,7 +13,7 @@ use crate::config::{
     is_loopback_host,
 };
 use crate::network::{Connections, Peers, Share};
-use crate::repair::Repair;
+use crate::replica_group::ReplicaGroup;
 use crate::storage::{Storage, recover_node};
 use crate::suspensions::SuspensionFile;
 use crate::tls;
@@ -78,8 +78,7 @@ impl Server {
             recover_node(
                 &path,
                 log_directory,
-                is_replica
-                    .then(|| Repair::plan(directory, &manifest, &entry, control.owns_process)),
+                is_replica.then(|| ReplicaGroup::new(directory, &manifest, &entry)),
                 settings.allow_lost_disk,
                 sharing_count,
                 &mut history,

@@ -6,6 +6,7 @@ use crate::corruption::create_memory_directory;
 use crate::*;
 
 const OPTIONS: Options = Options {
+    copies_metadata: false,
     initial_segment_bytes: 256 << 10,
     max_segment_bytes: 256 << 10,
     allocation: pavane_wal::Allocation::Adaptive,

@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod corruption;
+mod damage;
 mod lifecycle;
 mod ownership;
 mod padding;

@@ -75,7 +75,7 @@ impl Replica {
             if byte_count > 0 && byte_count + length > CHUNK_BYTES.min(self.chunk_bytes) {
                 break;
             }
-            let payload = (self.log.read_payload(index, context))
+            let payload = (self.read_entry(index, context))
                 .ok_or_else(|| create_refusal(format!("entry {index} is unreadable")))?;
             end = self.get_position(index).expect("the entry has a payload");
             byte_count += get_entry_bytes(&payload);

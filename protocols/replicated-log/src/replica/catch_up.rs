@@ -270,6 +270,7 @@ impl Replica {
         pull.term == *self.term
             && self.has_current_entry()
             && (pull.is_elected != self.is_elected || is_needed)
+            && !self.is_repair_stalled(self.find_chunk_start(pull).index + 1)
     }
 
     /// Returns the last position that this log shares with the one that `term_ends` describes.
@@ -281,10 +282,14 @@ impl Replica {
         })
     }
 
+    /// Returns the entry before those that answer `pull`.
+    fn find_chunk_start(&self, pull: &Pull) -> Position {
+        self.find_common_position(&pull.term_ends)
+            .unwrap_or(self.get_base())
+    }
+
     pub(crate) fn read_chunk(&self, pull: &Pull, context: &Context) -> Chunk {
-        let previous = self
-            .find_common_position(&pull.term_ends)
-            .unwrap_or(self.get_base());
+        let previous = self.find_chunk_start(pull);
         let is_disk_slow = context.get_sync_delay() > self.heartbeat_interval / 4;
         let mut entries = Vec::new();
         let mut byte_count = 0;
@@ -302,10 +307,9 @@ impl Replica {
             {
                 break;
             }
-            let payload = self
-                .log
-                .read_payload(index, context)
-                .expect("the entry is retained");
+            let Some(payload) = self.read_entry(index, context) else {
+                break;
+            };
             byte_count += get_entry_bytes(&payload);
             entries.push(Entry { term, payload });
         }

@@ -22,16 +22,22 @@ impl Replica {
             return true;
         }
         context.get_port_mut().reset_role();
-        let mut indices = base_index.max(*self.rebuild_base) + 1..=self.get_last().index;
-        self.has_verified_checkpoint = indices.any(|index| {
-            let payload = self.log.read_payload(index, context);
+        let mut is_damaged = false;
+        for index in base_index.max(*self.rebuild_base) + 1..=self.get_last().index {
+            let Some(payload) = self.read_entry(index, context) else {
+                is_damaged = true;
+                break;
+            };
             let port = context.get_port_mut();
-            port.apply_entry(index, &payload.expect("the entry is retained"));
-            port.has_checkpoint()
-        });
+            port.apply_entry(index, &payload);
+            self.has_verified_checkpoint = port.has_checkpoint();
+            if self.has_verified_checkpoint {
+                break;
+            }
+        }
         // The replayed entries may be uncommitted.
         context.get_port_mut().reset_role();
-        if !self.has_verified_checkpoint {
+        if !self.has_verified_checkpoint && !is_damaged {
             self.discard_log("it holds only a part of a checkpoint", context);
         }
         self.has_verified_checkpoint

@@ -106,6 +106,7 @@ impl Replica {
             && self.is_voting()
             && self.catch_up == CatchUp::Idle
             && is_role_current
+            && self.can_read_log(context)
             && !context.is_stopping()
     }
 

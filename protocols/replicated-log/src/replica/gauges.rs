@@ -5,19 +5,16 @@ use pavane::{Gauge, Gauges};
 
 impl Gauges for Replica {
     fn list_gauges(&self) -> Vec<Gauge> {
-        let mut gauges = vec![
+        vec![
             ("log_first_index", self.get_base().index + 1),
             ("log_last_index", self.get_last().index),
             ("log_commit_index", self.commit_index),
             ("log_lag_entries", self.count_missing_entries()),
-        ];
-        // The runtime reads these from a damaged log. Until a record sets the field, it has its default.
-        if self.log_end.index > 0 && !*self.has_lost_log {
-            gauges.extend([
-                ("log_end_term", self.log_end.term),
-                ("log_end_index", self.log_end.index),
-            ]);
-        }
-        gauges
+            ("log_damaged_entries", self.damage.entries.len() as u64),
+            (
+                "log_repaired_entries",
+                self.repaired_payloads.get_range().end,
+            ),
+        ]
     }
 }

@@ -55,7 +55,7 @@ impl Replica {
         self.log.reset(base.index);
         self.log.push(base.term, Bytes::new());
         self.dropped_term_ends.set(term_ends.take_prefix(base));
-        self.log_end.set(base);
+        self.prune_damage();
         self.has_verified_checkpoint = false;
     }
 
@@ -87,6 +87,7 @@ impl Replica {
             self.dropped_term_ends.set(term_ends);
         }
         self.log.drop_prefix(index);
+        self.prune_damage();
     }
 
     /// Adds the leader's `entries` after `previous`, which matches. It truncates only at a conflict:
@@ -106,8 +107,8 @@ impl Replica {
                     "entry {index} of term {term} conflicts with an entry that was committed before this start"
                 );
                 self.log.truncate(index);
-                self.log.push(term, payload);
-                self.log_end.set(Position { term, index });
+                let stored_index = self.log.push(term, payload);
+                assert_eq!(stored_index, index, "each entry is stored at its own index");
             }
         }
     }

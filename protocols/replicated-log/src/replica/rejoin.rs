@@ -49,7 +49,6 @@ impl Replica {
         {
             self.voting_status = VotingStatus::Voting;
             self.has_lost_log.set(false);
-            self.lost_log_end = None;
             self.is_disk_unverified = false;
             self.accepts_loss = false;
             self.report_status(context);
@@ -58,6 +57,7 @@ impl Replica {
 
     /// Publishes the voting status, and the reason why this replica or its group is not serving.
     pub(crate) fn report_status(&self, context: &mut Context) {
+        let damage = self.describe_damage();
         let problem = match (self.has_leader(), self.is_voting()) {
             _ if self.voting_status == VotingStatus::Replaced => {
                 Some("a later process has replaced it")
@@ -67,6 +67,7 @@ impl Replica {
                  and put all current data directories back, or run `pavane cluster restore` or \
                  `pavane cluster accept-loss`",
             ),
+            _ if damage.is_some() => damage.as_deref(),
             (true, true) => self.role_problem.as_deref(),
             (true, false) => {
                 Some("rejoining: copying the log, until a majority without this replica admits it")

@@ -4,7 +4,6 @@ use super::catch_up::{Backlog, MAX_READ_ENTRY_COUNT, count_groups};
 use crate::Replica;
 use crate::messages::{Append, LeaderMessage, get_entry_bytes};
 use pavane::prelude::*;
-use std::task::Poll;
 
 /// With more unapplied entries, a replica that won an election could not serve at once.
 const MAX_CANDIDATE_UNAPPLIED_COUNT: u64 = 256;
@@ -79,7 +78,7 @@ impl Replica {
         self.complete_admission(context);
     }
 
-    fn get_next_unapplied_index(&self, context: &Context) -> u64 {
+    pub(super) fn get_next_unapplied_index(&self, context: &Context) -> u64 {
         let base_index = self.log.get_range().start.max(*self.rebuild_base);
         context.get_port().get_applied_index().max(base_index) + 1
     }
@@ -105,7 +104,9 @@ impl Replica {
     }
 
     pub(crate) fn has_overdue_entries(&self, context: &Context) -> bool {
-        self.has_unapplied_entries(context) && !self.can_defer_entries(context)
+        self.has_unapplied_entries(context)
+            && !self.can_defer_entries(context)
+            && !self.is_damaged(self.get_next_unapplied_index(context))
     }
 
     fn has_unapplied_entries(&self, context: &Context) -> bool {
@@ -150,10 +151,9 @@ impl Replica {
             // later leader's.
             context.get_port_mut().stop_role();
             let index = self.get_next_unapplied_index(context);
-            let payload = self
-                .log
-                .read_payload(index, context)
-                .expect("the log holds every committed entry");
+            let Some(payload) = self.read_entry(index, context) else {
+                break;
+            };
             context.get_port_mut().apply_entry(index, &payload);
             byte_count += get_entry_bytes(&payload);
         }
@@ -174,7 +174,8 @@ impl Replica {
     }
 
     pub(crate) fn can_supply_entries(&self, context: &Context) -> bool {
-        (context.get_requested_index()).is_some_and(|index| index <= self.commit_index)
+        (context.get_requested_index())
+            .is_some_and(|index| index <= self.commit_index && !self.is_damaged(index))
     }
 
     pub(crate) fn supply_entries(&mut self, context: &mut Context) {
@@ -185,7 +186,7 @@ impl Replica {
         let (mut payloads, mut byte_count) = (Vec::new(), 0);
         for index in start..=self.commit_index {
             if byte_count < SUPPLY_BYTES
-                && let Poll::Ready(Some(payload)) = self.log.poll_payload(index, context)
+                && let Some(payload) = self.poll_entry(index, context)
             {
                 byte_count += get_entry_bytes(&payload);
                 payloads.push(payload);

@@ -4,6 +4,7 @@ mod backups;
 mod bounds;
 mod candidates;
 mod catch_up;
+mod damage;
 mod divergence;
 mod holds;
 mod lost_disks;
@@ -38,6 +39,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         backups::list_scenarios(),
         candidates::list_scenarios(),
         catch_up::list_scenarios(),
+        damage::list_scenarios(),
         divergence::list_scenarios(),
         holds::list_scenarios(),
         lost_disks::list_scenarios(),

@@ -6,6 +6,7 @@ mod backups;
 mod broken_link;
 mod catch_up;
 mod cluster;
+mod damage;
 mod faults;
 mod leader_change;
 mod migration;

@@ -75,7 +75,7 @@ pub fn assert_problem(cluster: &mut Cluster, index: usize, expected: &str) {
 }
 
 /// Kills the other nodes in turn until node `index` leads.
-fn move_leadership(cluster: &mut Cluster, index: usize) {
+pub fn move_leadership(cluster: &mut Cluster, index: usize) {
     for _ in 0..50 {
         let (term, leader) = cluster.find_leader().unwrap();
         if leader == index {

@@ -1,0 +1,73 @@
+//! Damaged payloads. Each start of `detect_damage` damages any one entry of its replica.
+
+use super::bounds::{Bounds, KIND, NONE, create_scenario};
+use super::lost_disks::create_lost_majority;
+use crate::Replica;
+use crate::register::write;
+use crate::replica::EntryDiscarded;
+use pavane::Recovery;
+use pavane::checker::prelude::*;
+
+fn allow_damage(scenario: Scenario, damage_count: usize) -> Scenario {
+    scenario
+        .limit_starts("detect_damage", damage_count)
+        .limit_starts("repair_entries", damage_count)
+}
+
+/// Two replicas may have the only write damaged, while any replica stands for election.
+fn create_damaged_majority() -> Scenario {
+    let bounds = Bounds {
+        writes: 1,
+        elections: 1,
+        use_pre_vote: false,
+        ..NONE
+    };
+    allow_damage(create_lost_majority("damaged-majority", 3, bounds), 2).expect_views(
+        "two replicas repair an entry",
+        |node| {
+            let replica = node.get_role::<Replica>()?;
+            (!replica.repaired_payloads.get_range().is_empty()).then_some(())
+        },
+        |replicas: &[()]| replicas.len() == 2,
+    )
+}
+
+/// The repair of the only write may time out, and its replica then asks whether to discard it.
+fn create_damaged_tail(name: &str, bounds: Bounds) -> Scenario {
+    allow_damage(
+        create_scenario(
+            name,
+            3,
+            Bounds {
+                writes: 1,
+                ..bounds
+            },
+        ),
+        1,
+    )
+    .limit_timeouts(1)
+    .add_monitor(
+        "no acknowledged write is discarded",
+        |(is_acknowledged, is_discarded): &mut (bool, bool), observation: &Observation| {
+            *is_acknowledged |= observation.get_response::<write::Request>().is_some();
+            *is_discarded |= observation.get_event::<EntryDiscarded>().is_some();
+            match *is_acknowledged && *is_discarded {
+                true => Err("the write is both acknowledged and discarded".to_owned()),
+                false => Ok(()),
+            }
+        },
+    )
+    .expect_event("a replica discards the write", |event: &EntryDiscarded| {
+        event.entry.index == 2
+    })
+}
+
+#[rustfmt::skip]
+pub fn list_scenarios() -> Vec<Scenario> {
+    vec![
+        create_damaged_majority(),
+        create_damaged_tail("damaged-tail", NONE),
+        create_damaged_tail("damaged-and-emptied", Bounds { restarts: 1, disks: &[Disk::Empty], ..NONE })
+            .map_recoveries(KIND, |_, recovery| vec![Recovery { has_lost_disk: false, ..recovery }]),
+    ]
+}

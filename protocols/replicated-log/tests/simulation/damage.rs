@@ -1,0 +1,136 @@
+//! Groups whose payloads are damaged.
+
+use crate::cluster::Cluster;
+use crate::recovery::{
+    COMPACTION, copy_disks, create_acceptance, restart_group, wait_for_service, write_values,
+};
+use crate::{SECOND, assert_value, start_group, write_value};
+use pavane::Recovery;
+use pavane_simulation::TICK;
+use replicated_log::register::write;
+
+fn create_value(key: u32) -> String {
+    format!("value of key {key}.")
+}
+
+/// Damages each stored copy of the value of `key` on node `index`.
+fn damage_value(cluster: &mut Cluster, index: usize, key: u32) {
+    let machine = &mut cluster.machines[index];
+    assert!(
+        machine.damage_bytes(create_value(key).as_bytes()),
+        "node {index} lacks key {key}"
+    );
+}
+
+fn restart_all(cluster: &mut Cluster, recovery: Recovery) {
+    restart_group(cluster, &copy_disks(cluster), [recovery; 3]);
+}
+
+fn count_damaged_entries(cluster: &mut Cluster) -> u64 {
+    (0..cluster.machines.len())
+        .map(|index| cluster.get_node(index).list_gauges()["log_damaged_entries"])
+        .sum()
+}
+
+#[test]
+fn group_recovers_if_each_entry_is_intact_on_one_replica() {
+    const KEY_COUNT: u32 = 200;
+    for node_count in [2, 3, 5] {
+        let (mut cluster, ..) = start_group(node_count, 0, &[]);
+        (0..KEY_COUNT).for_each(|key| write_value(&mut cluster, key, &create_value(key)));
+        // The second round also damages the copies that the first has stored.
+        for round in 0..2 {
+            cluster.run_for(300 * TICK);
+            for (index, key) in
+                (0..node_count).flat_map(|index| (0..KEY_COUNT).map(move |key| (index, key)))
+            {
+                if (key as usize + round) % node_count != index {
+                    damage_value(&mut cluster, index, key);
+                }
+            }
+            (0..node_count).for_each(|index| cluster.restart_node(index));
+            wait_for_service(&mut cluster);
+            (0..KEY_COUNT).for_each(|key| assert_value(&mut cluster, key, &create_value(key)));
+            assert_eq!(count_damaged_entries(&mut cluster), 0);
+        }
+    }
+}
+
+#[test]
+fn longest_log_discards_a_damaged_entry_that_was_never_committed() {
+    let (mut cluster, leader, _) = start_group(3, 0, &[]);
+    write_value(&mut cluster, 1, "committed");
+    cluster
+        .cut_links
+        .extend([1, 2].map(|step| (leader, (leader + step) % 3)));
+    cluster.send_request(
+        leader,
+        &write::Request {
+            key: 1,
+            value: create_value(1),
+        },
+    );
+    cluster.run_for(20 * TICK);
+    damage_value(&mut cluster, leader, 1);
+    restart_all(&mut cluster, Recovery::default());
+    cluster.cut_links.clear();
+    wait_for_service(&mut cluster);
+    assert_value(&mut cluster, 1, "committed");
+}
+
+#[test]
+fn commit_without_an_intact_copy_stops_the_group_until_its_loss_is_accepted() {
+    for has_lagging_replica in [true, false] {
+        let (mut cluster, _, follower) = start_group(3, 0, &[]);
+        write_value(&mut cluster, 1, "earlier");
+        if has_lagging_replica {
+            cluster.kill_node(follower);
+        }
+        write_value(&mut cluster, 1, &create_value(1));
+        cluster.run_for(10 * TICK);
+        for index in (0..3).filter(|&index| !has_lagging_replica || index != follower) {
+            damage_value(&mut cluster, index, 1);
+        }
+        restart_all(&mut cluster, Recovery::default());
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.find_leader(), None);
+        let problem = cluster.get_node((follower + 1) % 3).get_problem().unwrap();
+        assert!(
+            problem.contains("no other replica has supplied"),
+            "{problem}"
+        );
+
+        let acceptance = create_acceptance(&cluster);
+        restart_all(&mut cluster, acceptance);
+        wait_for_service(&mut cluster);
+        assert_value(&mut cluster, 1, "earlier");
+        cluster.run_until(5 * SECOND, |cluster| {
+            (0..3).all(|index| cluster.get_node(index).get_problem().is_none())
+        });
+    }
+}
+
+#[test]
+fn checkpoint_replaces_a_damaged_entry_that_the_other_replicas_have_dropped() {
+    let (mut cluster, leader, follower) = start_group(3, 0, &COMPACTION);
+    write_value(&mut cluster, 99, &create_value(99));
+    write_values(&mut cluster, 5, "a");
+    // After a restart, no replica has the payload in memory.
+    restart_all(&mut cluster, Recovery::default());
+    wait_for_service(&mut cluster);
+    cluster.run_for(SECOND);
+    (0..3).for_each(|index| damage_value(&mut cluster, index, 99));
+    let restarted = if cluster.find_leader().unwrap().1 == leader {
+        follower
+    } else {
+        leader
+    };
+    cluster.restart_node(restarted);
+    wait_for_service(&mut cluster);
+    cluster.run_until(SECOND, |cluster| count_damaged_entries(cluster) > 0);
+
+    write_values(&mut cluster, 200, "b");
+    cluster.run_until(10 * SECOND, |cluster| count_damaged_entries(cluster) == 0);
+    crate::recovery::move_leadership(&mut cluster, restarted);
+    assert_value(&mut cluster, 99, &create_value(99));
+}

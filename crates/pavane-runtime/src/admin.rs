@@ -57,6 +57,9 @@ pub struct NodeStatus {
     pub build_hash: String,
     /// A hash of the nodes and generations that it knows.
     pub placement_hash: String,
+    /// Its injected partition, with the peers in the order of the manifest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partition: Option<Partition>,
     /// Its process id.
     pub pid: u32,
     /// The time since it finished recovery.

@@ -1,6 +1,6 @@
 //! Runs a workload's fault schedule through `pavane cluster` and the nodes' fault injection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -133,7 +133,7 @@ impl FaultSchedule {
                 }
             }
             let fault_time = Instant::now();
-            self.apply_action(fault.action, &nodes).await?;
+            let nodes = self.apply_action(fault.action, nodes, &records).await?;
             if matches!(fault.action, FaultAction::Start | FaultAction::Wipe) {
                 let addresses = nodes.iter().map(|node| node.address.clone()).collect();
                 let rejoin = timeout_at(end_time, wait_for_nodes(self.config.clone(), addresses));
@@ -183,25 +183,62 @@ impl FaultSchedule {
         nodes
     }
 
-    async fn apply_action(&self, action: FaultAction, nodes: &[&NodeEntry]) -> Result<()> {
-        let list_others = || {
-            let others = self.nodes.iter().filter(|node| !nodes.contains(node));
+    /// Returns the nodes to which `action` has applied. It skips those with a fault that is not this schedule's.
+    async fn apply_action<'a>(
+        &self,
+        action: FaultAction,
+        mut nodes: Vec<&'a NodeEntry>,
+        records: &[FaultRecord],
+    ) -> Result<Vec<&'a NodeEntry>> {
+        match action {
+            FaultAction::Mark => {}
+            FaultAction::Wipe => self.wipe_replicas(&nodes).await?,
+            FaultAction::Start | FaultAction::Resume => {
+                _ = self.run_command(action, &[], &nodes)?
+            }
+            FaultAction::Kill | FaultAction::Pause => {
+                let (paused, others): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| {
+                    find_last_record(records, &node.name)
+                        .is_some_and(|record| record.action == FaultAction::Pause)
+                });
+                self.run_command(action, &[], &paused)?;
+                let names = self.run_command(action, &["--only-active"], &others)?;
+                nodes.retain(|node| {
+                    paused.contains(node) || names.lines().any(|name| name == node.name)
+                });
+            }
+            FaultAction::Partition
+            | FaultAction::PartitionOutbound
+            | FaultAction::PartitionInbound
+            | FaultAction::Heal => {
+                let names = Vec::from_iter(nodes.iter().map(|node| node.name.clone()));
+                let partition = self.create_partition(action, &names);
+                let calls = nodes.iter().map(|node| {
+                    let record = find_last_record(records, &node.name);
+                    let expected =
+                        record.map(|record| self.create_partition(record.action, &record.nodes));
+                    self.replace_partition(node, expected.unwrap_or_default(), &partition)
+                });
+                let mut results = try_join_all(calls).await?.into_iter();
+                nodes.retain(|_| results.next() == Some(true));
+            }
+        }
+        Ok(nodes)
+    }
+
+    /// Returns the partition that `action` leaves at each of the nodes in `names`.
+    fn create_partition(&self, action: FaultAction, names: &[String]) -> Partition {
+        let names = BTreeSet::from_iter(names);
+        let list_others = |direction| {
+            let is_dropped = action == FaultAction::Partition || action == direction;
+            let others =
+                (self.nodes.iter()).filter(|node| is_dropped && !names.contains(&node.name));
             others.map(|node| node.name.clone()).collect()
         };
-        let (drop_to, drop_from) = match action {
-            _ if nodes.is_empty() => return Ok(()),
-            FaultAction::Partition => (list_others(), list_others()),
-            FaultAction::PartitionOutbound => (list_others(), Vec::new()),
-            FaultAction::PartitionInbound => (Vec::new(), list_others()),
-            FaultAction::Heal => (Vec::new(), Vec::new()),
-            FaultAction::Wipe => return self.wipe_replicas(nodes).await,
-            _ => return self.run_command(action, nodes),
-        };
-        let partition = Partition { drop_to, drop_from };
-        let calls = nodes
-            .iter()
-            .map(|node| self.set_partition(node, &partition));
-        try_join_all(calls).await.map(drop)
+        Partition {
+            drop_to: list_others(FaultAction::PartitionOutbound),
+            drop_from: list_others(FaultAction::PartitionInbound),
+        }
     }
 
     async fn wipe_replicas(&self, nodes: &[&NodeEntry]) -> Result<()> {
@@ -216,28 +253,47 @@ impl FaultSchedule {
         let mut lost_nodes = nodes.to_vec();
         lost_nodes.extend(join_all(queries).await.into_iter().flatten());
         ensure_minority(&lost_nodes, &self.nodes)?;
-        self.run_command(FaultAction::Kill, nodes)?;
+        self.run_command(FaultAction::Kill, &[], nodes)?;
         for node in nodes {
             let path = self.directory.get_node_directory(&node.name);
             clear_directory(&path).with_context(|| format!("cannot clear {}", path.display()))?;
         }
-        self.run_command(FaultAction::Start, nodes)
+        self.run_command(FaultAction::Start, &[], nodes).map(drop)
     }
 
-    async fn set_partition(&self, node: &NodeEntry, partition: &Partition) -> Result<()> {
+    /// Returns false, and changes nothing, unless `node` has the `expected` partition.
+    async fn replace_partition(
+        &self,
+        node: &NodeEntry,
+        expected: Partition,
+        partition: &Partition,
+    ) -> Result<bool> {
         let call = async {
-            Client::connect(&self.config, &node.address)
-                .await?
-                .set_partition(partition.clone())
-                .await
+            let client = Client::connect(&self.config, &node.address).await?;
+            let is_expected = client.get_status().await?.partition.unwrap_or_default() == expected;
+            if is_expected {
+                client.set_partition(partition.clone()).await?;
+            }
+            anyhow::Ok(is_expected)
         };
         call.await
             .with_context(|| format!("cannot set the partition of {}", node.name))
     }
 
-    fn run_command(&self, action: FaultAction, nodes: &[&NodeEntry]) -> Result<()> {
+    /// Returns the standard output.
+    fn run_command(
+        &self,
+        action: FaultAction,
+        flags: &[&str],
+        nodes: &[&NodeEntry],
+    ) -> Result<String> {
+        if nodes.is_empty() {
+            return Ok(String::new());
+        }
         let mut command = create_cluster_command(action.get_name(), &self.directory)?;
-        command.args(nodes.iter().map(|node| &node.name));
+        command
+            .args(flags)
+            .args(nodes.iter().map(|node| &node.name));
         let output = tokio::task::block_in_place(|| command.output())
             .with_context(|| format!("cannot run {command:?}"))?;
         ensure!(
@@ -245,8 +301,12 @@ impl FaultSchedule {
             "{command:?} failed: {}",
             String::from_utf8_lossy(&output.stderr)
         );
-        Ok(())
+        Ok(String::from_utf8(output.stdout)?)
     }
+}
+
+fn find_last_record<'a>(records: &'a [FaultRecord], name: &String) -> Option<&'a FaultRecord> {
+    records.iter().rfind(|record| record.nodes.contains(name))
 }
 
 fn create_cluster_command(name: &str, directory: &ClusterDirectory) -> Result<Command> {
@@ -338,8 +398,7 @@ fn ensure_minority(selected: &[&NodeEntry], nodes: &[NodeEntry]) -> Result<()> {
 /// a node that already has a fault.
 fn is_applicable(action: FaultAction, node: &String, records: &[FaultRecord]) -> bool {
     use FaultAction::*;
-    let last_record = records.iter().rfind(|record| record.nodes.contains(node));
-    let last_action = last_record.map_or(Start, |record| record.action);
+    let last_action = find_last_record(records, node).map_or(Start, |record| record.action);
     match action {
         Wipe | Mark => true,
         Kill => last_action != Kill,

@@ -489,7 +489,6 @@ fn schedule_does_not_undo_the_faults_of_an_operator() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the schedule has healed the operator's partition")]
 async fn schedule_does_not_heal_the_partition_of_an_operator() {
     let cluster = Cluster::start("small");
     let config = Gateways::load(cluster.get_directory()).unwrap().config;
@@ -507,5 +506,36 @@ async fn schedule_does_not_heal_the_partition_of_an_operator() {
         report["faults"][1]["nodes"],
         json!([]),
         "the schedule has healed the operator's partition"
+    );
+}
+
+#[tokio::test]
+async fn schedule_does_not_undo_a_kill_or_a_pause_during_the_run() {
+    let cluster = Cluster::start("small");
+    let workload_path = get_protocol_path("workloads/put.toml");
+    let arguments = "--rate 50 --duration 2 --fault 0:pause:storage-1 --fault 0:kill:storage-0,storage-1 \
+                     --fault 0:start:* --fault 0:resume:*";
+    // The preload, which follows the creation of the schedule, cannot end without this shard.
+    let replicas = cluster.list_nodes("name", |node| node["group"] == "shard-3");
+    cluster.apply_action("pause", &replicas);
+    let bench = spawn_bench(&cluster, &workload_path, arguments);
+    let (client, deadline) = (
+        cluster.create_client(),
+        std::time::Instant::now() + crate::support::TIMEOUT,
+    );
+    while client.get_log_bounds().await.unwrap().is_empty() {
+        assert!(
+            std::time::Instant::now() < deadline,
+            "the preload has not begun"
+        );
+    }
+    cluster.run_pavane(&["kill", "storage-0"]);
+    cluster.run_pavane(&["pause", "storage-1"]);
+    cluster.apply_action("resume", &replicas);
+    let report = wait_for_report(bench);
+    let faults = report["faults"].as_array().unwrap();
+    assert_eq!(
+        Value::from_iter(faults.iter().map(|fault| fault["nodes"].clone())),
+        json!([[], [], [], []])
     );
 }

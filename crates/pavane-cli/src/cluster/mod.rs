@@ -153,9 +153,21 @@ pub enum ClusterCommand {
     /// Lets the next start serve although acknowledged data is lost. The cluster must be down
     AcceptLoss(OfflineArguments),
     /// Ends a node with SIGKILL, and waits for its exit
-    Kill(NodeArguments),
+    Kill {
+        #[command(flatten)]
+        nodes: NodeArguments,
+        /// Skips stopped and paused nodes, and prints the names of the others
+        #[arg(long)]
+        only_active: bool,
+    },
     /// Freezes nodes with SIGSTOP
-    Pause(RunningNodeArguments),
+    Pause {
+        #[command(flatten)]
+        nodes: RunningNodeArguments,
+        /// Skips stopped and paused nodes, and prints the names of the others
+        #[arg(long, requires = "names")]
+        only_active: bool,
+    },
     /// Continues paused nodes
     Resume(RunningNodeArguments),
     /// Starts a stopped node, and returns when it answers; needs no quorum
@@ -471,9 +483,18 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
         }
         ClusterCommand::Restore { backup, arguments } => arguments.restore_backup(&backup),
         ClusterCommand::AcceptLoss(arguments) => arguments.accept_loss(),
-        ClusterCommand::Kill(nodes) => nodes.apply_action(signal::kill_nodes),
-        ClusterCommand::Pause(nodes) => {
-            signal::pause_nodes(&nodes.directory.open_cluster()?, nodes.names)
+        ClusterCommand::Kill { nodes, only_active } => nodes.apply_action(match only_active {
+            true => signal::kill_active_nodes,
+            false => signal::kill_nodes,
+        }),
+        ClusterCommand::Pause { nodes, only_active } => {
+            let cluster = nodes.directory.open_cluster()?;
+            match only_active {
+                true => {
+                    signal::pause_active_nodes(&cluster, &cluster.find_local_nodes(nodes.names)?)
+                }
+                false => signal::pause_nodes(&cluster, nodes.names),
+            }
         }
         ClusterCommand::Resume(nodes) => {
             signal::resume_nodes(&nodes.directory.open_cluster()?, nodes.names)

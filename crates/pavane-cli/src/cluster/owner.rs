@@ -24,8 +24,8 @@ pub fn find_changed_directory(command: &ClusterCommand) -> Option<&DirectoryArgu
         | Address { .. }
         | Down(_)
         | Backup { .. }
-        | Kill(_)
-        | Pause(_)
+        | Kill { .. }
+        | Pause { .. }
         | Resume(_)
         | Resolve(_)
         | Certificates(_) => None,

@@ -167,6 +167,26 @@ pub fn kill_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
     ))
 }
 
+/// Applies `action` to those of `nodes` that are neither stopped nor paused, and prints their names.
+fn apply_to_active_nodes(
+    cluster: &Cluster,
+    nodes: &[&NodeEntry],
+    action: impl FnOnce(&[RunningNode]) -> Result<()>,
+) -> Result<()> {
+    let mut active = list_named_processes(cluster, nodes)?;
+    active.retain(|(_, process)| !process.is_paused());
+    action(&active)?;
+    (active.iter()).try_for_each(|(node, _)| print_line(format_args!("{}", node.name)))
+}
+
+pub fn kill_active_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    apply_to_active_nodes(cluster, nodes, kill_all)
+}
+
+pub fn pause_active_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    apply_to_active_nodes(cluster, nodes, |active| pause_all(active.iter()))
+}
+
 /// Returns the running ones among the nodes in `names`, or among all nodes if it is empty. `names` may
 /// be the listing of `nodes/`, which includes stopped nodes and those that have moved away.
 fn select_running_nodes(cluster: &Cluster, mut names: Vec<String>) -> Result<Vec<RunningNode<'_>>> {

@@ -43,7 +43,13 @@ impl Server {
 
     fn get_status(&self) -> NodeStatus {
         let get_name = |index: usize| self.deployment.manifest.nodes[index].name.clone();
+        let [drop_to, drop_from] = [&self.peers.drop_to, &self.peers.drop_from].map(|indices| {
+            let sorted_indices = std::collections::BTreeSet::from_iter(indices.iter().copied());
+            sorted_indices.into_iter().map(get_name).collect()
+        });
+        let partition = crate::admin::Partition { drop_to, drop_from };
         NodeStatus {
+            partition: (partition != Default::default()).then_some(partition),
             name: self.entry.name.clone(),
             kind: self.entry.kind.clone(),
             group: self.entry.group.clone(),

@@ -33,3 +33,16 @@ throughput was not measured.
 A backup may predate the client's epoch, so the list of epochs cannot say whether a restore came after it. The watermark therefore has the
 restore time of its epoch, and a loss is excused only by a later `restore` or `accept-loss`. The time that makes tokens jump cannot decide
 that, since it also rises when one replica starts empty or on a copy.
+
+## Keeping the watermark between runs
+
+A watermark first lived only as long as its client object, so no `metastore` command could notice a rollback of every disk. The clients now keep it in one file for each user and cluster.
+
+| Choice | Reason |
+|---|---|
+| The file is named by the cluster's id, which the Rust client asks its first gateway for | Named by addresses, it would report a loss whenever a new cluster reused them. It costs one round trip in a client's life |
+| It is in the user's state directory | In the data directory it would be rolled back with the nodes |
+| It records a found loss | Otherwise each later command would write to the older history before it noticed |
+| A client replaces only a watermark that its own covers | One that has seen less can verify a new epoch as intact, and would erase the evidence |
+| No sync, at most one write a second, and errors are ignored | A read-only or full disk at a client must not fail calls that have succeeded |
+| No verification before the first call | That needs the sequencer, so a command could not read one key while it is down |

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import _thread
 import argparse
+import contextlib
 import copy
 import http.client
 import io
@@ -25,6 +26,7 @@ import sys
 import threading
 import time
 import uuid
+import weakref
 from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
@@ -33,6 +35,9 @@ from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote
+
+if sys.platform != "win32":
+    import fcntl
 
 ASSIGNMENT_PROCEDURES = frozenset({"assign_leases", "release_assigned_leases"})
 RETRIABLE_STATUS_CODES = frozenset({408, 429, 500, 503, 504})
@@ -403,6 +408,51 @@ def _select_later_watermark(first: str, second: str) -> str | None:
     return second if int(first_count) < int(second_count) else first
 
 
+class _WatermarkFile:
+    """Keeps the watermark between runs, in the file that the Rust client and the command use."""
+
+    def __init__(self, cluster_id: str) -> None:
+        directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+        self._path = Path(directory, "metastore/watermarks", f"{quote(cluster_id, safe='')}.json")
+        # A watermark, and whether the store lacked it at the last verification.
+        self.record = self._last_record = self._read_record()
+        self._save_time = -math.inf
+
+    def update_record(self, watermark: str, is_lost: bool) -> None:
+        self.record = watermark, is_lost
+        if abs(time.monotonic() - self._save_time) >= 1:
+            self.save_record()
+
+    def save_record(self) -> None:
+        """Save `record`, unless another client has saved a watermark that it may not cover."""
+        record, self._save_time = self.record, time.monotonic()
+        if record == self._last_record:
+            return
+        # A full disk or a paused holder of the lock must not fail the calls that have succeeded.
+        with contextlib.suppress(OSError, ValueError):
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            self._path.touch()
+            with self._path.open("r+b", buffering=0) as file:
+                if sys.platform != "win32":
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                stored, _ = self._read_record()
+                watermarks = record[0], self._last_record[0]
+                if any(_select_later_watermark(own, stored) == own for own in watermarks):
+                    text = json.dumps({"watermark": record[0], "is_lost": record[1]})
+                    file.write(f"{text:127}\n".encode())
+                if sys.platform != "win32":
+                    # A forked child may have inherited the descriptor.
+                    fcntl.flock(file, fcntl.LOCK_UN)
+            self._last_record = record
+
+    def _read_record(self) -> tuple[str, bool]:
+        try:
+            record = json.loads(self._path.read_bytes())
+            return str(record["watermark"]), bool(record["is_lost"])
+        except (OSError, ValueError, KeyError, TypeError):
+            return "", False
+
+
 @dataclass(frozen=True)
 class _Response:
     """If the connection failed, `status` is None and `text` is the error."""
@@ -632,7 +682,8 @@ class MetastoreClient:
     ) -> None:
         """Create a client of the gateways at `addresses`, each `host:port`. It connects lazily.
 
-        With `cluster_id`, the nodes of any other cluster refuse its requests.
+        With `cluster_id`, the nodes of any other cluster refuse its requests, and the client keeps
+        its watermark between runs.
         """
         if not addresses:
             raise ValueError("`addresses` must name at least one gateway")
@@ -654,6 +705,10 @@ class MetastoreClient:
         self._log_watermark = ""
         # Whether that was discarded. It stays set, because any number of readers may share the client.
         self._has_found_discard = False
+        self._watermark_file = _WatermarkFile(cluster_id) if cluster_id else None
+        if self._watermark_file:
+            self._watermark, self._has_found_loss = self._watermark_file.record
+            weakref.finalize(self, self._watermark_file.save_record)
 
     def __getstate__(self) -> dict[str, Any]:
         """Keep the connections and ids out of a copied or pickled client."""
@@ -662,6 +717,8 @@ class MetastoreClient:
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
+        if self._watermark_file:
+            weakref.finalize(self, self._watermark_file.save_record)
         if self._tls_directory:
             self._tls_context = _load_tls_context(self._tls_directory)
 
@@ -791,6 +848,8 @@ class MetastoreClient:
                 response = self._post_verified_request(process, gateway, name, body, transfer)
             except ValueError as error:
                 response = _Response(None, f"malformed response: {error}")
+            if self._watermark_file:
+                self._watermark_file.update_record(self._watermark, self._has_found_loss)
             open_attempts.transfers.remove(transfer)
             if transfer.is_cancelled and response.status is None:
                 return
@@ -803,11 +862,13 @@ class MetastoreClient:
                 balancer.record_status(call, gateway, status, now)
             results.put((gateway, response))
 
-        cause = "the gateway did not answer"
+        # The last failure at each gateway. One that got the request precedes an unreachable one.
+        causes: dict[_Gateway, tuple[int, str]] = {}
         # Another kind of node may have the address of a gateway that was moved.
         candidates = set(balancer.gateways)
         while is_waiting():
             while targets:
+                causes.setdefault(targets[-1], (1, "the gateway did not answer"))
                 open_attempts.transfers.add(transfer := _Transfer(targets[-1].get_host()))
                 _get_workers().start_task(partial(run_attempt, targets.pop(), transfer))
             timeout_seconds = 0.0
@@ -839,12 +900,14 @@ class MetastoreClient:
                     balancer.finish_call(call, gateway, time.monotonic())
                 return text
             cause = f"status {status}: {text.strip()}" if status else f"{gateway.address}: {text}"
+            causes[gateway] = 0 if status else 2, cause
             if status == http.client.NOT_FOUND:
                 candidates.discard(gateway)
                 if candidates:
                     continue
             if status and status not in RETRIABLE_STATUS_CODES:
                 raise RequestRefusedError(f"`{name}` was refused with {cause}")
+        cause = "; ".join(text for _, text in sorted(set(causes.values()))[:3])
         raise TimeoutError(f"`{name}` failed for {self._timeout_seconds} s; last, {cause}")
 
     def _get_process(self) -> _Process:

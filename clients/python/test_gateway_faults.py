@@ -8,6 +8,7 @@ import signal
 import ssl
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import unittest
@@ -318,6 +319,28 @@ class RestoreTest(unittest.TestCase):
         page = self.send_request("read_log")
         finish_call()
         self.assertEqual(self.send_request("read_log"), page)
+
+
+class RollbackTest(unittest.TestCase):
+    def test_new_client_detects_the_loss_of_what_an_earlier_one_has_seen(self) -> None:
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        self.enterContext(mock.patch.dict(os.environ, XDG_STATE_HOME=directory))
+        names = []
+
+        def run_client(watermark: str, cluster_id: str = "first") -> None:
+            def answer_request(*arguments: Any) -> metastore_client._Response:
+                names.append(arguments[2])
+                return metastore_client._Response(200, '{"status": "lost"}', watermark)
+
+            client = MetastoreClient(["127.0.0.1:1"], cluster_id=cluster_id)
+            with mock.patch.object(client, "_post_request", answer_request):
+                client.call_procedure("scan", {})
+
+        run_client("a-0-9")
+        run_client("b-0-1", "second")
+        for _ in range(2):
+            self.assertRaises(metastore_client.HistoryLostError, run_client, "b-0-1")
+        self.assertEqual(names, ["scan"] * 3 + ["verify_history"] * 2)
 
 
 if __name__ == "__main__":

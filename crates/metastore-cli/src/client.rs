@@ -1,23 +1,25 @@
 //! A client that avoids slow and failed gateways, and retries and hedges its requests.
 
 use std::any::Any;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::ensure;
 use futures_util::StreamExt;
-use futures_util::future::{abortable, join_all};
+use futures_util::future::{abortable, join_all, select_ok};
 use futures_util::stream::FuturesUnordered;
 use metastore::{
     ClientId, CommitResponse, Condition, Item, Key, Write, assign_leases, commit,
     get_assignment_generation, get_lease, read, read_log, release_assigned_leases, renew_lease,
 };
-use pavane::runtime::client::{Client, ClientConfig, ClientError, is_unknown_procedure};
+use pavane::runtime::client::{
+    Client, ClientConfig, ClientError, is_unknown_procedure, query_status,
+};
 use pavane::runtime::config::ClusterDirectory;
 use pavane::{Call, Refusal, RefusalKind, Watermark};
 use tokio::sync::OnceCell;
@@ -25,6 +27,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::balancer::{Balancer, Decision, Duplication};
 use crate::open_attempts::{ClientCell, OpenAttempts, get_transfer, is_progressing};
+use crate::watermark_file::get_default_directory;
 use crate::witness::Witness;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,6 +38,9 @@ const TRANSFER_POLL_INTERVAL_US: u64 = 20_000;
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(200);
 /// A connection is replaced if it has answered and transferred nothing for this long after a request.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The number of failures that a timeout lists.
+const MAX_CAUSE_COUNT: usize = 3;
 
 /// The gateways of one cluster, and how to connect to them.
 #[derive(Clone, Debug)]
@@ -68,6 +74,18 @@ impl Gateways {
     /// Returns the address at `index`, which wraps around.
     pub fn get_address(&self, index: usize) -> &str {
         &self.addresses[index % self.addresses.len()]
+    }
+
+    /// Returns the problem in the status of the first gateway that answers, such as a shard that is down.
+    pub async fn find_problem(&self) -> Option<String> {
+        let queries =
+            (self.addresses.iter()).map(|address| Box::pin(query_status(&self.config, address)));
+        timeout(STATUS_TIMEOUT, select_ok(queries))
+            .await
+            .ok()?
+            .ok()?
+            .0
+            .problem
     }
 
     fn get_host(&self, index: usize) -> Option<&str> {
@@ -114,11 +132,11 @@ pub enum StoreError {
     )]
     LogDiscarded,
     /// No gateway answered in time. A commit may or may not take effect.
-    #[error("no result within {timeout:?}; the last attempt ended with: {last_error}")]
+    #[error("no result within {timeout:?}: {last_error}")]
     Timeout {
         /// The time for which the request was retried.
         timeout: Duration,
-        /// The cause of the last attempt's failure.
+        /// The last failure at each gateway, from the most informative one.
         last_error: String,
     },
 }
@@ -138,7 +156,17 @@ pub struct StoreClient {
     /// `None` stands for the gateways on this machine.
     near_gateways: Option<Vec<usize>>,
     call_count: AtomicU64,
-    pool: OnceCell<Arc<Pool>>,
+    watermark_directory: Option<PathBuf>,
+    pool: OnceCell<PoolOwner>,
+}
+
+/// Saves the watermark when the client is dropped, since the process may then exit.
+struct PoolOwner(Arc<Pool>);
+
+impl Drop for PoolOwner {
+    fn drop(&mut self) {
+        self.0.witness.save_watermark();
+    }
 }
 
 /// The state that attempts share. An attempt may outlast its call.
@@ -147,7 +175,7 @@ struct Pool {
     origin: Instant,
     balancer: Mutex<Balancer>,
     connections: Vec<Mutex<Connection>>,
-    witness: Witness,
+    witness: Arc<Witness>,
 }
 
 #[derive(Default)]
@@ -249,6 +277,7 @@ impl StoreClient {
             affinity: Some(rand::random()),
             near_gateways: None,
             call_count: AtomicU64::new(rand::random::<u32>().into()),
+            watermark_directory: get_default_directory(),
             pool: OnceCell::new(),
         }
     }
@@ -265,6 +294,15 @@ impl StoreClient {
     /// Sets the time after which a call stops retrying. The default is 30 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Sets the directory that keeps the watermark between runs; `None` keeps it only in memory. The default is
+    /// `metastore/watermarks` in `$XDG_STATE_HOME`.
+    pub fn with_watermark_directory(self, watermark_directory: Option<PathBuf>) -> Self {
+        Self {
+            watermark_directory,
+            ..self
+        }
     }
 
     /// Sets the client id and the id of the next request, for example to repeat an earlier request.
@@ -329,7 +367,7 @@ impl StoreClient {
     /// Sends `request` until it has a result, fails permanently, or the timeout expires.
     pub async fn call<C: Call>(&self, request: &C) -> Result<C::Response, StoreError> {
         let deadline = Instant::now() + self.timeout.min(MAX_TIMEOUT);
-        let pool = self.pool.get_or_init(|| self.create_pool()).await;
+        let PoolOwner(pool) = self.pool.get_or_init(|| self.create_pool()).await;
         if is_assignment::<C>() {
             let generation = self.run_call(pool, &get_assignment_generation::Request {}, deadline);
             let request = add_generation(request, generation.await?);
@@ -376,7 +414,7 @@ impl StoreClient {
         for gateway in [attempts.get_gateway()].into_iter().chain(probed_gateway) {
             running.push(start_attempt(gateway, &mut open_attempts));
         }
-        let mut last_error = None;
+        let mut errors = BTreeMap::new();
         let mut other_kinds = BTreeSet::new();
         while Instant::now() < deadline {
             let allows_attempt = open_attempts
@@ -429,29 +467,56 @@ impl StoreClient {
                         return Err(StoreError::Permanent(error));
                     }
                     attempts.mark_refused(gateway, pool.get_time_us());
-                    last_error = Some(error.to_string());
+                    errors.insert(gateway, error);
                 }
             }
         }
         Err(StoreError::Timeout {
             timeout: self.timeout,
-            last_error: last_error.unwrap_or_else(|| "the gateway did not answer".to_owned()),
+            last_error: self.describe_failures(&errors, &open_attempts),
         })
     }
 
-    async fn create_pool(&self) -> Arc<Pool> {
+    /// A gateway that has received the request precedes an unreachable one, which is rarely the cause.
+    fn describe_failures(
+        &self,
+        errors: &BTreeMap<usize, ClientError>,
+        open_attempts: &OpenAttempts,
+    ) -> String {
+        let mut causes = BTreeSet::new();
+        for gateway in open_attempts.list_gateways() {
+            causes.insert((
+                1,
+                format!(
+                    "the gateway did not answer ({})",
+                    self.gateways.get_address(gateway)
+                ),
+            ));
+        }
+        for error in errors.values() {
+            let is_refusal = matches!(error, ClientError::Refused(_));
+            causes.insert((if is_refusal { 0 } else { 2 }, error.to_string()));
+        }
+        let texts = causes
+            .into_iter()
+            .take(MAX_CAUSE_COUNT)
+            .map(|cause| cause.1);
+        Vec::from_iter(texts).join("; ")
+    }
+
+    async fn create_pool(&self) -> PoolOwner {
         let near_gateways = match &self.near_gateways {
             Some(indices) => indices.clone(),
             None => self.gateways.list_local_gateways().await,
         };
         let gateway_count = self.gateways.addresses.len();
-        Arc::new(Pool {
+        PoolOwner(Arc::new(Pool {
             gateways: self.gateways.clone(),
             origin: Instant::now(),
             balancer: Mutex::new(Balancer::new(gateway_count, &near_gateways, rand::random())),
             connections: (0..gateway_count).map(|_| Mutex::default()).collect(),
-            witness: Witness::default(),
-        })
+            witness: Witness::new(self.watermark_directory.clone()).into(),
+        }))
     }
 }
 

@@ -34,6 +34,22 @@ pub async fn run_command(
         return print_report(&pool_reports(reports)?, json);
     }
     let gateways = find_gateways(&connection)?;
+    let result = run_store_command(command, connection, gateways.clone(), json).await;
+    if let Err(error) = &result
+        && let Some(StoreError::Timeout { .. }) = error.downcast_ref()
+        && let Some(problem) = gateways.find_problem().await
+    {
+        bail!("{error:#}; the store reports: {problem}");
+    }
+    result
+}
+
+async fn run_store_command(
+    command: Command,
+    connection: ConnectionArguments,
+    gateways: Gateways,
+    json: bool,
+) -> Result<ExitCode> {
     let mut client = StoreClient::new(gateways.clone())
         .with_timeout(Duration::from_secs(connection.timeout.into()));
     if let Some((client_id, request_id)) = connection.client_id.zip(connection.request_id) {

@@ -9,6 +9,7 @@ mod balancer;
 pub mod bench;
 mod client;
 mod open_attempts;
+mod watermark_file;
 mod witness;
 #[doc(hidden)]
 pub mod workload;

@@ -49,6 +49,10 @@ pub struct OpenAttempts {
 }
 
 impl OpenAttempts {
+    pub fn list_gateways(&self) -> impl Iterator<Item = usize> {
+        self.attempts.iter().map(|attempt| attempt.gateway)
+    }
+
     pub fn add_attempt(&mut self, gateway: usize, client: ClientCell, handle: AbortHandle) {
         self.attempts.push(Attempt {
             gateway,

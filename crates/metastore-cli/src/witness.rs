@@ -1,13 +1,19 @@
 //! Detects that the store has lost a state that this client has seen. See journal/client-witness.md.
 
-use std::sync::Mutex;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use metastore::{HistoryStatus, read_log, verify_history};
 use pavane::runtime::client::{Client, ClientError};
 use pavane::{Call, Watermark};
 
 use crate::client::lock_mutex;
+use crate::watermark_file::{WatermarkFile, WatermarkRecord};
+
+/// The longest time for which a response is not covered by the saved watermark.
+const SAVE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Witness {
@@ -18,9 +24,56 @@ pub(crate) struct Witness {
     log_watermark: Mutex<Watermark>,
     /// Whether that was discarded. It stays set, because any number of readers may share the client.
     has_found_discard: AtomicBool,
+    /// The directory of the files that keep watermarks between runs.
+    directory: Option<PathBuf>,
+    /// Opened by the first call, since only a gateway knows the cluster's id for certain.
+    file: OnceLock<Option<Mutex<WatermarkFile>>>,
+    is_save_scheduled: AtomicBool,
 }
 
 impl Witness {
+    pub fn new(directory: Option<PathBuf>) -> Self {
+        Self {
+            directory,
+            ..Self::default()
+        }
+    }
+
+    /// Continues from the saved record. A client that cannot write `directory` keeps its watermark in memory.
+    async fn open_file(&self, client: &Client) -> Result<(), ClientError> {
+        if let (Some(directory), None) = (&self.directory, self.file.get()) {
+            let cluster_id = client.get_status().await?.cluster_id.to_string();
+            self.file.get_or_init(|| {
+                let (file, record) = WatermarkFile::open(directory, &cluster_id).ok()?;
+                *lock_mutex(&self.watermark) = record.watermark;
+                self.has_found_loss.store(record.is_lost, Ordering::Relaxed);
+                Some(Mutex::new(file))
+            });
+        }
+        Ok(())
+    }
+
+    /// A full disk at the client must not fail the calls that have succeeded, so errors are ignored.
+    pub fn save_watermark(&self) {
+        if let Some(Some(file)) = self.file.get() {
+            _ = lock_mutex(file).save_record(WatermarkRecord {
+                watermark: self.get_watermark(),
+                is_lost: self.has_found_loss.load(Ordering::Relaxed),
+            });
+        }
+    }
+
+    fn schedule_save(self: &Arc<Self>) {
+        if self.directory.is_some() && !self.is_save_scheduled.swap(true, Ordering::SeqCst) {
+            let witness = self.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(SAVE_DELAY).await;
+                witness.is_save_scheduled.store(false, Ordering::SeqCst);
+                tokio::task::spawn_blocking(move || witness.save_watermark());
+            });
+        }
+    }
+
     pub fn get_watermark(&self) -> Watermark {
         *lock_mutex(&self.watermark)
     }
@@ -32,10 +85,11 @@ impl Witness {
 
     /// Sends the encoded `request` to `client`. Returns `None` if the history there lacks the watermark.
     pub async fn run_call<C: Call>(
-        &self,
+        self: &Arc<Self>,
         client: &Client,
         request: &[u8],
     ) -> Result<Option<C::Response>, ClientError> {
+        self.open_file(client).await?;
         if self.has_found_loss.load(Ordering::Relaxed)
             && !self.verify_history(client, Watermark::default()).await?
         {
@@ -46,6 +100,7 @@ impl Witness {
             self.raise_watermark(received) || self.verify_history(client, received).await?;
         let is_log_read = C::NAME == read_log::Request::NAME;
         let is_intact = is_intact && self.verify_log(client, received, is_log_read).await?;
+        self.schedule_save();
         let result = is_intact.then(|| pavane::decode(&response)).transpose();
         result.map_err(ClientError::MalformedResponse)
     }

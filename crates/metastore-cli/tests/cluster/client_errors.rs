@@ -207,3 +207,23 @@ fn requests_to_storage_nodes_fail_unless_all_answer() {
         nodes.len()
     );
 }
+
+#[test]
+fn timeout_names_a_stopped_shard_beside_a_stopped_gateway() {
+    let cluster = Cluster::start("small");
+    let is_stopped = |node: &Value| node["group"] == "shard-0" || node["name"] == "gateway-0";
+    cluster.apply_action("kill", &cluster.list_nodes("name", is_stopped));
+    let arguments = ["get", &list_keys_by_shard("key")[0], "--timeout", "2"];
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    loop {
+        let output = cluster
+            .create_metastore_command(&arguments)
+            .output()
+            .unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        if error.contains("the store reports: no answer from shard-0") {
+            break;
+        }
+        assert!(std::time::Instant::now() < deadline, "{error}");
+    }
+}

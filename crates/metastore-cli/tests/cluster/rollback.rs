@@ -101,24 +101,33 @@ async fn send_request(client: &StoreClient, kind: usize) -> Result<(), StoreErro
     }
 }
 
-/// An open bug. It is expected to fail: only a client that has seen the later state can notice.
 #[tokio::test]
-#[should_panic(expected = "the older state is served")]
 async fn new_client_is_not_served_after_a_rollback_of_every_disk() {
     let cluster = Cluster::start("single");
     let replicas = cluster.list_nodes("name", |node| node["group"].is_string());
     create_snapshot(&cluster, &replicas);
-    commit_write(&cluster.create_client(), "key", Vec::new())
-        .await
-        .unwrap();
+    let run_command = |arguments| {
+        cluster
+            .create_metastore_command(arguments)
+            .output()
+            .unwrap()
+    };
+    expect_success(run_command(&["put", "key", "value"]));
     roll_back_replicas(&cluster, &replicas);
-    let items = cluster
-        .create_client()
-        .read_keys(vec!["key".into()])
-        .await
-        .unwrap();
-    drop(cluster);
-    assert!(items[0].value.is_some(), "the older state is served");
+    let result = cluster.create_client().read_keys(vec!["key".into()]).await;
+    assert!(
+        matches!(result, Err(StoreError::HistoryLost(_))),
+        "{result:?}"
+    );
+    let error = String::from_utf8(run_command(&["put", "key", "refused"]).stderr).unwrap();
+    assert!(error.contains("the store has lost history"), "{error}");
+
+    // The second put was not sent, since the file records the loss.
+    let client = cluster.create_client().with_watermark_directory(None);
+    assert_eq!(
+        client.read_keys(vec!["key".into()]).await.unwrap()[0].value,
+        None
+    );
 }
 
 #[tokio::test]

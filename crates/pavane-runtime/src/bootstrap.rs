@@ -42,6 +42,16 @@ impl Delivery {
             Ok(description) => description,
             Err(error) => return Ok(Some(format!("{}: {error}", node.address))),
         };
+        if description.permit_request.is_some() {
+            let path = self.directory.get_node_directory(&node.name);
+            if let Err(error) = crate::backup::send_image(&self.client, &path, &node.address).await
+            {
+                return Ok(Some(format!(
+                    "cannot send its data to {}: {error}",
+                    node.address
+                )));
+            }
+        }
         let Some(mut permit) =
             (self.directory).lock_permit(self.cluster_id, &node.name, self.scope)?
         else {
@@ -50,6 +60,11 @@ impl Delivery {
         let grant = match description.permit_request {
             Some(request) => permit.grant_request(request)?,
             None if description.has_current_disk || !permit.is_for_export() => {
+                if description.has_current_disk {
+                    let path = self.directory.get_node_directory(&node.name);
+                    _ = std::fs::remove_file(path.join(crate::backup::IMAGE_NAME));
+                    _ = std::fs::remove_dir(path);
+                }
                 return permit.remove_file().map(|()| None);
             }
             None => None,

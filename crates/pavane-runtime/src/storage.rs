@@ -41,7 +41,6 @@ pub(crate) fn recover_node(
         path: path.to_owned(),
         error,
     };
-    crate::backup::import_image(path, &directory, &create_node).map_err(create_error)?;
     let replay_log = |starts_at_checkpoint, history: &mut DiskHistory| -> Result<_, NodeError> {
         let mut node = create_node();
         let mut recovery = directory.recover(Options {

@@ -25,6 +25,11 @@ impl Directory {
         Recovery::open(directory, manifest, Options::default())
     }
 
+    /// Returns whether a record was ever appended to the log.
+    pub fn has_segments(&self) -> Result<bool> {
+        Ok(!self.locked.list_segments()?.is_empty())
+    }
+
     /// Replaces the log with an empty one, whose first record gets the offset `start_offset`.
     pub fn create_log(&self, start_offset: u64) -> Result<Writer> {
         self.verify_unused()?;

@@ -1,17 +1,25 @@
-//! `backup` and `restore` beside other commands, faults and separate disks.
+//! `backup` under load and beside faults.
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use pavane::runtime::backup::{BackupConnection, Source};
+use pavane::runtime::config::ClusterDirectory;
+use pavane::runtime::control::ControlClient;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::placement::{Machines, copy_path};
-use crate::processes::{assert_failure, expect_failure, list_nodes_in_state, read_process_fields};
-use crate::support::{Cluster, call_gateway, expect_success, wait_until};
+use crate::processes::{assert_failure, expect_failure, read_process_fields};
+use crate::support::{
+    Cluster, call_gateway, expect_success, get_protocol_path, list_keys_by_shard, post_json,
+    wait_until,
+};
 
 pub(crate) fn write_value(cluster: &Cluster, value: &str) {
     let request =
@@ -28,7 +36,7 @@ pub(crate) fn read_value(cluster: &Cluster) -> Value {
     response["items"][0]["value"].take()
 }
 
-fn get_backup_path(cluster: &Cluster, name: &str) -> String {
+pub(crate) fn get_backup_path(cluster: &Cluster, name: &str) -> String {
     cluster
         .get_directory()
         .join(name)
@@ -74,7 +82,7 @@ pub(crate) fn continue_command(child: Child) -> Output {
 }
 
 /// Returns the contents of each file under `path`, and nothing for each directory.
-fn read_tree(path: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
+pub(crate) fn read_tree(path: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
     let entries = fs::read_dir(path).into_iter().flatten();
     let descendants = entries.flat_map(|entry| read_tree(&entry.unwrap().path()));
     descendants
@@ -82,337 +90,198 @@ fn read_tree(path: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
         .collect()
 }
 
-#[test]
-fn backup_is_of_one_instant_if_the_nodes_stop_or_pause_during_its_first_copy() {
-    let cluster = Cluster::start("single");
-    for action in ["down", "pause"] {
-        let path = get_backup_path(&cluster, action);
-        // The shard has been copied by then.
-        let backup = run_until_call(&cluster, &["backup", &path], "mkdir */sequencer-0-0");
-        write_value(&cluster, action);
-        cluster.run_pavane(&[action]);
-        expect_success(continue_command(backup));
-        for arguments in [&["down"][..], &["restore", &path], &["up"]] {
-            cluster.run_pavane(arguments);
-        }
-        assert_eq!(read_value(&cluster), action);
-    }
+#[track_caller]
+fn expect_refused_backup(cluster: &Cluster, expected: &str) {
+    let path = get_backup_path(cluster, "refused");
+    expect_failure(cluster, &["backup", &path, "--timeout", "0"], expected);
+    assert_eq!(fs::read_dir(path).unwrap().count(), 0);
+}
+
+/// Odd requests write one key of `client_id` on each shard, and even ones a new key.
+fn create_commit(client_id: &str, request_id: u64) -> Value {
+    let keys = match request_id % 2 {
+        0 => vec![format!("{client_id}/{request_id}")],
+        _ => list_keys_by_shard(client_id).into(),
+    };
+    let writes = keys
+        .iter()
+        .map(|key| json!({"key": key, "value": request_id.to_string()}));
+    json!({"client_id": client_id, "request_id": request_id, "writes": Vec::from_iter(writes)})
 }
 
 #[test]
-fn backup_fails_if_its_pause_ends_early_and_resumes_the_nodes_after_a_signal() {
-    let cluster = Cluster::start("single");
-    let run_until_second_copy = |name| {
-        let arguments = ["backup", &get_backup_path(&cluster, name)];
-        run_until_call(&cluster, &arguments, "unlink */nodes/sequencer-0-0/*")
-    };
-    for (name, expected) in [
-        ("resumed", "has continued"),
-        ("paused-again", "has changed"),
-    ] {
-        let backup = run_until_second_copy(name);
-        cluster.run_pavane(&["resume"]);
-        write_value(&cluster, name);
-        if name == "paused-again" {
-            cluster.run_pavane(&["pause"]);
+fn backup_under_load_with_replicas_down_restores_beside_the_running_original() {
+    const CLIENT_IDS: [&str; 4] = ["a", "b", "c", "d"];
+
+    let cluster = Cluster::start("small");
+    let (gateway, path) = (
+        &cluster.list_gateways()[0],
+        get_backup_path(&cluster, "backup"),
+    );
+    for (action, group) in [("kill", "shard-1"), ("pause", "sequencer-0")] {
+        let is_follower = |node: &Value| node["group"] == group && node["is_leader"] == false;
+        cluster.apply_action(action, &cluster.list_nodes("name", is_follower)[..1]);
+    }
+    let (is_stopped, exchanges) = (AtomicBool::new(false), Mutex::new(Vec::new()));
+    let run_client = |client_id| {
+        for request_id in (1..).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
+            let request = create_commit(client_id, request_id);
+            let response = call_gateway(gateway, "commit", &request);
+            exchanges.lock().unwrap().push((request, response));
         }
-        assert_failure(continue_command(backup), expected);
-        assert!(
-            !cluster
-                .get_directory()
-                .join(name)
-                .join("backup.json")
-                .exists()
+    };
+    let count_exchanges = || exchanges.lock().unwrap().len();
+    let (saved_count, output) = std::thread::scope(|scope| {
+        for client_id in CLIENT_IDS {
+            scope.spawn(move || run_client(client_id));
+        }
+        wait_until(|| count_exchanges() >= 100);
+        let result = (
+            count_exchanges(),
+            cluster.create_pavane_command(&["backup", &path]).output(),
+        );
+        is_stopped.store(true, Ordering::Relaxed);
+        result
+    });
+    expect_success(output.unwrap());
+    let last_version =
+        call_gateway(gateway, "commit", &create_commit("later", 1))["version"].as_u64();
+
+    let copy = cluster.create_sibling();
+    copy.run_pavane(&[
+        "restore",
+        &path,
+        "--topology",
+        &get_protocol_path("topologies/small.toml"),
+    ]);
+    copy.run_pavane(&["up"]);
+    let copy_gateway = &copy.list_gateways()[0];
+    let read_values = |gateway, client_id| {
+        let response = call_gateway(
+            gateway,
+            "read",
+            &json!({"keys": list_keys_by_shard(client_id)}),
+        );
+        Vec::from_iter(
+            response["items"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(|item| item["value"].clone()),
+        )
+    };
+    for client_id in CLIENT_IDS {
+        let values = read_values(copy_gateway, client_id);
+        assert_eq!(values, [(); 4].map(|()| values[0].clone()));
+    }
+    // A retry that committed again would get a new position and version.
+    for (request, response) in &exchanges.into_inner().unwrap()[..saved_count] {
+        assert_eq!(call_gateway(copy_gateway, "commit", request), *response);
+        let page = call_gateway(
+            copy_gateway,
+            "read_log",
+            &json!({"from": response["position"], "limit": 1}),
+        );
+        assert_eq!(page["entries"][0]["writes"], request["writes"]);
+    }
+    let version =
+        call_gateway(copy_gateway, "commit", &create_commit("copy", 1))["version"].as_u64();
+    assert!(
+        version > last_version.map(|version| version + (1 << 40)),
+        "{version:?}"
+    );
+    assert!(
+        read_values(copy_gateway, "later")[0].is_null()
+            && read_values(gateway, "copy")[0].is_null()
+    );
+}
+
+#[test]
+fn stream_continues_at_another_replica_and_omits_later_commits() {
+    let cluster = Cluster::start("single");
+    let (gateway, path) = (
+        &cluster.list_gateways()[0],
+        get_backup_path(&cluster, "backup"),
+    );
+    // The values do not compress, so they fill several chunks.
+    for request_id in 1..=8_u64 {
+        let hashes =
+            (0..20_000_u64).map(|index| xxh3_64(&(request_id << 32 | index).to_le_bytes()));
+        let write = json!({"key": "large", "value": String::from_iter(hashes.map(|hash| hash.to_string()))});
+        call_gateway(
+            gateway,
+            "commit",
+            &json!({"client_id": "large", "request_id": request_id, "writes": [write]}),
         );
     }
-    let backup = run_until_second_copy("interrupted");
-    kill_process(Pid::from_child(&backup), Signal::QUIT).unwrap();
-    assert_failure(continue_command(backup), "interrupted by a signal");
-    assert_eq!(list_nodes_in_state(&cluster, "paused"), [""; 0]);
-}
-
-#[test]
-fn restore_keeps_each_node_on_its_disk_and_an_interrupted_one_starts_no_node() {
-    let cluster = Cluster::start("single");
-    let (root, path) = (cluster.get_directory(), get_backup_path(&cluster, "backup"));
     write_value(&cluster, "saved");
-    cluster.run_pavane(&["backup", &path]);
-    write_value(&cluster, "discarded");
-    cluster.run_pavane(&["down"]);
-    // It is another file system on almost every machine.
-    let disk = tempfile::tempdir_in("/dev/shm").unwrap();
-    let node_path = root.join("nodes/shard-0-1");
-    copy_path(&node_path, disk.path());
-    fs::remove_dir_all(&node_path).unwrap();
-    symlink(disk.path(), &node_path).unwrap();
-
-    let mut restore = run_until_call(&cluster, &["restore", &path], "rename */sequencer-0-1/*");
-    restore.kill().unwrap();
-    restore.wait().unwrap();
-    let expected = "a restore has not finished";
-    for action in ["up", "accept-loss"] {
-        expect_failure(&cluster, &[action], expected);
-    }
-    let mut node = Command::new(root.join("bin/shard"));
-    let output = node
-        .args(["--node", "shard-0-0", "--data-dir"])
-        .arg(root)
-        .output()
-        .unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains(expected));
-
-    let previous_start = b"previous";
-    fs::write(disk.path().join("start"), previous_start).unwrap();
-    let output = cluster.run_pavane(&["restore", &path]);
-    let kept_path = output.lines().next().unwrap().split_once(" to ").unwrap().1;
-    assert_eq!(
-        fs::read(format!("{kept_path}/shard-0-1/start")).unwrap(),
-        previous_start
-    );
-    assert_eq!(fs::read_link(&node_path).unwrap(), disk.path());
-    cluster.run_pavane(&["up"]);
-    assert_eq!(read_value(&cluster), "saved");
-    cluster.run_pavane(&["down"]);
-}
-
-#[test]
-fn backup_without_its_file_modes_restores_to_private_and_executable_files() {
-    let cluster = Cluster::start("single");
-    let path = get_backup_path(&cluster, "backup");
-    write_value(&cluster, "saved");
-    cluster.run_pavane(&["backup", &path]);
-    cluster.run_pavane(&["down"]);
-    let mut command = Command::new("find");
-    command.args([&path, "-type", "f", "-exec", "chmod", "444", "{}", "+"]);
-    expect_success(command.output().unwrap());
-    let get_path = |name| cluster.get_directory().join(name);
-    for name in ["bin", "nodes", "markers"] {
-        fs::remove_dir_all(get_path(name)).unwrap();
-    }
-    fs::remove_file(get_path("cluster.json")).unwrap();
-    cluster.run_pavane(&["restore", &path]);
-    let metadata = fs::metadata(get_path("nodes/shard-0-0/manifest")).unwrap();
-    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
-    cluster.run_pavane(&["up"]);
-    assert_eq!(read_value(&cluster), "saved");
-}
-
-#[test]
-fn refused_restore_changes_nothing_even_without_the_manifest() {
-    let machines = Machines::start("tls = true\n");
-    let (root, backup_path) = (machines.get_path("m3"), machines.get_path("backup"));
-    let run_with_backup = |arguments| {
-        let mut command = machines.create_command("m3", arguments);
-        command.arg(&backup_path).output().unwrap()
-    };
-    let read_files = || ["nodes", "tls"].map(|name| read_tree(&root.join(name)));
-    for name in ["m1", "m2"] {
-        machines.run_pavane(name, "pause");
-    }
-    expect_success(run_with_backup("backup"));
-    machines.run_pavane("m3", "down");
-    let expected_files = read_files();
-    assert_failure(run_with_backup("restore"), "may be paused or cut off");
-    machines.expect_refusal("m3", "accept-loss", "may be paused or cut off");
-    assert!(read_files() == expected_files);
-
-    machines.stop_machines(&["m1", "m2"]);
-    machines.run_pavane("m3", "certificates add-authority --skip-unreachable");
-    fs::remove_file(root.join("cluster.json")).unwrap();
-    fs::write(backup_path.join("nodes/shard-1-2/manifest"), "damaged").unwrap();
-    let expected_files = read_files();
-    assert_failure(run_with_backup("restore"), "fails its checksum");
-    assert!(read_files() == expected_files);
-
-    let index_path = backup_path.join("backup.json");
-    let mut index: Value = serde_json::from_slice(&fs::read(&index_path).unwrap()).unwrap();
-    index["manifest"]["cluster_id"] = "1".repeat(32).into();
-    fs::write(index_path, index.to_string()).unwrap();
-    assert_failure(run_with_backup("restore"), "the backup is of cluster 1111");
-    fs::remove_dir_all(root.join("nodes")).unwrap();
-    assert_failure(run_with_backup("restore"), "the backup is of cluster 1111");
-}
-
-#[test]
-fn backup_without_the_data_of_a_group_is_neither_written_nor_restored() {
-    let cluster = Cluster::start("single");
-    let get_path = |name: &str| cluster.get_directory().join(name);
-    write_value(&cluster, "saved");
-    let path = get_backup_path(&cluster, "backup");
-    cluster.run_pavane(&["backup", &path]);
-    cluster.run_pavane(&["down"]);
-    let names = ["shard-0-0", "shard-0-1", "shard-0-2"];
-    for name in names {
-        fs::remove_dir_all(get_path("nodes").join(name)).unwrap();
-    }
-    let expected = "the stored data of node `shard-0-0` is missing";
-    expect_failure(
-        &cluster,
-        &["backup", &get_backup_path(&cluster, "absent")],
-        expected,
-    );
-    cluster.apply_action("start", &names.map(String::from));
-    expect_failure(
-        &cluster,
-        &["backup", &get_backup_path(&cluster, "empty")],
-        expected,
-    );
-    cluster.run_pavane(&["down"]);
-
-    // Release 0.4.0 could write such a backup.
-    let index_path = get_path("backup/backup.json");
-    let mut index: Value = serde_json::from_slice(&fs::read(&index_path).unwrap()).unwrap();
-    let node_names = index["node_names"].as_array_mut().unwrap();
-    node_names.retain(|name| !names.contains(&name.as_str().unwrap()));
-    index["checksums"] = json!({});
-    fs::write(index_path, index.to_string()).unwrap();
-    expect_failure(&cluster, &["restore", &path], "has no data of `shard-0`");
-}
-
-#[test]
-fn no_command_changes_a_backup() {
-    let cluster = Cluster::start("single");
-    let path = get_backup_path(&cluster, "restoring");
-    cluster.run_pavane(&["backup", &path]);
-    cluster.run_pavane(&["down"]);
-    let expected_files = read_tree(Path::new(&path));
-    expect_failure(&cluster, &["restore", &path], "which the restore changes");
-    for arguments in [&["accept-loss"][..], &["restore", &path], &["up"]] {
-        let mut command = Command::new(cluster.create_pavane_command(&[]).get_program());
-        command
-            .arg("cluster")
-            .args(arguments)
-            .args(["--data-dir", &path]);
-        assert_failure(
-            command.output().unwrap(),
-            "is a backup, not a data directory",
-        );
-    }
-    assert!(read_tree(Path::new(&path)) == expected_files);
-}
-
-#[test]
-fn backup_from_after_a_move_restores_on_a_machine_whose_manifest_was_stale() {
-    let machines = Machines::start("");
-    let run_with_backup = |action| {
-        let mut command = machines.create_command("m3", action);
-        expect_success(command.arg(machines.get_path("backup")).output().unwrap())
-    };
-    machines.run_pavane("m2", "move gateway-0 --to m2");
-    machines.stop_machines(&["m1", "m2", "m3"]);
-    run_with_backup("backup");
-    // It updates `cluster.json`.
-    machines.run_pavane("m3", "up --machine m3");
-    machines.run_pavane("m3", "down");
-    run_with_backup("restore");
-}
-
-#[test]
-fn backup_fails_without_the_directories_of_a_majority() {
-    let cluster = Cluster::start("single");
-    write_value(&cluster, "first");
-    cluster.run_pavane(&["kill", "shard-0-2"]);
-    write_value(&cluster, "second");
-    cluster.run_pavane(&["down"]);
-    let remove_directory =
-        |name| fs::remove_dir_all(cluster.get_directory().join("nodes").join(name)).unwrap();
-    remove_directory("shard-0-0");
-    cluster.run_pavane(&["backup", &get_backup_path(&cluster, "minority")]);
-    remove_directory("shard-0-1");
-    let arguments = ["backup", &get_backup_path(&cluster, "majority")];
-    expect_failure(&cluster, &arguments, "`shard-0-0`, `shard-0-1`");
-    cluster.run_pavane(&["accept-loss"]);
-    cluster.run_pavane(&["up"]);
-    cluster.run_pavane(&["backup", &get_backup_path(&cluster, "accepted")]);
-}
-
-#[test]
-fn backup_fails_on_replicas_that_have_lost_their_markers_too() {
-    let cluster = Cluster::start("single");
-    write_value(&cluster, "lost");
-    cluster.run_pavane(&["down"]);
-    for name in ["nodes", "markers"] {
-        fs::remove_dir_all(cluster.get_directory().join(name)).unwrap();
-    }
-    expect_failure(&cluster, &["up", "--timeout", "1"], "");
-    let has_marker = |name: &String| {
-        let path = format!("markers/{name}.json");
-        cluster.get_directory().join(path).exists()
-    };
-    let names = cluster.list_nodes("name", |node| node["kind"] != "gateway");
-    wait_until(|| names.iter().all(has_marker));
-    let arguments = ["backup", &get_backup_path(&cluster, "backup")];
-    expect_failure(&cluster, &arguments, "is missing from");
-}
-
-#[test]
-fn backup_with_one_outdated_replica_serves_after_its_restore() {
-    let cluster = Cluster::start("single");
-    let [path, copy] = ["nodes/shard-0-1", "copy"].map(|name| cluster.get_directory().join(name));
-    write_value(&cluster, "old");
-    cluster.run_pavane(&["down"]);
-    copy_path(&path, &copy);
-    cluster.run_pavane(&["up"]);
-    write_value(&cluster, "new");
-    cluster.run_pavane(&["kill", "shard-0-1"]);
-    fs::remove_dir_all(&path).unwrap();
-    fs::rename(copy, path).unwrap();
-    let backup_path = get_backup_path(&cluster, "backup");
-    cluster.run_pavane(&["backup", &backup_path]);
-    assert!(!Path::new(&backup_path).join("nodes/shard-0-1").exists());
-    for arguments in [&["down"][..], &["restore", &backup_path], &["up"]] {
+    let is_follower = |node: &Value| node["kind"] == "shard" && node["is_leader"] == false;
+    let followers = cluster.list_nodes("name", is_follower);
+    let backup = run_until_call(&cluster, &["backup", &path], "fsync */shard-0.entries");
+    write_value(&cluster, "later");
+    cluster.apply_action("kill", &followers);
+    expect_success(continue_command(backup));
+    for arguments in [&["down"][..], &["restore", &path], &["up"]] {
         cluster.run_pavane(arguments);
     }
-    assert_eq!(read_value(&cluster), "new");
-}
+    assert_eq!(read_value(&cluster), "saved");
 
-#[test]
-fn backup_syncs_the_logs_that_it_has_copied_before_it_is_complete() {
-    let cluster = Cluster::start("single");
-    cluster.run_pavane(&["pause"]);
-    let path = get_backup_path(&cluster, "backup");
-    let root = cluster.get_directory().canonicalize().unwrap();
-    let pattern = format!("fsync {}/nodes/shard-0-0/*.wal", root.display());
-    let backup = run_until_call(&cluster, &["backup", &path], &pattern);
-    let is_complete = Path::new(&path).join("backup.json").exists();
-    expect_success(continue_command(backup));
-    assert!(!is_complete);
-}
-
-#[test]
-fn interrupted_restore_is_repeatable_with_a_stale_manifest() {
-    let cluster = Cluster::create_empty();
-    let get_path = |name| cluster.get_directory().join(name);
-    let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }]\n\
-                    machine = [{ name = 'a', host = '127.0.0.1' }, { name = 'b', host = '127.0.0.2' }]";
-    cluster.apply_topology(topology.parse().unwrap());
-    let stale_manifest = fs::read(get_path("cluster.json")).unwrap();
-    let source = cluster.list_nodes("machine", |node| node["kind"] == "gateway");
-    let destination = if source == ["a"] { "b" } else { "a" };
-    cluster.run_pavane(&["move", "gateway-0", "--to", destination]);
-    wait_until(|| {
-        let record = fs::read(get_path("nodes/shard-0-0/placement")).unwrap_or_default();
-        String::from_utf8_lossy(&record).contains("gateway-0")
-    });
+    let path = get_backup_path(&cluster, "interrupted");
+    let backup = run_until_call(&cluster, &["backup", &path], "fsync */shard-0.entries");
     cluster.run_pavane(&["down"]);
-    // A move that runs in another directory is recorded only in the directories of the nodes.
-    fs::write(get_path("cluster.json"), stale_manifest).unwrap();
-    let backup_path = get_path("backup");
-    let backup_path = backup_path.to_str().unwrap();
-    cluster.run_pavane(&["backup", backup_path]);
+    assert_failure(continue_command(backup), "error: no ");
+    assert_eq!(fs::read_dir(path).unwrap().count(), 0);
+}
 
-    let arguments = ["restore", backup_path];
-    let mut restore = run_until_call(&cluster, &arguments, "rename */nodes/shard-0-0/restoring/*");
-    restore.kill().unwrap();
-    restore.wait().unwrap();
-    // On a machine with one node, no other directory has recorded the move.
-    for name in ["nodes/sequencer-0-0", "nodes/gateway-0"] {
-        fs::remove_dir_all(get_path(name)).unwrap();
+#[tokio::test]
+async fn hold_ends_without_its_command_and_no_client_can_request_one() {
+    let cluster = Cluster::start("single");
+    let is_leader = |node: &Value| node["kind"] == "shard" && node["is_leader"] == true;
+    let address = &cluster.list_nodes("http_address", is_leader)[0];
+    let (status, _) = post_json(
+        address,
+        "hold_for_backup",
+        json!({"hold_id": 1, "timeout_ms": 1}),
+    );
+    assert_eq!(status, 404);
+
+    let directory = ClusterDirectory::new(cluster.get_directory());
+    let manifest = directory.load_manifest().unwrap();
+    let client = ControlClient::new(&directory, &manifest).unwrap();
+    let mut connection = BackupConnection::connect(&client, address).await.unwrap();
+    let (timeout, node_count) = (Duration::from_millis(150), manifest.nodes.len());
+    let error = (connection
+        .hold_source(Source::Entries, 1, timeout, node_count - 1)
+        .await)
+        .unwrap_err();
+    assert!(error.to_string().contains("nodes were added"), "{error}");
+    (connection
+        .hold_source(Source::Entries, 1, timeout, node_count)
+        .await)
+        .unwrap();
+    write_value(&cluster, "after the timeout");
+    assert!(connection.confirm_hold(Source::Entries, 1).await.is_err());
+}
+
+#[test]
+fn backup_fails_while_a_majority_has_lost_its_data() {
+    let cluster = Cluster::start("single");
+    write_value(&cluster, "acknowledged");
+    let names = ["shard-0-0", "shard-0-1"].map(String::from);
+    cluster.apply_action("kill", &names);
+    for name in &names {
+        fs::remove_dir_all(cluster.get_directory().join("nodes").join(name)).unwrap();
     }
-    cluster.run_pavane(&arguments);
-    cluster.run_pavane(&["up"]);
-    let machines = cluster.list_nodes("machine", |node| node["kind"] == "gateway");
-    assert_eq!(machines, [destination]);
+    // The remaining replica may still take itself for the leader.
+    expect_refused_backup(&cluster, "`shard-0");
+    cluster.apply_action("start", &names);
+    expect_refused_backup(&cluster, "`shard-0");
+    cluster.run_pavane(&["down"]);
+    expect_refused_backup(&cluster, "a backup reads from the running cluster");
+    let path = get_backup_path(&cluster, "accepted");
+    for arguments in [&["accept-loss"][..], &["up"], &["backup", &path]] {
+        cluster.run_pavane(arguments);
+    }
 }
 
 #[test]
@@ -420,13 +289,8 @@ fn backup_fails_while_a_shard_without_replicas_refuses_its_empty_directory() {
     let topology = "group = [{ kind = 'shard' }, { kind = 'sequencer' }, { kind = 'gateway' }]";
     let cluster = Cluster::start_topology(topology.parse().unwrap());
     write_value(&cluster, "acknowledged");
-    cluster.run_pavane(&["down"]);
+    cluster.run_pavane(&["kill", "shard-0"]);
     fs::remove_dir_all(cluster.get_directory().join("nodes/shard-0")).unwrap();
     cluster.run_pavane(&["start", "shard-0"]);
-    let path = get_backup_path(&cluster, "refused");
-    expect_failure(&cluster, &["backup", &path], "`shard-0` is missing");
-    let path = get_backup_path(&cluster, "accepted");
-    for arguments in [&["down"][..], &["accept-loss"], &["up"], &["backup", &path]] {
-        cluster.run_pavane(arguments);
-    }
+    expect_refused_backup(&cluster, "its stored data is lost");
 }

@@ -121,11 +121,11 @@ fn second_rollback_reverts_the_first_only_after_a_start_and_keeps_both_builds() 
 #[test]
 fn next_command_completes_an_interrupted_deployment() {
     let cluster = Cluster::start("single");
-    cluster.run_pavane(&["down"]);
     let [first, second] = ["first", "second"].map(|name| create_build(&cluster, name));
     let backup_path = cluster.get_directory().join("backup");
     for arguments in [&["backup", backup_path.to_str().unwrap()][..], &["up"]] {
         roll_out_build(&cluster, &first);
+        cluster.run_pavane(&["up"]);
         let init_arguments = ["init", "--executables", &second];
         kill_before_call(&cluster, &init_arguments, "rename */bin.pending");
         cluster.run_pavane(arguments);

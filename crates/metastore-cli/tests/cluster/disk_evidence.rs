@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::sync::atomic::Ordering;
 
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
 use crate::support::{expect_success, wait_until};
@@ -136,46 +135,6 @@ fn damaged_superblocks_stop_no_replica_and_hide_no_loss() {
     machines.verify_keys();
     damage_superblocks(2);
     assert!(!machines.is_serving_after_start());
-}
-
-#[test]
-fn current_directories_serve_after_refused_starts_on_a_partial_restore() {
-    let machines = Machines::start("");
-    let run_with_backup = |action: &str| {
-        for name in &NAMES[..2] {
-            let mut command = machines.create_command(name, action);
-            command.arg(machines.get_path(&format!("backup-{name}")));
-            expect_success(command.output().unwrap());
-        }
-    };
-    machines.stop_machines(&NAMES);
-    run_with_backup("backup");
-    machines.start_machines(&NAMES);
-    machines.commit_keys(10);
-    machines.stop_machines(&NAMES);
-    for name in &NAMES[..2] {
-        let root = machines.get_path(name);
-        fs::rename(root.join("nodes"), root.join("original")).unwrap();
-    }
-    run_with_backup("restore");
-    for _ in 0..2 {
-        NAMES.iter().for_each(|name| machines.start_machine(name));
-        machines.expect_refusal(
-            OPERATOR,
-            "status --wait --timeout 1",
-            "0 of 3 replicas vote",
-        );
-        machines.stop_machines(&NAMES);
-    }
-    for name in &NAMES[..2] {
-        let root = machines.get_path(name);
-        fs::remove_dir_all(root.join("nodes")).unwrap();
-        fs::rename(root.join("original"), root.join("nodes")).unwrap();
-    }
-    NAMES.iter().for_each(|name| machines.start_machine(name));
-    machines.run_pavane(OPERATOR, "status --wait --timeout 60");
-    assert_eq!(machines.key_count.load(Ordering::Relaxed), 50);
-    machines.verify_keys();
 }
 
 #[test]

@@ -76,9 +76,7 @@ fn verify_release_across_loss(discard_history: impl FnOnce(&Cluster, &str)) {
     };
     let backup_path = cluster.get_directory().join("backup");
     let backup_path = backup_path.to_str().unwrap();
-    for arguments in [&["down"][..], &["backup", backup_path], &["up"]] {
-        cluster.run_pavane(arguments);
-    }
+    cluster.run_pavane(&["backup", backup_path]);
     for _ in 0..5 {
         call_procedure("release_assigned_leases", json!({}));
     }

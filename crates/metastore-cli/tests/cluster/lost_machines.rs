@@ -90,39 +90,6 @@ fn data_directories_that_are_copied_back_with_their_markers_refuse() {
 }
 
 #[test]
-fn restore_that_omits_a_machine_waits_for_it() {
-    let machines = Machines::start("");
-    let run_with_backup = |action: &str, name: &str| {
-        let mut command = machines.create_command(name, action);
-        command.arg(machines.get_path(&format!("backup-{name}")));
-        expect_success(command.output().unwrap());
-    };
-    machines.stop_machines(&NAMES);
-    NAMES
-        .iter()
-        .for_each(|name| run_with_backup("backup", name));
-    machines.start_machines(&NAMES);
-    machines.commit_keys(10);
-    machines.stop_machines(&NAMES);
-    NAMES[..2]
-        .iter()
-        .for_each(|name| run_with_backup("restore", name));
-    for name in NAMES {
-        machines.run_pavane(name, &format!("up --machine {name}"));
-    }
-    machines.expect_refusal(
-        OPERATOR,
-        "status --wait --timeout 2",
-        "until every replica of its group is restored",
-    );
-    machines.stop_machines(&NAMES);
-    run_with_backup("restore", "m3");
-    machines.start_machines(&NAMES);
-    machines.key_count.store(40, Ordering::Relaxed);
-    machines.verify_keys();
-}
-
-#[test]
 fn fresh_directories_do_not_bootstrap_a_cluster_again() {
     let machines = Machines::start("");
     machines.stop_machines(&NAMES);

@@ -557,20 +557,6 @@ fn exchanged_disks_and_hosts_without_the_moved_data_start_no_new_store() {
 }
 
 #[test]
-fn backups_on_the_wrong_machines_start_no_new_store() {
-    let machines = Machines::start("");
-    machines.stop_machines(&["m1", "m2", "m3"]);
-    for (source, destination) in [("m1", "m5"), ("m2", "m6"), ("m3", "m4")] {
-        let backup_path = machines.get_path(&format!("backup-{source}"));
-        for (machine, action) in [(source, "backup"), (destination, "restore")] {
-            let mut command = machines.create_command(machine, action);
-            expect_success(command.arg(&backup_path).output().unwrap());
-        }
-    }
-    machines.expect_lost_data(["m4", "m5", "m6"]);
-}
-
-#[test]
 fn emptied_disk_is_not_trusted_after_a_second_restart() {
     let machines = Machines::start("");
     expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));

@@ -65,7 +65,7 @@ fn pid_of_another_namespace_is_not_signalled_and_an_empty_pid_file_hides_no_node
 fn node_that_cannot_be_signalled_does_not_count_as_stopped() {
     let cluster = Cluster::start("single");
     let get_path = |name| cluster.get_directory().join(name);
-    let (old_backup, new_backup) = (get_path("old"), get_path("new"));
+    let old_backup = get_path("old");
     cluster.run_pavane(&["backup", old_backup.to_str().unwrap()]);
     cluster.run_pavane(&["down"]);
     // A node in another container holds both locks, and one under a service manager the second.
@@ -83,7 +83,6 @@ fn node_that_cannot_be_signalled_does_not_count_as_stopped() {
             for arguments in [
                 vec!["down"],
                 vec!["kill", "shard-0-1"],
-                vec!["backup", new_backup.to_str().unwrap()],
                 vec!["restore", old_backup.to_str().unwrap()],
             ] {
                 let expected =

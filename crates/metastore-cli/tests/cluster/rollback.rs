@@ -130,24 +130,31 @@ async fn new_client_is_not_served_after_a_rollback_of_every_disk() {
     );
 }
 
+/// Returns a client that accepts any cluster at the gateways' addresses, and so outlasts a restore.
+fn create_address_client(cluster: &Cluster) -> StoreClient {
+    let mut gateways = metastore_cli::Gateways::load(cluster.get_directory()).unwrap();
+    gateways.config.cluster_id = None;
+    StoreClient::new(gateways).with_timeout(crate::support::TIMEOUT)
+}
+
 #[tokio::test]
 async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
     let cluster = Cluster::start("small");
     let replicas = cluster.list_nodes("name", |node| node["group"].is_string());
-    let clients = [(); REQUEST_KIND_COUNT].map(|()| cluster.create_client());
+    let clients = [(); REQUEST_KIND_COUNT].map(|()| create_address_client(&cluster));
     let send_requests = async || {
         for (kind, client) in clients.iter().enumerate() {
             send_request(client, kind).await.unwrap();
         }
     };
-    let earlier_client = cluster.create_client();
+    let earlier_client = create_address_client(&cluster);
     send_request(&earlier_client, 0).await.unwrap();
     send_requests().await;
     cluster.apply_action("kill", &replicas);
     cluster.run_pavane(&["up"]);
     send_requests().await;
 
-    let follower = cluster.create_client();
+    let follower = create_address_client(&cluster);
     let read_log = async || {
         follower
             .call(&read_log::Request { from: 1, limit: 1 })
@@ -214,7 +221,7 @@ async fn concurrent_first_reads_of_the_log_succeed_after_a_restore() {
     let backup_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let backup_path = backup_directory.path().to_str().unwrap();
     cluster.run_pavane(&["backup", backup_path]);
-    let clients = [(); 20].map(|()| cluster.create_client());
+    let clients = [(); 20].map(|()| create_address_client(&cluster));
     for client in &clients {
         commit_write(client, "key", Vec::new()).await.unwrap();
     }

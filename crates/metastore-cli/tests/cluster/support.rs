@@ -106,6 +106,14 @@ impl Cluster {
         }
     }
 
+    /// Like [`Self::create_empty`], for a cluster that runs beside this one.
+    pub fn create_sibling(&self) -> Self {
+        Self {
+            _lock: self._lock.try_clone().unwrap(),
+            directory: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+        }
+    }
+
     /// Runs `pavane cluster up` with `topology`, and with fault injection allowed.
     pub fn apply_topology(&self, mut topology: toml::Table) {
         let settings = topology

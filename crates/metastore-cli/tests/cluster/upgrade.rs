@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::SystemTime;
 
 use metastore::compute_shard_index;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::placement::{assert_refused, copy_path};
 use crate::support::{
     Cluster, EXECUTABLE_DIRECTORY, call_gateway, expect_success, post_json, wait_until,
 };
@@ -93,21 +94,34 @@ fn extract_archive(kind: &str, release: &str) -> Cluster {
     cluster
 }
 
+/// Restores the backups that `machine_indices` would have written, if machine N had hosted replica N of each group.
+fn restore_machine_backups(cluster: &Cluster, machine_indices: &[usize]) -> Output {
+    let root = cluster.get_directory();
+    let mut command =
+        cluster.create_pavane_command(&["restore", "--executables", &EXECUTABLE_DIRECTORY]);
+    for index in machine_indices {
+        let path = root.join(format!("backup-{index}"));
+        copy_path(&root.join("backup"), &path);
+        edit_json(&path.join("backup.json"), |backup| {
+            let names = backup["node_names"].as_array_mut().unwrap();
+            names.retain(|name| name.as_str().unwrap().ends_with(&format!("-{index}")));
+            // The clock of this machine may be behind the one that wrote the archive.
+            backup["time_ms"] = 1.into();
+        });
+        command.arg(path);
+    }
+    command
+        .arg("--topology")
+        .arg(root.join("topology.toml"))
+        .output()
+        .unwrap()
+}
+
 fn start_stored_cluster(kind: &str, release: &str) -> Cluster {
     let cluster = extract_archive(kind, release);
     let root = cluster.get_directory();
     if kind == "backup" {
-        edit_json(&root.join("backup/backup.json"), |index| {
-            remove_ports(&mut index["manifest"]);
-            // The clock of this machine may be behind the one that wrote the archive.
-            index["time_ms"] = 1.into();
-        });
-        let backup_path = root.join("backup");
-        cluster.run_pavane(&[
-            "restore",
-            backup_path.to_str().unwrap(),
-            "--skip-unreachable",
-        ]);
+        expect_success(restore_machine_backups(&cluster, &[0, 1, 2]));
     } else {
         adopt_extracted_files(root);
         edit_json(&root.join("cluster.json"), remove_ports);
@@ -251,6 +265,26 @@ fn backup_of_0_3_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
 #[test]
 fn backup_of_0_4_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
     verify_released_data("backup", "0.4.0");
+}
+
+#[test]
+fn backup_of_0_5_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    verify_released_data("backup", "0.5.0");
+}
+
+#[test]
+fn backups_of_0_5_0_restore_only_with_a_majority_of_the_machines() {
+    let cluster = extract_archive("backup", "0.5.0");
+    assert_refused(
+        restore_machine_backups(&cluster, &[1]),
+        "has no data of shard-0-0, shard-0-2",
+    );
+    expect_success(restore_machine_backups(&cluster, &[1, 2]));
+    cluster.run_pavane(&["up"]);
+    let mut exchanges: Vec<Value> =
+        serde_json::from_str(&read_text(&cluster, "exchanges.json")).unwrap();
+    exchanges.retain(|exchange| exchange["procedure"] != "read_log");
+    verify_exchanges(&cluster.list_gateways()[0], &exchanges, "0.5.0");
 }
 
 /// Verifies each key that a recorded commit wrote, and each entry that the log retains.

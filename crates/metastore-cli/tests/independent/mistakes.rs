@@ -1,12 +1,10 @@
 //! Checks that an operator's mistake is refused or harmless.
 
 use std::fs;
-use std::io::Read;
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::client::Run;
@@ -96,7 +94,7 @@ fn assert_refused(command: &mut Command, expected: &str) {
 }
 
 #[test]
-fn interrupted_backup_resumes_the_nodes_and_unusable_backups_are_refused() {
+fn unusable_backups_are_refused() {
     check_mistake(|cluster| {
         let get_path = |name: &str| cluster.get_directory().join(name);
         let create_command = |action, backup_name| {
@@ -104,14 +102,6 @@ fn interrupted_backup_resumes_the_nodes_and_unusable_backups_are_refused() {
             command.arg(get_path(backup_name)).stdout(Stdio::piped());
             command
         };
-        let mut child = create_command("backup", "interrupted").spawn().unwrap();
-        // The first output says that the nodes are paused.
-        child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
-        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
-        child.wait().unwrap();
-        let nodes = cluster.query_status(&[]);
-        assert!(nodes.iter().all(|node| node.state != "paused"));
-
         // In another directory with other certificates, every handshake with a running node fails.
         run_command(&mut create_command("backup", "backup"));
         fs::create_dir(get_path("other")).unwrap();
@@ -130,10 +120,10 @@ fn interrupted_backup_resumes_the_nodes_and_unusable_backups_are_refused() {
         for node in cluster.nodes.iter().filter(|node| node.kind == "shard") {
             fs::remove_file(node.data_directory.join("000000000000.wal")).unwrap();
         }
-        assert_refused(&mut create_command("backup", "empty"), "is missing from");
+        assert_refused(&mut create_command("backup", "empty"), "no node answers");
 
         run_command(&mut create_command("restore", "backup"));
-        fs::write(get_path("backup/nodes/shard-0-0/000000000000.wal"), []).unwrap();
+        fs::write(get_path("backup/data/shard-0.entries"), []).unwrap();
         assert_refused(&mut create_command("restore", "backup"), "checksum");
         cluster.apply_action("up", []);
     });

@@ -2,11 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::path::Path;
-use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
-use pavane_runtime::config::{ClusterDirectory, NodeEntry};
+use pavane_runtime::config::NodeEntry;
 
 use super::status::StatusClient;
 use super::{Cluster, DirectoryArgument, signal, summarize_items};
@@ -32,7 +30,7 @@ pub fn get_restore_time_ms(cluster: &Cluster, backup_time_ms: u64) -> Result<u64
                 .load_restore_time_ms(&cluster.manifest, node)?,
         );
     }
-    let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+    let time_ms = super::backup::get_unix_time_ms()?;
     ensure!(
         time_ms > last_time_ms,
         "the clock shows Unix time {time_ms} ms, but a backup or restore took place at {last_time_ms} ms; correct the clock"
@@ -67,8 +65,7 @@ pub fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
 
 impl OfflineArguments {
     /// Verifies that no node of `cluster` runs, and returns locks that keep the local ones from starting.
-    /// `tls_root` is the directory whose certificates the queries use.
-    pub(super) fn verify_stopped(&self, cluster: &Cluster, tls_root: &Path) -> Result<Vec<File>> {
+    pub(super) fn verify_stopped(&self, cluster: &Cluster) -> Result<Vec<File>> {
         let describe_running = |name: &str| {
             format!("node `{name}` is running; first run `pavane cluster down` on every machine")
         };
@@ -77,11 +74,7 @@ impl OfflineArguments {
         {
             bail!(describe_running(&node.name));
         }
-        let queried_cluster = Cluster {
-            directory: ClusterDirectory::new(tls_root),
-            manifest: cluster.manifest.clone(),
-        };
-        let reports = StatusClient::new(&queried_cluster)?.query_nodes(&nodes)?;
+        let reports = StatusClient::new(cluster)?.query_nodes(&nodes)?;
         if let Some(report) = reports.iter().find(|report| report.is_active()) {
             bail!(describe_running(&report.name));
         }
@@ -103,8 +96,7 @@ impl OfflineArguments {
         let cluster = &self.directory.open_cluster()?;
         let root = cluster.directory.get_root();
         let _lock = lock_directory(root)?;
-        cluster.directory.verify_no_pending_restore()?;
-        let _node_locks = self.verify_stopped(cluster, root)?;
+        let _node_locks = self.verify_stopped(cluster)?;
         let time_ms = get_restore_time_ms(cluster, 0)?;
         for node in list_hosted_nodes(cluster)? {
             cluster
@@ -119,7 +111,7 @@ impl OfflineArguments {
 
 #[cfg(test)]
 mod tests {
-    use pavane_runtime::config::{Manifest, Topology};
+    use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
 
     use super::*;
 

@@ -17,7 +17,7 @@ use crate::output::{format_count, print_line};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A node counts as durable if its executable cannot be run here.
-fn list_durable_nodes<'a>(nodes: &'a [NodeEntry], build: &Build) -> Vec<&'a NodeEntry> {
+pub fn list_durable_nodes<'a>(nodes: &'a [NodeEntry], build: &Build) -> Vec<&'a NodeEntry> {
     let is_durable = |node: &&NodeEntry| {
         (build.descriptions.get(&node.kind)).is_none_or(|kind| kind.has_durable_state)
     };

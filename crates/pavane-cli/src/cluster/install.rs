@@ -20,7 +20,7 @@ use crate::workspace::PackageArguments;
 pub struct InstallArguments {
     /// The topology. Required for a new cluster
     #[arg(long, value_name = "FILE")]
-    topology: Option<PathBuf>,
+    pub(super) topology: Option<PathBuf>,
     /// Takes the output of `pavane build` from this directory instead of running cargo
     #[arg(long, value_name = "DIR", conflicts_with_all = ["packages", "manifest_path"])]
     executables: Option<PathBuf>,
@@ -31,7 +31,7 @@ pub struct InstallArguments {
 impl InstallArguments {
     /// Lets a node's executable compare the topology with its protocol, before anything is installed.
     /// One for another platform or from an older version cannot; its nodes report a mistake at their start.
-    fn validate_topology(&self, executable_path: &Path) -> Result<()> {
+    pub(super) fn validate_topology(&self, executable_path: &Path) -> Result<()> {
         let Some(topology_path) = &self.topology else {
             return Ok(());
         };
@@ -44,8 +44,14 @@ impl InstallArguments {
         }
     }
 
+    pub(super) fn names_build(&self) -> bool {
+        self.executables.is_some()
+            || !self.package.packages.is_empty()
+            || self.package.manifest_path.is_some()
+    }
+
     /// Returns the directory of the executables to install, after building them if necessary.
-    fn prepare_executables(&self, kinds: &BTreeSet<String>) -> Result<Option<PathBuf>> {
+    pub(super) fn prepare_executables(&self, kinds: &BTreeSet<String>) -> Result<Option<PathBuf>> {
         if let Some(directory) = &self.executables {
             if let Some(kind) = kinds.iter().find(|kind| directory.join(kind).is_file()) {
                 self.validate_topology(&directory.join(kind))?;
@@ -59,10 +65,7 @@ impl InstallArguments {
             }
             return Ok(Some(directory.clone()));
         }
-        if self.topology.is_none()
-            && self.package.packages.is_empty()
-            && self.package.manifest_path.is_none()
-        {
+        if self.topology.is_none() && !self.names_build() {
             return Ok(None);
         }
         let package = self.package.select_package()?;

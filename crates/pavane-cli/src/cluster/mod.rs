@@ -6,11 +6,9 @@ mod bootstrap;
 mod build_directories;
 mod builds;
 mod certificates;
-mod directory_copy;
 mod export;
 mod install;
 mod majority;
-mod node_exchange;
 mod owner;
 mod process;
 mod relocation;
@@ -133,23 +131,13 @@ pub enum ClusterCommand {
     },
     /// Stops every local node gracefully, and keeps the stored data
     Down(DirectoryArgument),
-    /// Copies the stored data of this machine's nodes as it is at one instant
+    /// Saves the data of the whole cluster as it is at one instant, while the cluster serves
+    Backup(backup::BackupArguments),
+    /// Creates a new cluster with the data of a backup, like `init`
     ///
-    /// Running nodes are paused while their last changes are copied. With several machines, pause or
-    /// stop the nodes of all, then run it on each.
-    Backup {
-        /// An empty or new directory
-        backup: PathBuf,
-        #[command(flatten)]
-        directory: DirectoryArgument,
-    },
-    /// Replaces the stored data of this machine's nodes with a backup, while the cluster is down
-    Restore {
-        /// The output of `pavane cluster backup`
-        backup: PathBuf,
-        #[command(flatten)]
-        arguments: OfflineArguments,
-    },
+    /// Without --topology, it has the addresses of the stopped cluster in the data directory, which it
+    /// replaces, or else those of the backup.
+    Restore(restore::RestoreArguments),
     /// Lets the next start serve although acknowledged data is lost. The cluster must be down
     AcceptLoss(OfflineArguments),
     /// Ends a node with SIGKILL, and waits for its exit
@@ -478,10 +466,8 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             node,
         )?),
         ClusterCommand::Down(directory) => signal::stop_cluster(&directory.open_cluster()?),
-        ClusterCommand::Backup { backup, directory } => {
-            backup::create_backup(&directory.open_cluster()?, &backup)
-        }
-        ClusterCommand::Restore { backup, arguments } => arguments.restore_backup(&backup),
+        ClusterCommand::Backup(arguments) => arguments.create_backup(),
+        ClusterCommand::Restore(arguments) => arguments.restore_backup(),
         ClusterCommand::AcceptLoss(arguments) => arguments.accept_loss(),
         ClusterCommand::Kill { nodes, only_active } => nodes.apply_action(match only_active {
             true => signal::kill_active_nodes,

@@ -15,7 +15,8 @@ pub fn find_changed_directory(command: &ClusterCommand) -> Option<&DirectoryArgu
         | Init { directory, .. }
         | Restart { directory, .. }
         | Rollback(directory) => Some(directory),
-        Restore { arguments, .. } | AcceptLoss(arguments) => Some(&arguments.directory),
+        Restore(arguments) => Some(&arguments.offline.directory),
+        AcceptLoss(arguments) => Some(&arguments.directory),
         Move { arguments, .. } | Replace { arguments, .. } => Some(&arguments.directory),
         Export(arguments) => Some(&arguments.directory),
         Start { nodes, .. } => Some(&nodes.directory),
@@ -23,7 +24,7 @@ pub fn find_changed_directory(command: &ClusterCommand) -> Option<&DirectoryArgu
         | Bootstrap { .. }
         | Address { .. }
         | Down(_)
-        | Backup { .. }
+        | Backup(_)
         | Kill { .. }
         | Pause { .. }
         | Resume(_)

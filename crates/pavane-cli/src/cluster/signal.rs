@@ -2,15 +2,11 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::NodeEntry;
 use rustix::process::Signal;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP};
-use signal_hook::flag;
 
 use super::Cluster;
 use super::process::{Lookup, Process, discard_scan, is_locked};
@@ -246,37 +242,4 @@ pub fn resume_nodes(cluster: &Cluster, names: Vec<String>) -> Result<()> {
     let running = select_running_nodes(cluster, names)?;
     signal_all(&running, Signal::CONT)?;
     print_node_count("Resumed", running.len())
-}
-
-/// Runs `action` while `running` are paused, and then resumes those that were not paused before. Neither
-/// a signal nor a blocked output keeps this process from resuming them.
-pub fn run_while_paused(
-    running: &[RunningNode],
-    action: impl FnOnce() -> Result<()>,
-) -> Result<()> {
-    let [is_resumed, is_interrupted] = [false; 2].map(AtomicBool::new).map(Arc::new);
-    // SIGHUP has no effect from here on, since `nohup` may have started the command.
-    flag::register(SIGHUP, Arc::default())?;
-    for signal in [SIGINT, SIGQUIT, SIGTERM] {
-        flag::register(signal, is_interrupted.clone())?;
-        flag::register_conditional_default(signal, is_resumed.clone())?;
-    }
-    flag::register_conditional_default(SIGTSTP, is_resumed.clone())?;
-    let active = Vec::from_iter(running.iter().filter(|(_, process)| !process.is_paused()));
-    if !active.is_empty() {
-        print_node_count("Pausing", active.len())?;
-    }
-    let result = pause_all(active.iter().copied()).and_then(|()| action());
-    let resumed = (active.iter()).try_for_each(|(_, process)| process.send_signal(Signal::CONT));
-    is_resumed.store(true, Ordering::SeqCst);
-    ensure!(
-        !is_interrupted.load(Ordering::SeqCst),
-        "interrupted by a signal"
-    );
-    result.and(resumed)?;
-    if !active.is_empty() {
-        print_node_count("Paused", active.len())?;
-        print_node_count("Resumed", active.len())?;
-    }
-    Ok(())
 }

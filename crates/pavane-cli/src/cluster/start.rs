@@ -194,7 +194,6 @@ pub fn start_nodes(
 pub fn spawn_nodes<'a>(cluster: &Cluster, nodes: &[&'a NodeEntry]) -> Result<Vec<StartedNode<'a>>> {
     verify_file_limit(cluster)?;
     let _lock = lock_directory(cluster.directory.get_root())?;
-    cluster.directory.verify_no_pending_restore()?;
     cluster.save_placement()?;
     create_private_directory(&cluster.get_pid_directory())?;
     let mut stopped_nodes = Vec::new();

@@ -340,13 +340,12 @@ fn backup_from_before_the_first_write_of_a_node_restores() {
     run_cluster_command("down", 0);
     for entry in fs::read_dir(project.directory.join("data/nodes/primary-0")).unwrap() {
         let path = entry.unwrap().path();
-        if !path.ends_with("restore.json") {
+        if !path.ends_with("superblock") {
             fs::remove_file(path).unwrap();
         }
     }
-    assert_contains(&run_cluster_command("backup third", 2).stderr, "is missing");
     assert_contains(
-        &run_cluster_command("up", 2).stderr,
+        &run_cluster_command("up --timeout 5", 2).stderr,
         "its stored data is lost",
     );
 }
@@ -362,23 +361,14 @@ fn backup_fails_while_a_node_refuses_its_outdated_directory() {
     };
     project.run_pavane(UP_ARGUMENTS, 0);
     assert_eq!(project.call_primary("write", json!({ "value": 7 })), 1);
-    run_cluster_command("backup old", 0);
+    project.run_shell("cp -r data/nodes/primary-0 old");
     assert_eq!(project.call_primary("write", json!({ "value": 8 })), 2);
     run_cluster_command("down", 0);
-    let [path, old_path] =
-        ["data", "old"].map(|name| project.directory.join(name).join("nodes/primary-0"));
-    fs::remove_dir_all(&path).unwrap();
-    fs::rename(old_path, path).unwrap();
+    project.run_shell("rm -r data/nodes/primary-0; mv old data/nodes/primary-0");
     run_cluster_command("start primary-0", 0);
-    let stderr = run_cluster_command("backup refused", 2).stderr;
-    assert_contains(&stderr, "the stored data of node `primary-0` is missing");
-    for arguments in [
-        "down",
-        "accept-loss",
-        "backup accepted",
-        "up",
-        "backup serving",
-    ] {
+    let stderr = run_cluster_command("backup refused --timeout 0", 2).stderr;
+    assert_contains(&stderr, "primary-0 does not serve: its stored data is lost");
+    for arguments in ["down", "accept-loss", "up", "backup serving"] {
         run_cluster_command(arguments, 0);
     }
 }

@@ -1,5 +1,6 @@
 //! Runs the `pavane` command as a user would, on crates that `pavane new` creates outside the checkout.
 
+mod backups;
 mod check;
 mod cluster;
 mod examples;

@@ -23,14 +23,14 @@ impl Project {
     }
 
     #[track_caller]
-    fn run_cluster_commands(&self, commands: &[&str]) {
+    pub fn run_cluster_commands(&self, commands: &[&str]) {
         for arguments in commands {
             self.run_pavane(&format!("cluster {arguments} --data-dir data"), 0);
         }
     }
 
     #[track_caller]
-    fn run_shell(&self, script: &str) {
+    pub fn run_shell(&self, script: &str) {
         let mut command = Command::new("sh");
         let command = command.args(["-ec", script]);
         run_command(command.current_dir(&self.directory), 0);
@@ -198,18 +198,10 @@ fn node_that_was_added_after_the_backup_starts_empty_without_its_directory() {
         project.run_cluster_commands(&["restore saved", "up", "down", "up"]);
         assert_eq!(project.increment_counter("account-0"), 2);
     }
-
-    // An added machine has no backup, and gets only the installation of a restored one.
-    assert_eq!(project.increment_counter("account-1"), 1);
-    project.run_cluster_commands(&["status", "down"]);
-    project.run_cluster_commands(&["restore saved"]);
-    let removal = "rm -r data/nodes/account-1 data/markers/account-1.*";
-    project.run_shell(removal);
-    project.run_cluster_commands(&["up"]);
     assert_eq!(project.increment_counter("account-1"), 1);
 
     project.run_cluster_commands(&["status", "down"]);
-    project.run_shell(removal);
+    project.run_shell("rm -r data/nodes/account-1 data/markers/account-1.*");
     project.assert_lost_nodes(&["account-1"]);
 }
 
@@ -224,42 +216,24 @@ fn reimaged_node_refuses_with_the_initial_manifest_before_its_deadline() {
 }
 
 #[test]
-fn backup_of_a_reimaged_group_fails_after_each_refused_start() {
+fn backup_of_a_reimaged_node_with_or_without_a_group_fails_after_each_refused_start() {
     let project = Project::create_replicated_pairs("reimaged_backup");
-    project.replace_text("topologies/local.toml", "replicas = 3", "replicas = 1");
-    project.run_cluster_commands(&["up --topology topologies/local.toml", "status", "down"]);
-    project.run_shell("rm -r data/nodes data/markers");
-    project.run_cluster_commands(&["start shard-0-0"]);
-    let marker_path = project.directory.join("data/markers/shard-0-0.json");
-    resumption::wait_until("the first sync", || marker_path.exists());
-    for arguments in ["down", "start shard-0-0"].repeat(2) {
-        project.run_cluster_commands(&[arguments]);
-        let output = project.run_pavane("cluster backup lost --data-dir data", 2);
-        assert_contains(&output.stderr, "data of node `shard-0-0` is missing");
-        project.run_shell("rm -rf lost");
-    }
-    project.run_cluster_commands(&["down", "accept-loss", "up", "down", "up", "backup saved"]);
-}
-
-#[test]
-fn backup_of_a_reimaged_node_without_a_group_fails_after_each_refused_start() {
-    let project = Project::create_replicated_pairs("reimaged_ungrouped_backup");
-    project.replace_text("topologies/local.toml", "replicas = 3", "count = 1");
-    project.run_cluster_commands(&["up --topology topologies/local.toml"]);
-    project.call_node("shard-0", "put", &json!({ "key": 1 }));
-    project.run_cluster_commands(&["status", "down"]);
-    project.run_shell("rm -r data/nodes data/markers");
-    for _ in 0..10 {
-        project.assert_lost_nodes(&["shard-0"]);
-        project.run_cluster_commands(&["start shard-0"]);
-        let mut backup = create_command(&project.directory, "cluster backup lost --data-dir data");
-        let status = backup.output().unwrap().status;
+    for (size, name) in [("count = 1", "shard-0"), ("replicas = 1", "shard-0-0")] {
+        let topology = format!("group = [{{ kind = 'shard', {size} }}]");
+        fs::write(project.directory.join("topology.toml"), topology).unwrap();
+        project.run_cluster_commands(&["up --topology topology.toml"]);
+        project.call_node(name, "put", &json!({ "key": 1 }));
         project.run_cluster_commands(&["down"]);
-        assert!(
-            !status.success(),
-            "the backup has succeeded without the data"
-        );
-        project.run_shell("rm -rf lost");
+        project.run_shell("rm -r data/nodes data/markers");
+        for _ in 0..3 {
+            project.assert_lost_nodes(&[name]);
+            project.run_cluster_commands(&[&format!("start {name}")]);
+            let output = project.run_pavane("cluster backup saved --timeout 0 --data-dir data", 2);
+            assert_contains(&output.stderr, LOST_DATA);
+            project.run_cluster_commands(&["down"]);
+        }
+        project.run_cluster_commands(&["accept-loss", "up", "backup saved", "down"]);
+        project.run_shell("rm -r data saved");
     }
 }
 
@@ -275,9 +249,9 @@ fn node_that_was_added_and_moved_after_the_backup_starts_empty() {
     assert_eq!(project.increment_counter("account-1"), 1);
     project.replace_text("topology.toml", "127.78.1.3", "127.78.2.3");
     let data_move = "export --topology topology.toml";
-    project.run_cluster_commands(&["down", data_move, "up", "down", "restore saved"]);
+    project.run_cluster_commands(&["down", data_move, "up", "down"]);
     project.run_shell("rm -r data/nodes/account-1 data/markers/account-1.*");
-    project.run_cluster_commands(&["start account-1"]);
+    project.run_cluster_commands(&["restore saved", "start account-1"]);
     let node = project.get_node("account-1");
     assert_eq!(
         node["problem"],

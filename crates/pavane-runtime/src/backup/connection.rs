@@ -37,7 +37,10 @@ impl BackupConnection {
         })
     }
 
-    async fn send_request<T: BorshDeserialize>(&mut self, request: BackupRequest) -> io::Result<T> {
+    pub(super) async fn send_request<T: BorshDeserialize>(
+        &mut self,
+        request: BackupRequest,
+    ) -> io::Result<T> {
         self.request_id += 1;
         let (mut output, id) = (Vec::new(), self.request_id);
         encode_packet_with(&mut output, &Packet::Backup { id }, |output| {

@@ -1,7 +1,7 @@
 //! The format of a backup's data files, and their import into a node's write-ahead log.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,11 +10,13 @@ use pavane_core::Node;
 use pavane_wal::{Directory, Options, Writer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::config::write_file_atomically;
+use crate::config::{ClusterId, write_file_atomically};
 use crate::suspensions::SUSPENSION_FILE_NAME;
 
 /// The file in a restored node's directory that its first start imports.
 pub const IMAGE_NAME: &str = "restore.image";
+/// Its name from the start of that import, which may then replace the log.
+const IMPORT_NAME: &str = "restore.image.importing";
 /// The size from which a chunk of records takes no further one.
 pub(crate) const RECORD_CHUNK_BYTES: u64 = 512 << 10;
 
@@ -27,6 +29,8 @@ pub enum ImageChunk {
     Entries(Vec<u8>),
     /// The contents of `suspended.json`.
     Suspensions(Vec<u8>),
+    /// Ends an image, and names the new cluster. An incomplete copy lacks it.
+    Trailer(u128),
 }
 
 impl ImageChunk {
@@ -60,8 +64,8 @@ impl ImageChunk {
     }
 }
 
-/// Writes the image of a node's directory in a backup of release 0.5.0 or earlier. Returns the end offset of its log.
-pub fn convert_node_directory(path: &Path, output: &mut impl Write) -> io::Result<u64> {
+/// Writes the image of a node's directory in a backup of release 0.5.0 or earlier.
+pub fn convert_node_directory(path: &Path, output: &mut impl Write) -> io::Result<()> {
     let mut recovery = Directory::open_copy(path).map_err(io::Error::other)?;
     let (mut records, mut offsets) = (Vec::new(), 0..0);
     while let Some((offset, record)) = recovery.read_record().map_err(io::Error::other)? {
@@ -78,17 +82,34 @@ pub fn convert_node_directory(path: &Path, output: &mut impl Write) -> io::Resul
     if let Some(chunk) = ImageChunk::read_suspensions(path)? {
         chunk.write_frame(output)?;
     }
-    Ok(offsets.end)
+    Ok(())
 }
 
-/// If the locked `directory` at `path` has an image, replaces its log with that, and deletes the image.
-/// After an interruption, the next call starts again.
+/// Returns whether `node_directory` has a whole image for the cluster `cluster_id`.
+pub(crate) fn has_image(node_directory: &Path, cluster_id: ClusterId) -> bool {
+    let compare_trailer = || {
+        let (mut expected, mut actual) = (Vec::new(), Vec::new());
+        ImageChunk::Trailer(cluster_id.0).write_frame(&mut expected)?;
+        let mut file = File::open(node_directory.join(IMAGE_NAME))?;
+        file.seek(SeekFrom::End(-(expected.len() as i64)))?;
+        file.read_to_end(&mut actual).map(|_| actual == expected)
+    };
+    compare_trailer().unwrap_or(false)
+}
+
+/// If the locked `directory` at `path` has an image and an empty log, writes the log from the image, and deletes
+/// that. After an interruption, the next call starts again.
 pub(crate) fn import_image(
     path: &Path,
     directory: &Directory,
+    cluster_id: ClusterId,
     create_node: impl Fn() -> Node,
 ) -> io::Result<()> {
-    let image_path = path.join(IMAGE_NAME);
+    let image_path = path.join(IMPORT_NAME);
+    if has_image(path, cluster_id) && !directory.has_segments().map_err(io::Error::other)? {
+        fs::rename(path.join(IMAGE_NAME), &image_path)?;
+        File::open(path)?.sync_all()?;
+    }
     let mut input = match File::open(&image_path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => BufReader::new(result?),
@@ -116,6 +137,7 @@ pub(crate) fn import_image(
                     (writer.append(offset, &[record]).map(drop)).map_err(io::Error::other)
                 })?;
             }
+            ImageChunk::Trailer(_) => {}
             ImageChunk::Suspensions(json) => {
                 write_file_atomically(&path.join(SUSPENSION_FILE_NAME), &json, 0o600)
                     .map_err(io::Error::other)?;

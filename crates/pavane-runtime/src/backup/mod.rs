@@ -5,6 +5,7 @@
 
 mod connection;
 mod image;
+mod upload;
 
 use std::ops::Range;
 
@@ -12,7 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use connection::BackupConnection;
 pub use image::{IMAGE_NAME, ImageChunk, convert_node_directory};
-pub(crate) use image::{RECORD_CHUNK_BYTES, import_image};
+pub(crate) use image::{RECORD_CHUNK_BYTES, has_image, import_image};
+pub(crate) use upload::{receive_slice, send_image};
 
 /// A kind of durable data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,4 +69,9 @@ pub(crate) enum BackupRequest {
         cursor: Option<u64>,
     },
     ExportSuspensions,
+    Upload {
+        offset: u64,
+        bytes: Vec<u8>,
+        length: u64,
+    },
 }

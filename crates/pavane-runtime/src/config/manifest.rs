@@ -114,6 +114,9 @@ pub struct Manifest {
     pub version: u32,
     /// Drawn when the cluster is created.
     pub cluster_id: ClusterId,
+    /// Present if a restore has created the cluster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<super::Origin>,
     /// Whether connections use mutual TLS.
     pub tls: bool,
     /// Overrides of the roles' `parameter` fields.
@@ -148,6 +151,7 @@ impl Manifest {
             version: MANIFEST_VERSION,
             cluster_id: previous
                 .map_or_else(|| ClusterId(rand::random()), |manifest| manifest.cluster_id),
+            origin: previous.and_then(|manifest| manifest.origin),
             tls: topology.tls,
             parameters: topology.parameters.clone(),
             parameters_by_kind: topology

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use pavane_core::{BackupProcedure, Refusal, RefusalKind, Slots, decode, encode};
 
 use super::Server;
-use crate::backup::{BackupRequest, HeldData, ImageChunk, RECORD_CHUNK_BYTES, Source};
+use crate::backup::{
+    BackupRequest, HeldData, ImageChunk, RECORD_CHUNK_BYTES, Source, receive_slice,
+};
 use crate::network::ConnectionId;
 use crate::wire::{Packet, encode_packet};
 
@@ -105,11 +107,12 @@ impl Server {
     }
 
     fn run_backup_request(&mut self, request: BackupRequest) -> Result<Reply, String> {
-        use BackupRequest::{Confirm, Export, ExportSuspensions, Hold, Pin, Probe};
+        use BackupRequest::{Confirm, Export, ExportSuspensions, Hold, Pin, Probe, Upload};
 
         if let Probe { node_count, .. } | Hold { node_count, .. } = request {
             self.verify_backup_source(node_count)?;
         }
+        let path = (self.deployment.directory).get_node_directory(&self.entry.name);
         Ok(match request {
             Probe { .. } => Reply::Result(Vec::new()),
             Pin { backup_id } => Reply::Procedure(BackupProcedure::Pin, encode(&backup_id)),
@@ -144,11 +147,18 @@ impl Server {
                     Reply::Result(encode(&self.export_records(backup_id, offsets)?))
                 }
             },
+            Upload { .. } if self.storage.get_history().get_permit_request().is_none() => {
+                return Err("its directory awaits no permit".to_owned());
+            }
+            Upload {
+                offset,
+                bytes,
+                length,
+            } => {
+                let result = receive_slice(&path, self.cluster_id, offset, &bytes, length);
+                Reply::Result(encode(&result.map_err(|error| error.to_string())?))
+            }
             ExportSuspensions => {
-                let path = self
-                    .deployment
-                    .directory
-                    .get_node_directory(&self.entry.name);
                 let chunk =
                     ImageChunk::read_suspensions(&path).map_err(|error| error.to_string())?;
                 Reply::Result(encode(&chunk))

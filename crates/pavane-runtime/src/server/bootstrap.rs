@@ -52,6 +52,11 @@ impl Server {
         {
             return Err("its directory does not await this permit".to_owned());
         }
+        if (self.deployment.directory).lacks_image(self.cluster_id, name, &grant) {
+            return Err(
+                "its restore.image is missing; run `pavane cluster restore` again".to_owned(),
+            );
+        }
         self.grant = Some(grant);
         Ok(())
     }

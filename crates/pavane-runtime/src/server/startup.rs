@@ -29,7 +29,6 @@ impl Server {
         grant: Option<Grant>,
     ) -> Result<Self, NodeError> {
         let recovery_start = Instant::now();
-        directory.verify_no_pending_restore()?;
         let mut deployment = Deployment::load(system, kind, directory, name)?;
         let manifest = deployment.manifest.clone();
         let create_error =
@@ -63,6 +62,15 @@ impl Server {
             has_unreplicated_data: deployment.build.has_unreplicated_data,
         };
         let mut history = DiskHistory::load(directory, &manifest, &entry, durability)?;
+        if history.is_created() {
+            crate::backup::import_image(&path, &log_directory, manifest.cluster_id, || {
+                Node::new(kind, config.clone())
+            })
+            .map_err(|error| NodeError::Recovery {
+                path: path.clone(),
+                error,
+            })?;
+        }
         let suspension_file = SuspensionFile::load(&path)?;
         let sharing_count = (manifest.nodes.iter())
             .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())

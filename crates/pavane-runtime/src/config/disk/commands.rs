@@ -69,6 +69,9 @@ impl ClusterDirectory {
         let Some(grant) = grant.filter(|grant| Some(grant.request) == request) else {
             return Ok(log_directory);
         };
+        if self.lacks_image(cluster_id, name, &grant) {
+            return Ok(log_directory);
+        }
         // A replica that has waited for the permit has stored that its disk is lost.
         if verdict == Verdict::Uncreated && std::mem::take(&mut end_offset) > 0 {
             _ = fs::remove_dir_all(log_directory.set_aside_outdated_files()?);
@@ -117,6 +120,20 @@ impl ClusterDirectory {
         Ok(time_ms
             .max(superblock.operator_time_ms)
             .max(summary.restore_time_ms))
+    }
+
+    /// Returns the latest [`Recovery::start_time_ms`] of any node here.
+    pub fn load_max_start_time_ms(&self, manifest: &Manifest) -> Result<u64, ConfigError> {
+        manifest
+            .nodes
+            .iter()
+            .try_fold(manifest.get_min_start_time_ms(), |time_ms, node| {
+                Ok(time_ms.max(
+                    NodeDisk::load(self, manifest, node)?
+                        .summary
+                        .max_start_time_ms,
+                ))
+            })
     }
 
     /// Returns whether `node` has had a current directory here, which may be lost since.

@@ -33,6 +33,8 @@ pub(crate) struct DiskHistory {
     /// The time of the acceptance that applies to this start.
     acceptance_time_ms: Option<u64>,
     end_offset: u64,
+    /// See [`crate::config::Origin::max_start_time_ms`].
+    min_start_time_ms: u64,
 }
 
 impl DiskHistory {
@@ -49,6 +51,7 @@ impl DiskHistory {
             verdict: None,
             acceptance_time_ms: None,
             end_offset: 0,
+            min_start_time_ms: manifest.get_min_start_time_ms(),
         })
     }
 
@@ -94,7 +97,8 @@ impl DiskHistory {
                 disk.summary.max_start_time_ms
             } else {
                 now_ms
-            },
+            }
+            .max(self.min_start_time_ms),
             has_lost_disk,
             is_disk_unverified: verdict == Verdict::Unverified && end_offset > 0,
             operator_time_ms,

@@ -191,6 +191,12 @@ impl ClusterDirectory {
         }))
     }
 
+    /// Returns whether `grant` is that of a restore, whose data the node called `name` has not received.
+    pub(crate) fn lacks_image(&self, cluster_id: ClusterId, name: &str, grant: &Grant) -> bool {
+        grant.restore_time_ms > 0
+            && !crate::backup::has_image(&self.get_node_directory(name), cluster_id)
+    }
+
     /// Lists the nodes for which this directory has a valid permit, by name.
     pub fn list_permits(
         &self,

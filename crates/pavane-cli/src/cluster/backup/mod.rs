@@ -1,0 +1,216 @@
+//! `backup`, which copies the data of a running cluster through its nodes.
+
+pub mod index;
+mod transfer;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use pavane_runtime::backup::Source;
+use pavane_runtime::config::NodeEntry;
+use pavane_runtime::control::ControlClient;
+
+use super::build_directories::BuildDirectories;
+use super::status::{NodeReport, NodeState, list_problems};
+use super::survey::Survey;
+use super::{Cluster, DirectoryArgument, summarize_items};
+use crate::files::{create_private_directory, lock_directory, read_bytes, save_file, sync_path};
+use crate::output::{format_count, print_line};
+use index::{BackupIndex, DATA_DIRECTORY_NAME, FORMAT_VERSION, compute_checksum, get_data_path};
+use transfer::{SourcePlan, Transfer};
+
+pub use index::verify_not_backup;
+
+/// Each attempt may hold the cluster, so this keeps it serving most of the time.
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args, Debug)]
+pub struct BackupArguments {
+    /// An empty or new directory
+    backup: PathBuf,
+    #[command(flatten)]
+    directory: DirectoryArgument,
+    /// The time in which a failed attempt is repeated, as during an election
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    timeout: u32,
+}
+
+pub fn get_unix_time_ms() -> Result<u64> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?)
+}
+
+fn describe_missing_data(node: &NodeEntry, reports: &[NodeReport]) -> String {
+    format!(
+        "no node can supply the data of `{}`:\n  {}",
+        node.group
+            .as_ref()
+            .filter(|_| reports.len() > 1)
+            .unwrap_or(&node.name),
+        summarize_items(list_problems(reports).into_iter(), "\n  ")
+    )
+}
+
+/// Returns the sources of a backup, and the nodes that it omits since their protocol tolerates a lost disk.
+fn plan_sources<'a>(
+    cluster: &'a Cluster,
+    survey: &Survey,
+) -> Result<(Vec<SourcePlan<'a>>, Vec<&'a NodeEntry>)> {
+    let manifest = &cluster.manifest;
+    let mut builds = cluster.inspect_build().descriptions;
+    builds.extend((survey.builds.iter()).map(|(build, node)| (node.kind.clone(), build.clone())));
+    let (mut plans, mut omitted_nodes, mut remaining_reports) =
+        (Vec::new(), Vec::new(), &survey.reports[..]);
+    let mut add_plan = |source, holder, followers| {
+        let path = get_data_path(holder, source);
+        plans.push(SourcePlan {
+            source,
+            path,
+            holder,
+            followers,
+        })
+    };
+    for nodes in manifest.list_groups() {
+        let reports = (remaining_reports.split_off(..nodes.len())).expect("each node has a report");
+        let kind = &nodes[0].kind;
+        let describe_group = || describe_missing_data(&nodes[0], reports);
+        let build = builds.get(kind).with_context(describe_group)?;
+        let select_replicas = |is_leader| {
+            let is_selected = move |report: &NodeReport| {
+                report.has_answered() && report.is_leader == Some(is_leader)
+            };
+            (nodes.iter().zip(reports))
+                .filter_map(move |(node, report)| is_selected(report).then_some(node))
+        };
+        if build.is_replicated {
+            let leader = select_replicas(true).next().with_context(describe_group)?;
+            add_plan(Source::Entries, leader, select_replicas(false).collect());
+        }
+        for (node, report) in nodes
+            .iter()
+            .zip(reports)
+            .filter(|_| build.has_unreplicated_data)
+        {
+            if report.state == NodeState::Serving {
+                add_plan(Source::Records, node, Vec::new());
+                continue;
+            }
+            omitted_nodes.push(node);
+            // The remaining nodes of the kind must intersect each of its majorities.
+            let omitted_count = omitted_nodes
+                .iter()
+                .filter(|other| other.kind == *kind)
+                .count();
+            ensure!(
+                manifest.get_settings(kind).allow_lost_disk
+                    && 2 * omitted_count <= manifest.list_nodes(kind).count(),
+                describe_missing_data(node, std::slice::from_ref(report))
+            );
+        }
+    }
+    Ok((plans, omitted_nodes))
+}
+
+/// Copies the installed executables, and returns their relative paths.
+fn copy_executables(cluster: &Cluster, backup_path: &Path) -> Result<Vec<PathBuf>> {
+    let root = cluster.directory.get_root();
+    let _lock = lock_directory(root)?;
+    BuildDirectories::new(root).complete_installation()?;
+    let paths = cluster
+        .list_kinds()
+        .into_iter()
+        .map(|kind| Path::new("bin").join(kind));
+    let paths = Vec::from_iter(paths.filter(|path| root.join(path).exists()));
+    for path in &paths {
+        save_file(
+            &backup_path.join(path),
+            &read_bytes(&root.join(path))?,
+            0o700,
+        )?;
+    }
+    Ok(paths)
+}
+
+fn write_backup(cluster: &Cluster, survey: &Survey, root: &Path) -> Result<()> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let (plans, omitted_nodes) = plan_sources(cluster, survey)?;
+    create_private_directory(&root.join(DATA_DIRECTORY_NAME))?;
+    let transfer = Transfer::new(
+        ControlClient::new(directory, manifest)?,
+        manifest.nodes.len(),
+    );
+    let hold_duration = tokio::runtime::Runtime::new()?.block_on(transfer.run(&plans, root))?;
+    sync_path(&root.join(DATA_DIRECTORY_NAME))?;
+
+    let (mut checksums, mut byte_count) = (BTreeMap::new(), 0);
+    for SourcePlan { path, .. } in &plans {
+        byte_count += fs::metadata(root.join(path))?.len();
+    }
+    for path in (plans.into_iter().map(|plan| plan.path)).chain(copy_executables(cluster, root)?) {
+        checksums.insert(path.clone(), compute_checksum(&root.join(path))?);
+    }
+    let index = BackupIndex {
+        version: FORMAT_VERSION,
+        time_ms: get_unix_time_ms()?,
+        manifest: serde_json::to_value(manifest)?,
+        checksums,
+        node_names: (manifest.nodes.iter())
+            .filter(|node| !omitted_nodes.contains(node))
+            .map(|node| node.name.clone())
+            .collect(),
+    };
+    index.save(root)?;
+    for NodeEntry { name, .. } in omitted_nodes {
+        eprintln!(
+            "warning: node `{name}` does not serve, and has `allow_lost_disk`, so it is restored with a lost disk"
+        );
+    }
+    print_line(format_args!(
+        "Saved {:.1} MB of {} to {}; commits waited for {} ms",
+        byte_count as f64 / 1e6,
+        format_count(index.node_names.len(), "node"),
+        root.display(),
+        hold_duration.as_millis()
+    ))
+}
+
+impl BackupArguments {
+    /// Saves the data of all nodes as it was at one instant. A failure leaves the directory empty.
+    pub fn create_backup(&self) -> Result<()> {
+        let (mut cluster, root) = (self.directory.open_cluster()?, &self.backup);
+        let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
+        create_private_directory(root)?;
+        let _lock = lock_directory(root)?;
+        ensure!(
+            fs::read_dir(root)?.next().is_none(),
+            "{} is not empty",
+            root.display()
+        );
+        loop {
+            let survey = Survey::run(&mut cluster)?;
+            if !survey.reports.iter().any(NodeReport::has_answered) {
+                bail!(
+                    "no node answers, and a backup reads from the running cluster:\n  {}",
+                    summarize_items(list_problems(&survey.reports).into_iter(), "\n  ")
+                );
+            }
+            let result = write_backup(&cluster, &survey, root);
+            // A closed standard output does not undo a complete backup.
+            if result.is_ok() || BackupIndex::load(root).is_ok() {
+                return result;
+            }
+            for name in [DATA_DIRECTORY_NAME, "bin"] {
+                _ = fs::remove_dir_all(root.join(name));
+            }
+            if Instant::now() >= deadline {
+                return result.context("no backup was written");
+            }
+            std::thread::sleep(ATTEMPT_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Keeps the files of the cluster that a restore replaces.
+//!
+//! A node's directory may be a mount point or a link to another disk, so it is never renamed itself.
+
+use std::fs;
+use std::io;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use pavane_runtime::backup::IMAGE_NAME;
+
+use crate::files::{create_private_directory, read_bytes, save_file, sync_path};
+use crate::output::print_line;
+
+const REPLACED_PREFIX: &str = "replaced-";
+
+/// Moves the files of `directory` to its subdirectory `replaced_name`. Then moves that to `kept_path`, or
+/// links it there if it is on another file system.
+fn move_files(directory: &Path, replaced_name: &str, kept_path: &Path) -> Result<()> {
+    let (mut names, replaced_path) = (Vec::new(), directory.join(replaced_name));
+    for entry in directory
+        .is_dir()
+        .then(|| fs::read_dir(directory))
+        .transpose()?
+        .into_iter()
+        .flatten()
+    {
+        names.push(entry?.file_name());
+    }
+    names.retain(|name| {
+        !(name == IMAGE_NAME
+            || name == "lost+found"
+            || name.to_string_lossy().starts_with(REPLACED_PREFIX))
+    });
+    if names.is_empty() {
+        return Ok(());
+    }
+    create_private_directory(&replaced_path)?;
+    for name in &names {
+        fs::rename(directory.join(name), replaced_path.join(name))?;
+    }
+    sync_path(&replaced_path)?;
+    let parent = kept_path
+        .parent()
+        .expect("the path is in the data directory");
+    create_private_directory(parent)?;
+    match fs::rename(&replaced_path, kept_path) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+            std::os::unix::fs::symlink(&replaced_path, kept_path)?
+        }
+        result => result?,
+    }
+    sync_path(parent)?;
+    sync_path(directory)
+}
+
+/// Moves the stored data in `root` to `replaced-TIME/`, with a copy of the manifest.
+pub fn set_aside_files(root: &Path, time_ms: u64, keeps_certificates: bool) -> Result<()> {
+    let replaced_name = format!("{REPLACED_PREFIX}{time_ms}");
+    let kept_root = root.join(&replaced_name);
+    if root.join("cluster.json").exists() {
+        save_file(
+            &kept_root.join("cluster.json"),
+            &read_bytes(&root.join("cluster.json"))?,
+            0o600,
+        )?;
+    }
+    let mut paths = vec!["permits".into()];
+    for entry in fs::read_dir(root.join("nodes")).into_iter().flatten() {
+        paths.push(Path::new("nodes").join(entry?.file_name()));
+    }
+    paths.push("markers".into());
+    paths.extend((!keeps_certificates).then(|| "tls".into()));
+    for path in paths {
+        move_files(&root.join(&path), &replaced_name, &kept_root.join(&path)).with_context(
+            || {
+                format!(
+                    "cannot set aside the files of {}",
+                    root.join(&path).display()
+                )
+            },
+        )?;
+    }
+    // Only a missing directory gets new certificates. This fails unless it is empty.
+    _ = fs::remove_dir(root.join("tls"));
+    if kept_root.exists() {
+        print_line(format_args!(
+            "Moved the previous data to {}",
+            kept_root.display()
+        ))?;
+    }
+    Ok(())
+}

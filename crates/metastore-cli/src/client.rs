@@ -131,6 +131,9 @@ pub enum StoreError {
          repeat, so read the log from its start with a new client"
     )]
     LogDiscarded,
+    /// Every gateway belongs to another cluster, as after a restore. An earlier attempt may have taken effect.
+    #[error("{0}; if the store was restored, create a new client from its cluster.json")]
+    OtherCluster(ClientError),
     /// No gateway answered in time. A commit may or may not take effect.
     #[error("no result within {timeout:?}: {last_error}")]
     Timeout {
@@ -415,7 +418,7 @@ impl StoreClient {
             running.push(start_attempt(gateway, &mut open_attempts));
         }
         let mut errors = BTreeMap::new();
-        let mut other_kinds = BTreeSet::new();
+        let (mut other_kinds, mut other_clusters) = (BTreeSet::new(), BTreeSet::new());
         while Instant::now() < deadline {
             let allows_attempt = open_attempts
                 .limit_attempts(pool.connections.len(), |gateway, cell| {
@@ -465,6 +468,10 @@ impl StoreClient {
                     other_kinds.extend(is_from_other_kind(&error).then_some(gateway));
                     if is_permanent(&error) || other_kinds.len() == pool.connections.len() {
                         return Err(StoreError::Permanent(error));
+                    }
+                    other_clusters.extend(is_from_other_cluster(&error).then_some(gateway));
+                    if other_clusters.len() == pool.connections.len() {
+                        return Err(StoreError::OtherCluster(error));
                     }
                     attempts.mark_refused(gateway, pool.get_time_us());
                     errors.insert(gateway, error);
@@ -565,6 +572,10 @@ fn classify_request<C: Call>(request: &C) -> Duplication {
 /// Whether the node is no gateway. It may have the address of one that was moved.
 fn is_from_other_kind(error: &ClientError) -> bool {
     matches!(error, ClientError::Refused(refusal) if is_unknown_procedure(refusal))
+}
+
+fn is_from_other_cluster(error: &ClientError) -> bool {
+    matches!(error, ClientError::Connect { error, .. } if error.to_string().contains("belongs to cluster"))
 }
 
 /// Whether every gateway would refuse the request in this way.

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering;
 
+use metastore_cli::StoreError;
 use serde_json::Value;
 
 use crate::backups::{get_backup_path, read_tree, read_value, run_until_call, write_value};
@@ -128,6 +129,19 @@ fn directories_of_the_replaced_cluster_do_not_affect_the_restored_one() {
     assert_eq!(machines.get_fields("machine")["shard-0-2"], "m3");
     machines.commit_keys(10);
     machines.verify_keys();
+}
+
+#[tokio::test]
+async fn client_of_the_replaced_cluster_is_refused() {
+    let (cluster, path) = create_stopped_cluster();
+    let client = cluster.create_client();
+    cluster.run_pavane(&["restore", &path]);
+    cluster.run_pavane(&["up"]);
+    let result = client.get_log_bounds().await;
+    assert!(
+        matches!(result, Err(StoreError::OtherCluster(_))),
+        "{result:?}"
+    );
 }
 
 #[test]

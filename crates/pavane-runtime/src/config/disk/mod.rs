@@ -5,7 +5,6 @@
 //! - A refused start never changes the record, so the current directory can still be put back.
 
 mod commands;
-mod copied_backup;
 mod file_id;
 mod history;
 mod legacy;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use crate::error::IoContext;
 use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::metadata::get_metadata_path;
-use crate::segment::{Segment, parse_segment_sequence};
+use crate::segment::parse_segment_sequence;
 use crate::{Error, Identity, Options, Recovery, Result};
 
 /// Stored data is accessible to its owner only.
@@ -87,22 +87,6 @@ impl Directory {
             });
         }
         Recovery::open(self.locked.clone(), manifest, options)
-    }
-
-    /// Returns whether `path` has a valid manifest, and the header of each segment that it lists.
-    /// It takes no lock, so no process may write to the directory.
-    pub fn has_all_segments(path: &Path) -> bool {
-        let verify_segments = || {
-            let (handle, path) = (File::open(path).ok()?, path.to_owned());
-            let directory = LockedDirectory { path, handle };
-            let manifest = Manifest::load(&directory).ok()??;
-            manifest.get_sequences().try_for_each(|sequence| {
-                Segment::open(&directory.path, manifest.log_id, sequence)
-                    .ok()
-                    .map(drop)
-            })
-        };
-        verify_segments().is_some()
     }
 
     /// Returns the end offset of the log at `path`, unless it is missing or corrupt. It takes no lock, and

@@ -124,6 +124,7 @@ fn next_command_completes_an_interrupted_deployment() {
     let [first, second] = ["first", "second"].map(|name| create_build(&cluster, name));
     let backup_path = cluster.get_directory().join("backup");
     for arguments in [&["backup", backup_path.to_str().unwrap()][..], &["up"]] {
+        cluster.run_pavane(&["down"]);
         roll_out_build(&cluster, &first);
         cluster.run_pavane(&["up"]);
         let init_arguments = ["init", "--executables", &second];

@@ -46,7 +46,7 @@ fn copied_links_to_the_disks_of_another_machine_are_ignored() {
             .unwrap();
     };
     let [source, destination] =
-        ["m1", "m4"].map(|name| machines.get_path(&format!("{name}/markers/shard-0-0.json")));
+        ["m1", "m4"].map(|name| machines.get_path(&format!("{name}/markers/shard-0-0.progress")));
     copy_path(&source, &destination);
     link_absent_disk("shard-0-0");
     machines.run_pavane("m4", "accept-loss");

@@ -211,6 +211,10 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
         }
     }
     // Neither covers a later rollback.
+    fs::remove_dir_all(cluster.get_directory().join("snapshot")).unwrap();
+    create_snapshot(&cluster, &replicas);
+    send_requests().await;
+    send_requests().await;
     roll_back_replicas(&cluster, &replicas);
     assert_loss(send_request(&clients[1], 1).await);
 }

@@ -134,8 +134,8 @@ fn is_discarded_move(node: &NodeEntry, known_generation: u64, reports: &[NodeRep
 
 fn describe_unknown_move(node: &NodeEntry) -> String {
     format!(
-        "this directory has moved node {} to {}, of which no running node knows, as after the restore of an earlier backup; \
-         replace its cluster.json with one from a machine that serves. A machine that was not restored needs an empty directory",
+        "this directory has moved node {} to {}, of which no running node knows, as after a return to earlier snapshots; \
+         replace its cluster.json with one from a machine that serves",
         node.name, node.address
     )
 }

@@ -254,3 +254,60 @@ fn machine_that_has_learned_of_a_host_starts_before_the_renewal() {
     machines.run_pavane("m1", "up --machine m1");
     assert_eq!(read_certificate(), expected);
 }
+
+#[test]
+fn certificate_of_an_own_authority_reaches_only_its_machine() {
+    let machines = Machines::start("tls = true\n");
+    let read_file = |path: &str| fs::read_to_string(machines.get_path(path)).unwrap();
+    let issue_certificate = |name: &str, options: &str| {
+        let arguments = format!(
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name} -keyout {name}.key -out {name}.pem {options}"
+        );
+        let mut command = std::process::Command::new("openssl");
+        command.args(arguments.split_whitespace());
+        expect_success(
+            command
+                .current_dir(machines.get_path("operator/tls"))
+                .output()
+                .unwrap(),
+        );
+    };
+    issue_certificate("own", "");
+    let authorities = read_file("operator/tls/ca.pem") + &read_file("operator/tls/own.pem");
+    fs::write(machines.get_path("operator/tls/ca.pem"), authorities).unwrap();
+    machines.run_pavane(OPERATOR, "certificates install");
+    issue_certificate(
+        "node",
+        "-CA own.pem -CAkey own.key -addext basicConstraints=CA:false -addext subjectAltName=DNS:node.pavane.invalid,IP:127.0.0.2",
+    );
+    let previous_key = read_file("m1/tls/node.key");
+    machines.expect_refusal(OPERATOR, "certificates install", "does not name 127.0.0.1");
+    machines.run_pavane(OPERATOR, "certificates install --machine m2");
+    assert_eq!(read_file("m1/tls/node.key"), previous_key);
+    assert_eq!(
+        read_file("m2/tls/node.key"),
+        read_file("operator/tls/node.key")
+    );
+    machines.run_pavane("m2", "restart");
+    machines.verify_keys();
+}
+
+#[test]
+fn machine_behind_nat_probes_the_port_on_which_its_node_listens() {
+    let machines = Machines::create();
+    // The port is taken, so `up` ends at that probe, and nothing looks up the name.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let topology = format!(
+        "machine = [{{ name = 'm1', host = 'nat.invalid', first_port = {port} }}]\n\
+         group = [{{ kind = 'shard', replicas = 1 }}, {{ kind = 'sequencer', replicas = 1 }}, {{ kind = 'gateway' }}]"
+    );
+    let topology_path = machines.get_path("topology.toml");
+    fs::write(&topology_path, topology).unwrap();
+    let mut command = machines.create_command(OPERATOR, "up --machine m1");
+    command.arg("--topology").arg(topology_path);
+    command
+        .arg("--executables")
+        .arg(&*crate::support::EXECUTABLE_DIRECTORY);
+    assert_failure(command.output().unwrap(), "the port is in use");
+}

@@ -305,7 +305,10 @@ fn validate_machines(
         let message = if !names.insert(name) {
             format!("machine `{name}` is declared twice")
         } else if let Some(kind) = machine.kinds.iter().flatten().find(is_unknown) {
-            format!("machine `{name}` lists kind `{kind}`, which has no `[[group]]` table")
+            let kinds = Vec::from_iter(groups.iter().map(|group| &group.get_ref().kind));
+            format!(
+                "machine `{name}` lists kind `{kind}`, which has no `[[group]]` table; those have the kinds {kinds:?}"
+            )
         } else if machine.first_port == Some(0) {
             format!("`first_port` of machine `{name}` must be at least 1")
         } else if (machine.first_port.is_some() || !machine.is_loopback())

@@ -13,11 +13,11 @@ use crate::protocol::post;
 
 const STATUS_REQUEST: &[u8] = b"GET /status HTTP/1.1\r\nConnection: close\r\n\r\n";
 
-/// Returns `None` unless the test runs as root. The unit tests of `local_user` need no privilege.
-fn run_as_other_user<T: Send>(action: impl FnOnce() -> T + Send) -> Option<T> {
+/// It needs root. The unit tests of `local_user` need no privilege.
+fn run_as_other_user<T: Send>(action: impl FnOnce() -> T + Send) -> T {
     let run_action = || {
-        rustix::thread::set_thread_uid(Uid::from_raw(54_321)).ok()?;
-        Some(action())
+        rustix::thread::set_thread_uid(Uid::from_raw(54_321)).unwrap();
+        action()
     };
     std::thread::scope(|scope| scope.spawn(run_action).join().unwrap())
 }
@@ -50,16 +50,14 @@ pub async fn other_local_user_is_refused_by_default() {
         for response in query_status() {
             assert_contains(&response, "HTTP/1.1 200");
         }
-        for response in run_as_other_user(query_status).into_iter().flatten() {
+        for response in run_as_other_user(query_status) {
             assert_contains(&response, expected);
         }
         let mut hello = Vec::new();
         pavane_runtime::client::codec::encode_hello(&mut hello, None);
         let send_hello = || exchange_bytes(TcpStream::connect(address).unwrap(), &hello);
-        if prefix.is_empty()
-            && let Some(response) = run_as_other_user(send_hello)
-        {
-            assert_contains(&response, "refuses user 54321");
+        if prefix.is_empty() {
+            assert_contains(&run_as_other_user(send_hello), "refuses user 54321");
         }
     }
 }
@@ -74,13 +72,11 @@ pub async fn other_user_on_the_address_of_a_stopped_node_receives_nothing() {
             }
             false => TcpListener::bind(address).map(socket2::Socket::from),
         };
-        let Some(listener) = run_as_other_user(bind_listener) else {
-            return;
-        };
+        let listener = run_as_other_user(bind_listener).unwrap();
         let client = cluster.connect_client(FRONT).await;
         client.call(&post::Request { length: 1 }).await.unwrap();
         // A socket belongs to the user who accepts it.
-        let (mut stream, _) = run_as_other_user(|| listener.unwrap().accept().unwrap()).unwrap();
+        let (mut stream, _) = run_as_other_user(|| listener.accept()).unwrap();
         assert_eq!(stream.read(&mut [0]).unwrap(), 0);
     }
 }

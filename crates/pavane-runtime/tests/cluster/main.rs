@@ -124,5 +124,9 @@ fn main() {
         },
         unreplicated_data::{replica_with_the_only_copy_of_some_data_never_starts_empty},
     ];
-    libtest_mimic::run(&Arguments::from_args(), trials).exit();
+    let trials = trials.into_iter().map(|trial| {
+        let needs_root = trial.name().starts_with("authentication::other_");
+        trial.with_ignored_flag(needs_root && !rustix::process::geteuid().is_root())
+    });
+    libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
 }

@@ -178,12 +178,12 @@ fn survey_stored_cluster(cluster: &mut Cluster) -> Result<Survey> {
         let running = super::signal::list_running_nodes(cluster, &cluster.manifest.nodes)?;
         ensure!(
             running.is_empty(),
-            "tls/ is missing, and the running nodes would refuse new certificates; copy it from another machine, or first run `pavane cluster down`"
+            "tls/ is missing, and the running nodes would refuse new certificates; get it from the operator's `pavane cluster certificates issue-machine`, or first run `pavane cluster down`"
         );
         ensure!(
             (cluster.manifest.nodes.iter()).all(|node| is_started_from_directory(cluster, node)),
-            "tls/ is missing, and the other machines would refuse new certificates; copy it from one of them. If none has it, run \
-             `pavane cluster down` on each, then `pavane cluster certificates renew --skip-unreachable` here, and copy tls/ to each"
+            "tls/ is missing, and the other machines would refuse new certificates; get it from the operator's `pavane cluster certificates issue-machine`. If the operator has lost it, run \
+             `pavane cluster down` on each, then `pavane cluster certificates renew --skip-unreachable` here, and `issue-machine` for each"
         );
         cluster.directory.install_manifest(&cluster.manifest)?;
     }

@@ -336,7 +336,7 @@ impl MoveArguments {
             .partition(|node| !self.no_start && node.is_local());
         if !remote.is_empty() {
             print_line(
-                "Run `pavane cluster up` on the new machine, with a copy of cluster.json, bin/ and tls/",
+                "Run `pavane cluster up` on the new machine, with bin/ and the output of `pavane cluster certificates issue-machine` (without TLS, cluster.json)",
             )?;
         }
         if local.is_empty() {

@@ -57,7 +57,9 @@ pub use codec::{
 };
 pub use context::hints::MachinePressure;
 pub use context::{Context, DamageReport};
-pub use durable::{Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table};
+pub use durable::{
+    Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table, UndoMethod,
+};
 pub use environment::{Disk, Mode, NodeConfig, Observations};
 pub use gather::{Join, JoinFunction, Joined, Max, Min, Replies, join_encoded};
 pub use host::{

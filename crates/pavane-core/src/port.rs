@@ -30,7 +30,8 @@ pub struct Port {
 }
 
 impl Port {
-    pub(crate) fn new(host: Host) -> Self {
+    pub(crate) fn new(mut host: Host) -> Self {
+        host.has_replicated_log = true;
         Self {
             host,
             applied_index: 0,
@@ -127,7 +128,7 @@ impl Port {
     }
 
     /// Lets a running role take no further step or input until it stops. The log can then commit
-    /// its remaining batches, so that [`Self::stop_role`] keeps its state.
+    /// its remaining batches, so that [`Self::stop_role`] discards nothing.
     pub fn pause_role(&mut self) {
         self.is_paused = self.is_running();
     }
@@ -176,8 +177,12 @@ impl Port {
         (self.start_refusal.as_deref()).or(self.host.services.problem.as_deref())
     }
 
-    /// Stops the role, if it runs, and drops its frames and held outputs. If it has uncommitted
-    /// changes its state is dropped too, and the applied index returns to 0.
+    /// Stops the role, if it runs, drops its frames and held outputs, and undoes its changes since the
+    /// last committed batch.
+    ///
+    /// A migration, a change of types, a split record, a replaced collection and a change of a type with
+    /// [`crate::UndoMethod::Rebuild`] are irreversible. The state is then dropped, and the applied index
+    /// returns to 0.
     pub fn stop_role(&mut self) {
         if !self.is_running() {
             return;
@@ -185,9 +190,8 @@ impl Port {
         self.host.invalidate_decoded_state();
         (self.is_start_pending, self.is_paused) = (false, false);
         self.start_refusal = None;
-        let has_uncommitted_changes = self.host.has_unstored_changes();
         self.host.stop();
-        if has_uncommitted_changes {
+        if !self.host.undo_uncommitted_changes() {
             self.host.reset_storage();
             self.applied_index = 0;
         }

@@ -45,8 +45,8 @@ pub use pavane_core::{
     DurableSchema, EncodeAs, Event, Gauge, Gauges, Join, Joined, Logged, Max, Member, MemberMap,
     MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Port, Recovery, RecoveryId, Refusal,
     RefusalKind, Replies, Responder, Role, Schema, Sequence, Signal, SpillSequence, System, Table,
-    Timer, Timers, borsh, bytes, convert_stored, decode, encode, encode_into, prefetch_range,
-    prefetch_value, read_slice, serde, write_slice,
+    Timer, Timers, UndoMethod, borsh, bytes, convert_stored, decode, encode, encode_into,
+    prefetch_range, prefetch_value, read_slice, serde, write_slice,
 };
 pub use pavane_macros::*;
 #[doc(inline)]

@@ -21,7 +21,7 @@ impl Contents {
             for change in group.drain(..) {
                 match self.is_restoring_parts && !matches!(change, Change::Converted(_)) {
                     true => self.apply_to_parts(change),
-                    false => self.apply_change(change, |_| ())?,
+                    false => self.apply_change(change, |_, _| ())?,
                 }
             }
         }
@@ -64,12 +64,12 @@ impl Contents {
         }
     }
 
-    /// Applies a change, and passes each entry that it replaces to `observe`.
+    /// Applies a change, and passes each entry that it replaces, and its phase, to `observe`.
     #[inline]
     pub(crate) fn apply_change(
         &mut self,
         change: Change,
-        observe: impl FnMut(Entry),
+        observe: impl FnMut(Entry, u8),
     ) -> io::Result<()> {
         match change {
             Change::Commit {
@@ -91,7 +91,7 @@ impl Contents {
         location: Location,
         link: Option<Link>,
         payload: Payload,
-        mut observe: impl FnMut(Entry),
+        mut observe: impl FnMut(Entry, u8),
     ) -> io::Result<()> {
         for entry in payload.iter_writes() {
             self.table.set_entry(entry?, self.phase, &mut observe);
@@ -132,7 +132,7 @@ impl Contents {
         &mut self,
         decision: Decision,
         link: Option<Link>,
-        observe: impl FnMut(Entry),
+        observe: impl FnMut(Entry, u8),
     ) -> io::Result<()> {
         let Decision {
             id,
@@ -186,11 +186,10 @@ impl Contents {
             }
             Record::ForgetClients(floors) => {
                 for key in floors {
-                    self.outcomes.clients.remove_client(key.client_key);
-                    self.outcomes.forgotten.insert_client(key);
+                    self.outcomes.forget_client(key);
                 }
             }
-            Record::TrimOutcomes { start } => self.outcomes.drop_prefix(start),
+            Record::TrimOutcomes { start } => self.outcomes.drop_prefix(start, |_| ()),
             Record::TrimHistory { index, position } => {
                 self.singles.drop_prefix(index);
                 self.transactions.drop_prefix(position);

@@ -142,6 +142,7 @@ impl Arena {
         }
     }
 
+    #[inline]
     pub fn get_phase(&self, handle: Handle) -> u8 {
         self.get_slot(handle)[HEADER_BYTES - 1] / SLOT_STEP_BYTES as u8
     }

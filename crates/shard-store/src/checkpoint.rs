@@ -337,11 +337,11 @@ impl Contents {
                 // It gets the phase that it has on a replica that applied its change.
                 Element::LegacyEntry => {
                     self.table
-                        .set_entry(Entry::read_entry(input)?, self.phase, |_| ())
+                        .set_entry(Entry::read_entry(input)?, self.phase, |_, _| ())
                 }
                 Element::Entry => {
                     self.table
-                        .set_entry(Entry::read_entry(input)?, self.get_due_phase(), |_| ())
+                        .set_entry(Entry::read_entry(input)?, self.get_due_phase(), |_, _| ())
                 }
                 Element::Reset => {
                     (self.singles, self.transactions) = Default::default();
@@ -448,7 +448,7 @@ impl BorshDeserialize for Store {
                     value: &value,
                 },
                 phase,
-                |_| (),
+                |_, _| (),
             );
         }
         (contents.outcomes, contents.legacy_outcomes) =

@@ -2,7 +2,7 @@
 
 use crate::outcomes::{ClientKey, RecordedOutcome, RequestKey};
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashbrown::HashTable;
+use hashbrown::{HashTable, hash_table::Entry};
 use pavane::prefetch_value;
 use std::io;
 
@@ -78,9 +78,21 @@ impl Clients {
         }
     }
 
-    /// Takes the `outcome` that was at `index` in the queue.
-    pub fn raise_floor(&mut self, index: u64, mut outcome: RecordedOutcome) {
-        let record = self.get_or_insert(ClientRecord::new(index, outcome));
+    /// Takes the `outcome` that was at `index` in the queue, and returns the earlier record of its client.
+    #[inline]
+    pub fn raise_floor(
+        &mut self,
+        index: u64,
+        mut outcome: RecordedOutcome,
+    ) -> Option<ClientRecord> {
+        let record = match self.find_entry(outcome.key.client_key) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(ClientRecord::new(index, outcome));
+                return None;
+            }
+        };
+        let previous = *record;
         record.last_index = index;
         if record.floor.key.request_id < outcome.key.request_id {
             std::mem::swap(&mut record.floor, &mut outcome);
@@ -88,21 +100,20 @@ impl Clients {
         if outcome.key.request_id < record.floor.key.request_id {
             record.expired_end = record.expired_end.max(outcome.key.request_id + 1);
         }
+        Some(previous)
     }
 
     pub fn restore_record(&mut self, record: ClientRecord) {
-        *self.get_or_insert(record) = record;
+        self.find_entry(record.floor.key.client_key).insert(record);
     }
 
-    fn get_or_insert(&mut self, default: ClientRecord) -> &mut ClientRecord {
-        let client_key = default.floor.key.client_key;
+    fn find_entry(&mut self, client_key: ClientKey) -> Entry<'_, ClientRecord> {
         self.partitions.resize_with(PARTITION_COUNT, HashTable::new);
-        let entry = self.partitions[find_partition(client_key)].entry(
+        self.partitions[find_partition(client_key)].entry(
             hash_key(client_key),
             |record| record.floor.key.client_key == client_key,
             |record| hash_key(record.floor.key.client_key),
-        );
-        entry.or_insert(default).into_mut()
+        )
     }
 
     pub fn remove_client(&mut self, client_key: ClientKey) {

@@ -47,6 +47,23 @@ pub struct ForgottenClients {
     pub legacy_floors: LegacyFloors,
 }
 
+/// The values that the insertion of one client has replaced.
+#[pavane::data]
+pub struct InsertionUndo {
+    class_floors: [u64; CLASS_COUNT],
+    client_key: ClientKey,
+    exact_floor: Option<u64>,
+    /// The client that lost its exact floor, with its shared floor and its block of the filter.
+    eviction: Option<(RequestKey, Option<u64>, Option<Block>)>,
+}
+
+fn restore_value<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    };
+}
+
 /// Returns the index of the block of `hash`, and its bits there.
 fn locate_bits(hash: u64) -> (u32, Block) {
     let bits = xxh3_64_with_seed(&hash.to_le_bytes(), 0);
@@ -84,25 +101,49 @@ impl ForgottenClients {
     }
 
     /// Adds the client whose highest request has this `key`.
-    pub fn insert_client(&mut self, key: RequestKey) {
-        self.insert_with_limit(key, EXACT_CLIENT_LIMIT);
+    pub fn insert_client(&mut self, key: RequestKey) -> InsertionUndo {
+        self.insert_with_limit(key, EXACT_CLIENT_LIMIT)
     }
 
-    fn insert_with_limit(&mut self, key: RequestKey, exact_limit: usize) {
+    fn insert_with_limit(&mut self, key: RequestKey, exact_limit: usize) -> InsertionUndo {
+        let mut undo = InsertionUndo {
+            class_floors: self.class_floors,
+            client_key: key.client_key,
+            exact_floor: None,
+            eviction: None,
+        };
         raise_floor(&mut self.class_floors[key.get_class()], key.request_id);
-        raise_floor(
-            self.exact_floors.entry(key.client_key).or_default(),
-            key.request_id,
-        );
+        let floor = (self.exact_floors.entry(key.client_key))
+            .and_modify(|floor| undo.exact_floor = Some(*floor));
+        raise_floor(floor.or_default(), key.request_id);
         if self.exact_floors.len() > exact_limit
             && let Some((client_key, request_id)) = self.exact_floors.pop_last()
         {
-            self.insert_hash(hash_for_filter(client_key));
-            self.raise_shared_floor(RequestKey {
+            let hash = hash_for_filter(client_key);
+            let evicted = RequestKey {
                 client_key,
                 request_id,
-            });
+            };
+            let shared_floor = self.shared_floors.get(&(client_key % SHARED_FLOOR_COUNT));
+            let block = self.filter.get(&locate_bits(hash).0);
+            undo.eviction = Some((evicted, shared_floor.copied(), block.copied()));
+            self.insert_hash(hash);
+            self.raise_shared_floor(evicted);
         }
+        undo
+    }
+
+    /// Reverts the last [`Self::insert_client`] that is not reverted yet.
+    pub fn revert_insertion(&mut self, undo: InsertionUndo) {
+        if let Some((key, shared_floor, block)) = undo.eviction {
+            self.exact_floors.insert(key.client_key, key.request_id);
+            let shared_key = key.client_key % SHARED_FLOOR_COUNT;
+            restore_value(&mut self.shared_floors, shared_key, shared_floor);
+            let (block_index, _) = locate_bits(hash_for_filter(key.client_key));
+            restore_value(&mut self.filter, block_index, block);
+        }
+        restore_value(&mut self.exact_floors, undo.client_key, undo.exact_floor);
+        self.class_floors = undo.class_floors;
     }
 
     pub fn raise_shared_floor(&mut self, key: RequestKey) {

@@ -139,6 +139,27 @@ impl History {
         }
     }
 
+    /// Iterates over the bytes of the segments that [`Self::drop_prefix`] would drop.
+    pub(crate) fn iter_segments_below(&self, start: u64) -> impl DoubleEndedIterator<Item = &[u8]> {
+        let start = start.max(self.start);
+        let count = (self.segments).partition_point(|segment| segment.last_number < start);
+        (self.segments.range(..count)).map(|segment| segment.bytes.as_slice())
+    }
+
+    /// Drops the payloads from the number `end` on.
+    pub(crate) fn truncate(&mut self, end: u64) {
+        let count = (self.segments).partition_point(|segment| segment.first_number < end);
+        self.segments.truncate(count);
+        if let Some(segment) = self.segments.back_mut() {
+            let mut length = 0;
+            for (number, payload) in iter_pairs(&segment.bytes).take_while(|pair| pair.0 < end) {
+                segment.last_number = number;
+                length += HEADER_BYTES + payload.len();
+            }
+            segment.bytes.truncate(length);
+        }
+    }
+
     /// Returns one more than the highest number that is held, or `start`.
     pub fn get_end(&self) -> u64 {
         self.segments

@@ -85,15 +85,15 @@ impl KeyTable {
         }
     }
 
-    /// Stores `entry`, or removes its key if it is an absent one. `observe` sees the previous entry.
-    /// `phase` selects the checkpoint passes that write it.
-    pub fn set_entry(&mut self, entry: Entry, phase: u8, observe: impl FnOnce(Entry)) {
+    /// Stores `entry`, or removes its key if it is an absent one. `observe` sees the previous entry
+    /// and phase. `phase` selects the checkpoint passes that write it.
+    pub fn set_entry(&mut self, entry: Entry, phase: u8, observe: impl FnOnce(Entry, u8)) {
         let hash = xxh3_64(entry.key);
         let found = self.find_handle(hash, entry.key);
         let partition = &mut self.partitions[get_partition_index(hash)];
         self.byte_count += entry.get_version().map_or(0, |_| entry.count_bytes());
         let Some((bucket_index, previous)) = found else {
-            observe(Entry::create_absent(entry.key));
+            observe(Entry::create_absent(entry.key), 0);
             if entry.get_version().is_some() {
                 partition.insert_handle(hash, self.arena.store_entry(entry, phase, None));
                 self.index.insert(entry.key);
@@ -102,7 +102,7 @@ impl KeyTable {
         };
         let previous_entry = self.arena.get_entry(previous);
         self.byte_count -= previous_entry.count_bytes();
-        observe(previous_entry);
+        observe(previous_entry, self.arena.get_phase(previous));
         if entry.get_version().is_some() {
             let handle = self.arena.store_entry(entry, phase, Some(previous));
             if handle == previous {
@@ -187,7 +187,7 @@ mod tests {
             value: value.unwrap_or_default(),
         };
         let mut previous_value = None;
-        table.set_entry(entry, 7, |previous| {
+        table.set_entry(entry, 7, |previous, _| {
             previous_value = previous.get_version().map(|_| previous.value.to_vec())
         });
         previous_value
@@ -256,7 +256,7 @@ mod tests {
                     value: &[],
                 },
                 0,
-                |_| {},
+                |_, _| {},
             );
         }
         assert_eq!(

@@ -27,6 +27,7 @@ mod retries;
 #[cfg(test)]
 mod tests;
 mod types;
+mod undo;
 
 pub use archive::{Archive, ArchiveLimits, ArchiveReader, ArchiveWriter, EarlyBlock, LogState};
 pub use attempt::{Action, Attempt, Header, Part};
@@ -45,10 +46,11 @@ pub use types::{
 use key_table::KeyTable;
 use legacy_outcomes::LegacyOutcomes;
 use outcomes::{Outcomes, RequestKey};
-use pavane::{Durable, encode_into};
+use pavane::{Durable, UndoMethod, encode_into};
 use record::{Change, Record, read_change, write_commit, write_decision, write_payload};
 use sequencer::{Decision, Run, TransactionId};
 use std::{collections::BTreeMap, io, ops::Range};
+use undo::UndoBuffer;
 
 /// The typical size of an outcome in a checkpoint.
 const OUTCOME_BYTES: usize = 30;
@@ -120,6 +122,8 @@ struct Contents {
 pub struct Store {
     contents: Contents,
     changes: Vec<u8>,
+    /// Present on the leader of a replicated shard.
+    undo: Option<UndoBuffer>,
     /// The size of the changes that were taken, since an [`ArchiveWriter`] last counted them.
     logged_bytes: u64,
 }
@@ -204,17 +208,23 @@ impl Store {
         &mut self,
         append: Append,
         limits: RetryLimits,
-        observe: impl FnMut(Entry),
+        mut observe: impl FnMut(Entry),
     ) {
+        if let (Some(undo), Append::Part(decision)) = (&mut self.undo, &append) {
+            undo.save_part(&self.contents, decision.id);
+        }
+        let link = self.create_link(&append);
+        let observe = |entry: Entry, phase| {
+            if let Some(undo) = &mut self.undo {
+                undo.save_entry(entry, phase);
+            }
+            observe(entry);
+        };
         let location = append.get_location();
         match append {
             Append::Single {
-                commit,
-                version,
-                content_hash,
-                ..
+                commit, version, ..
             } => {
-                let link = content_hash.map(|hash| self.create_link(hash));
                 let start = self.changes.len();
                 write_commit(location, link, &mut self.changes, |output| {
                     write_payload(commit, version, &[], output)
@@ -223,9 +233,6 @@ impl Store {
                     .and_then(|change| self.contents.apply_change(change, observe))
             }
             Append::Part(decision) => {
-                let attempt = &self.contents.parts[&decision.id];
-                let link =
-                    (attempt.is_home()).then(|| self.create_link(attempt.get_content_hash()));
                 write_decision(decision, link, &mut self.changes);
                 self.contents
                     .apply_change(Change::Decision(decision, link), observe)
@@ -243,6 +250,9 @@ impl Store {
     /// Stores `attempt`, which must be a prepare, until its decision or its abort.
     pub fn prepare_part(&mut self, attempt: Attempt) {
         let part = attempt.get_part().expect("only parts are prepared");
+        if let Some(undo) = &mut self.undo {
+            undo.save_part(&self.contents, part.header.id);
+        }
         encode_into(&Record::Prepare, &mut self.changes);
         parts::write_part(&attempt, &mut self.changes);
         self.contents.parts.insert(part.header.id, attempt);
@@ -260,7 +270,10 @@ impl Store {
 
     fn log_record(&mut self, record: Record) {
         encode_into(&record, &mut self.changes);
-        self.contents.apply_record(record);
+        match &mut self.undo {
+            Some(undo) => undo.apply_record(&mut self.contents, record),
+            None => self.contents.apply_record(record),
+        }
     }
 }
 
@@ -295,6 +308,25 @@ impl Durable for Store {
 
     fn begin_rebuild(&mut self) {
         self.contents.is_restoring_parts = true;
+    }
+
+    fn get_undo_method(&self) -> UndoMethod {
+        UndoMethod::Inverse
+    }
+
+    fn set_undo_recording(&mut self, is_enabled: bool) {
+        if is_enabled != self.undo.is_some() {
+            self.undo = is_enabled.then(|| UndoBuffer::new(&self.contents, 0));
+        }
+    }
+
+    fn take_undo(&mut self) -> Vec<u8> {
+        (self.undo.as_mut()).map_or_else(Vec::new, |undo| undo.take_bytes(&self.contents))
+    }
+
+    fn apply_undo(&mut self, undo: &[u8]) -> io::Result<()> {
+        self.logged_bytes = 0;
+        self.contents.apply_undo(undo)
     }
 
     fn get_phased_bytes(&self) -> Option<u64> {

@@ -304,6 +304,22 @@ impl OutcomeQueue {
         self.range.start = start;
     }
 
+    /// Removes the elements from the index `end` on.
+    pub fn truncate(&mut self, end: u64) {
+        for index in (end.max(self.range.start)..self.range.end).rev() {
+            let Element { key, previous, .. } = *self.get_element(index);
+            // The first table that reaches an element indexes it, so any later one is empty.
+            let table_index = self.tables.partition_point(|table| table.end <= index);
+            self.tables.truncate(table_index + 1);
+            let table = &mut self.tables[table_index];
+            let bucket = table.find_bucket(key);
+            (table.heads[bucket], table.end, self.range.end) = (previous, index, index);
+        }
+        self.pages
+            .truncate(self.locate_element(self.range.end).0 + 1);
+        (self.single_page_starts).retain(|&start| start < self.range.end);
+    }
+
     fn list_outcomes(&self) -> Vec<RecordedOutcome> {
         Vec::from_iter(self.get_range().map(|index| self.get_outcome(index)))
     }
@@ -343,35 +359,39 @@ mod tests {
 
         #[test]
         fn lookups_are_exact_and_short_for_every_order_of_request_ids(
-            steps in vec((0..3u8, prop_oneof![0..40u64, 0..3000u64]), 1..12),
+            steps in vec((0..5u8, prop_oneof![0..40u64, 0..3000u64]), 1..16),
             multiplier in prop_oneof![Just(1), Just(u64::MAX), Just(1 << 24)],
             single_interval in prop_oneof![1..10u64, 1..5000u64],
         ) {
             // Pointers wrap around within the test.
             const START: u64 = (1 << 32) - 1000;
-            let create_outcome = |index: u64| {
-                let key = RequestKey::new(b"client", index.wrapping_mul(multiplier));
+            // An index gets another request after each truncation at or below it.
+            let create_outcome = |index: u64, truncated_ends: &[u64]| {
+                let client_id = [truncated_ends.iter().filter(|&&end| end <= index).count() as u8];
+                let key = RequestKey::new(&client_id, index.wrapping_mul(multiplier));
                 let location = index.is_multiple_of(single_interval).then_some(Location::Index(index));
                 RecordedOutcome::new(key, 1, location, index)
             };
             let mut queue = OutcomeQueue::default();
             queue.move_end(START);
-            let mut is_trimmed = false;
+            let mut ends = Vec::new();
             for (kind, count) in steps {
                 let Range { start, end } = queue.get_range();
                 match kind {
-                    0 if !is_trimmed => (start - count..start).rev()
-                        .for_each(|index| queue.restore_outcome(index, create_outcome(index))),
-                    1 => {
-                        queue.drop_prefix(start + count);
-                        is_trimmed = true;
+                    0 => (start - count..start).rev()
+                        .for_each(|index| queue.restore_outcome(index, create_outcome(index, &ends))),
+                    1 => queue.drop_prefix(start + count),
+                    2 => {
+                        queue.truncate(end - count);
+                        ends.push(queue.range.end);
                     }
-                    _ => (end..end + count).for_each(|index| queue.push_back(index, create_outcome(index))),
+                    _ => (end..end + count).for_each(|index| queue.push_back(index, create_outcome(index, &ends))),
                 }
                 let first_single = queue.get_range().find(|index| index.is_multiple_of(single_interval));
                 prop_assert_eq!(queue.find_first_single(), first_single);
                 for index in queue.range.start - 100..queue.range.end + 100 {
-                    let outcome = create_outcome(index);
+                    let (outcome, original) = (create_outcome(index, &ends), create_outcome(index, &[]));
+                    prop_assert!(original == outcome || queue.find_outcome(original.key).is_none());
                     let expected = queue.range.contains(&index).then_some(outcome);
                     prop_assert_eq!(queue.find_outcome(outcome.key), expected);
                     let compared = (0..queue.tables.len()).flat_map(|table| queue.iter_bucket(table, outcome.key));

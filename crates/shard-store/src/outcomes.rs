@@ -4,8 +4,8 @@
 //! clients. Each of the three has a bounded size.
 
 use crate::Location;
-use crate::clients::Clients;
-use crate::forgotten::ForgottenClients;
+use crate::clients::{ClientRecord, Clients};
+use crate::forgotten::{ForgottenClients, InsertionUndo};
 use crate::outcome_queue::{OutcomeQueue, pack_integer, unpack_integer};
 use crate::record::{read_integer, write_integer};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -199,8 +199,19 @@ impl Outcomes {
         }
     }
 
+    /// Moves the client whose floor has this `key` to the forgotten ones.
+    pub fn forget_client(&mut self, key: RequestKey) -> InsertionUndo {
+        self.clients.remove_client(key.client_key);
+        self.forgotten.insert_client(key)
+    }
+
     /// Moves the outcomes below the index `start` from the queue to the floors of their clients.
-    pub fn drop_prefix(&mut self, start: u64) {
+    /// `observe` gets the index of each, the outcome, and the earlier record of its client.
+    pub fn drop_prefix(
+        &mut self,
+        start: u64,
+        mut observe: impl FnMut((u64, RecordedOutcome, Option<ClientRecord>)),
+    ) {
         let range = self.queue.get_range();
         let indices = range.start..start.min(range.end);
         for index in indices.clone() {
@@ -208,8 +219,8 @@ impl Outcomes {
                 .prefetch_floor(self.queue.get_outcome(index).key.client_key);
         }
         for index in indices {
-            self.clients
-                .raise_floor(index, self.queue.get_outcome(index));
+            let outcome = self.queue.get_outcome(index);
+            observe((index, outcome, self.clients.raise_floor(index, outcome)));
         }
         self.queue.drop_prefix(start);
     }

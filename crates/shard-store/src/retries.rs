@@ -3,7 +3,7 @@
 use crate::content_hash::hash_writes;
 use crate::outcomes::{Link, Outcomes, RequestKey, RequestStatus, UNKNOWN_CONTENT_HASH};
 use crate::record::Record;
-use crate::{Attempt, Commit, Location, Payload, Store, Write};
+use crate::{Append, Attempt, Commit, Location, Payload, Store, Write};
 use std::{collections::BTreeMap, ops::Range};
 
 /// Outcomes are trimmed after so many new ones, and at most twice as many at once.
@@ -122,12 +122,19 @@ impl Store {
         first_index.unwrap_or(entry_count)
     }
 
-    pub(crate) fn create_link(&self, content_hash: u64) -> Link {
-        let index = self.get_outcome_range().end;
-        Link::Queue {
-            index,
-            content_hash,
-        }
+    /// Returns where the outcome of `append` goes, if this shard records it.
+    pub(crate) fn create_link(&self, append: &Append) -> Option<Link> {
+        let content_hash = match append {
+            Append::Single { content_hash, .. } => *content_hash,
+            Append::Part(decision) => {
+                let attempt = &self.contents.parts[&decision.id];
+                attempt.is_home().then(|| attempt.get_content_hash())
+            }
+        };
+        Some(Link::Queue {
+            index: self.get_outcome_range().end,
+            content_hash: content_hash?,
+        })
     }
 
     /// Records that a condition of `commit` has failed.

@@ -1,4 +1,5 @@
 mod stored_formats;
+mod undo;
 
 use super::*;
 use crate::{Action, Condition, Header, Part, Write};
@@ -453,6 +454,7 @@ fn changes_and_chunks_of_version_0_1_0_rebuild_the_store() {
             outcomes.map(|outcome| (outcome.key, outcome.get_location(), outcome.version)),
         )
     };
+    undo::assert_reversible(&mut rebuilt, Store::migrate_outcomes);
     rebuilt.migrate_outcomes();
     let mut commit = create_commit(
         5,

@@ -93,6 +93,10 @@ impl<T: Data> Durable for Cell<T> {
         self.is_changed = true;
     }
 
+    fn get_undo_method(&self) -> super::UndoMethod {
+        super::UndoMethod::Snapshot
+    }
+
     fn get_binding(&mut self) -> Option<&mut Binding> {
         Some(&mut self.binding)
     }

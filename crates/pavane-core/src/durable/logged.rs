@@ -219,6 +219,10 @@ impl<T: Changeable> Durable for Logged<T> {
         self.is_logged_whole |= has_changes && !self.has_skipped_changes;
     }
 
+    fn get_undo_method(&self) -> super::UndoMethod {
+        super::UndoMethod::Snapshot
+    }
+
     fn get_binding(&mut self) -> Option<&mut Binding> {
         Some(&mut self.binding)
     }

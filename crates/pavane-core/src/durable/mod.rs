@@ -27,6 +27,7 @@ mod cell;
 mod logged;
 mod migrated_keys;
 mod sequence;
+mod sequence_undo;
 mod spill_sequence;
 mod table;
 
@@ -46,6 +47,18 @@ use std::io;
 /// The number of passes in which a phased value writes each of its elements. It is part of the
 /// stored format.
 pub const PHASE_COUNT: u8 = 8;
+
+/// How a deposed leader reverts the uncommitted changes of a [`Durable`] type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UndoMethod {
+    /// It drops the whole role, and applies the log again.
+    Rebuild,
+    /// The node keeps one chunk with the whole value, and the changes since. It applies them to the
+    /// changed value after [`Durable::begin_rebuild`]. This suits a small value that is not phased.
+    Snapshot,
+    /// The type implements [`Durable::take_undo`] and [`Durable::apply_undo`].
+    Inverse,
+}
 
 /// The type of a `durable` field. Its Borsh encoding is the whole value, without pending changes.
 #[diagnostic::on_unimplemented(
@@ -76,6 +89,26 @@ pub trait Durable: Value {
 
     /// Announces that this default value is about to be rebuilt from a checkpoint pass.
     fn begin_rebuild(&mut self) {}
+
+    /// Returns how uncommitted changes are reverted. All values of a type give the same result.
+    fn get_undo_method(&self) -> UndoMethod {
+        UndoMethod::Rebuild
+    }
+
+    /// Sets whether later changes are recorded for `take_undo`. A new or decoded value records none.
+    fn set_undo_recording(&mut self, _is_enabled: bool) {}
+
+    /// Returns what reverts the pending changes. It directly precedes `take_changes`. The result is
+    /// never stored or sent, so its format may change.
+    fn take_undo(&mut self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Applies the newest result of `take_undo` that was not applied yet, without recording it as a
+    /// change. The value has no pending changes.
+    fn apply_undo(&mut self, _undo: &[u8]) -> io::Result<()> {
+        Err(create_error("its type does not implement `apply_undo`"))
+    }
 
     /// Returns the approximate size of the contents if the type is phased, and otherwise `None`.
     ///

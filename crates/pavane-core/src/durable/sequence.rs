@@ -1,6 +1,7 @@
 //! A durable sequence that grows at its end and is retained from a movable start.
 
-use super::{Binding, Conversion};
+use super::sequence_undo::SequenceUndo;
+use super::{Binding, Conversion, UndoMethod};
 use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{VecDeque, vec_deque};
@@ -17,6 +18,8 @@ pub struct Sequence<T> {
     changed_from: Option<u64>,
     #[borsh(skip)]
     pub(super) binding: Binding,
+    #[borsh(skip)]
+    undo: Option<SequenceUndo<T>>,
 }
 
 impl<T> Sequence<T> {
@@ -71,7 +74,11 @@ impl<T> Sequence<T> {
     /// Removes the elements from index `end` on.
     pub fn truncate(&mut self, end: u64) {
         if end < self.get_range().end {
-            self.elements.truncate(self.count_before(end));
+            let removed = self.elements.drain(self.count_before(end)..);
+            match &mut self.undo {
+                Some(undo) => undo.add_suffix(end, removed),
+                None => drop(removed),
+            }
             self.mark_changed(self.get_range().end);
         }
     }
@@ -81,16 +88,23 @@ impl<T> Sequence<T> {
         let count = self.count_before(start);
         if count > 0 {
             self.mark_changed(self.get_range().end);
-            self.elements.drain(..count);
-            self.start += count as u64;
+            self.remove_first(count);
         }
     }
 
     /// Removes all elements. The next one gets the index `start`.
     pub fn reset(&mut self, start: u64) {
-        self.elements.clear();
+        self.remove_first(self.len());
         self.start = start;
         self.changed_from = Some(start);
+    }
+
+    fn remove_first(&mut self, count: usize) {
+        self.start += count as u64;
+        let removed = self.elements.drain(..count);
+        if let Some(undo) = &mut self.undo {
+            undo.add_prefix(removed);
+        }
     }
 
     fn count_before(&self, index: u64) -> usize {
@@ -219,6 +233,7 @@ impl<T> Default for Sequence<T> {
             elements: VecDeque::new(),
             changed_from: None,
             binding: Binding::default(),
+            undo: None,
         }
     }
 }
@@ -264,6 +279,31 @@ impl<T: Data> Durable for Sequence<T> {
 
     fn begin_rebuild(&mut self) {
         self.clear_unlogged();
+    }
+
+    fn get_undo_method(&self) -> UndoMethod {
+        UndoMethod::Inverse
+    }
+
+    fn set_undo_recording(&mut self, is_enabled: bool) {
+        self.undo = is_enabled.then(|| SequenceUndo::new(self.get_range()));
+    }
+
+    fn take_undo(&mut self) -> Vec<u8> {
+        let undo = self.undo.replace(SequenceUndo::new(self.get_range()));
+        undo.map_or_else(Vec::new, |undo| undo.encode_elements())
+    }
+
+    fn apply_undo(&mut self, undo: &[u8]) -> io::Result<()> {
+        let undo = SequenceUndo::decode_elements(undo)?;
+        (self.elements).truncate(self.count_before(undo.kept_range.end));
+        (self.elements).drain(..self.count_before(undo.kept_range.start));
+        self.start = undo.kept_range.start - undo.prefix.len() as u64;
+        for element in undo.prefix.into_iter().rev() {
+            self.elements.push_front(element);
+        }
+        self.elements.extend(undo.suffix);
+        Ok(())
     }
 
     fn get_binding(&mut self) -> Option<&mut Binding> {

@@ -12,7 +12,7 @@ use std::{fmt, io, marker::PhantomData, ops::Range, panic::UnwindSafe, task::Pol
 const CACHE_BYTES: usize = 1 << 20;
 const CACHE_ELEMENT_COUNT: u64 = 4;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct Element<M> {
     metadata: M,
     length: u32,
@@ -323,6 +323,22 @@ impl<M: Data> Durable for SpillSequence<M> {
 
     fn begin_rebuild(&mut self) {
         self.elements.clear_unlogged();
+    }
+
+    fn get_undo_method(&self) -> super::UndoMethod {
+        self.elements.get_undo_method()
+    }
+
+    fn set_undo_recording(&mut self, is_enabled: bool) {
+        self.elements.set_undo_recording(is_enabled);
+    }
+
+    fn take_undo(&mut self) -> Vec<u8> {
+        self.elements.take_undo()
+    }
+
+    fn apply_undo(&mut self, undo: &[u8]) -> io::Result<()> {
+        self.elements.apply_undo(undo)
     }
 
     fn get_binding(&mut self) -> Option<&mut Binding> {

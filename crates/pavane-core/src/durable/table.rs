@@ -1,54 +1,67 @@
 //! A durable ordered map.
 
 use super::migrated_keys::MigratedKeys;
-use super::{Binding, Conversion};
+use super::{Binding, Conversion, UndoMethod};
 use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::btree_map::{BTreeMap, Entry, OccupiedEntry};
 use std::ops::{Bound, Deref};
 use std::{borrow::Borrow, fmt, io, panic::UnwindSafe};
 
 /// The net change of one key since the last record.
 #[derive(Clone)]
 struct Change {
-    /// Whether the logged table has the key.
-    is_logged: bool,
+    /// `None` if the logged table lacks the key. It is empty unless undo is recorded.
+    logged_value: Option<Vec<u8>>,
     /// The encoded value, or `None` after a removal.
     value: Option<Vec<u8>>,
 }
 
-/// The changes by encoded key. Each key is in the logged table or in the current one, so a table
-/// that is no durable field, and whose changes nothing takes, does not grow with its history.
 #[derive(Clone, Default)]
-struct Changes(BTreeMap<Vec<u8>, Change>);
+struct Changes {
+    /// By encoded key. Each key is in the logged table or in the current one, so a table that is no
+    /// durable field, and whose changes nothing takes, does not grow with its history.
+    by_key: BTreeMap<Vec<u8>, Change>,
+    is_undo_recorded: bool,
+}
 
 impl Changes {
-    fn add_value(&mut self, key: &impl Data, value: &impl Data, is_new: bool) {
-        let change = self.0.entry(encode(key)).or_insert(Change {
-            is_logged: !is_new,
-            value: None,
-        });
-        change.value = Some(encode(value));
-    }
-
-    fn add_removal(&mut self, key: &impl Data) {
-        let key = encode(key);
-        if self.0.remove(&key).is_none_or(|change| change.is_logged) {
-            let (is_logged, value) = (true, None);
-            self.0.insert(key, Change { is_logged, value });
+    /// Returns the change of `key`, whose value is `previous` until that change.
+    fn open_change(
+        &mut self,
+        key: &impl Data,
+        previous: Option<&impl Data>,
+    ) -> OccupiedEntry<'_, Vec<u8>, Change> {
+        match self.by_key.entry(encode(key)) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => entry.insert_entry(Change {
+                logged_value: previous.map(|value| match self.is_undo_recorded {
+                    true => encode(value),
+                    false => Vec::new(),
+                }),
+                value: None,
+            }),
         }
     }
 
-    /// Appends pairs of a key and an optional value. Removals come first, because keys with
+    fn add_removal(&mut self, key: &impl Data, previous: &impl Data) {
+        let mut change = self.open_change(key, Some(previous));
+        change.get_mut().value = None;
+        if change.get().logged_value.is_none() {
+            change.remove();
+        }
+    }
+
+    /// Appends pairs of a key and the result of `get_value`. Removals come first, because keys with
     /// different encodings may be equal.
-    fn take_pairs(&mut self, output: &mut Vec<u8>) {
-        let changes = std::mem::take(&mut self.0);
+    fn write_pairs(&self, output: &mut Vec<u8>, get_value: impl Fn(&Change) -> Option<&[u8]>) {
         for has_value in [false, true] {
-            for (key, Change { value, .. }) in &changes {
+            for (key, change) in &self.by_key {
+                let value = get_value(change);
                 if value.is_some() == has_value {
                     output.extend_from_slice(key);
                     output.push(has_value.into());
-                    output.extend_from_slice(value.as_deref().unwrap_or_default());
+                    output.extend_from_slice(value.unwrap_or_default());
                 }
             }
         }
@@ -69,8 +82,12 @@ impl<K: Data + Ord, V: Data> Table<K, V> {
     /// Sets the value of `key` and returns the previous one.
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         let entry = self.entries.entry(key);
-        let is_new = matches!(entry, Entry::Vacant(_));
-        self.changes.add_value(entry.key(), &value, is_new);
+        let previous = match &entry {
+            Entry::Occupied(entry) => Some(entry.get()),
+            Entry::Vacant(_) => None,
+        };
+        let change = self.changes.open_change(entry.key(), previous).into_mut();
+        change.value = Some(encode(&value));
         match entry {
             Entry::Occupied(mut entry) => Some(entry.insert(value)),
             Entry::Vacant(entry) => {
@@ -86,25 +103,26 @@ impl<K: Data + Ord, V: Data> Table<K, V> {
         K: Borrow<Q>,
     {
         let (key, value) = self.entries.remove_entry(key)?;
-        self.changes.add_removal(&key);
+        self.changes.add_removal(&key, &value);
         Some(value)
     }
 
     /// Changes the value of `key` in place, if it has one, and returns the result of `change`.
     pub fn update<R>(&mut self, key: &K, change: impl FnOnce(&mut V) -> R) -> Option<R> {
         let (key, value) = self.entries.range_mut::<K, _>(key..=key).next()?;
+        let pending = self.changes.open_change(key, Some(&*value)).into_mut();
         let result = change(value);
-        self.changes.add_value(key, value, false);
+        pending.value = Some(encode(value));
         Some(result)
     }
 
     /// Removes the entries that do not satisfy `predicate`.
     pub fn retain(&mut self, mut predicate: impl FnMut(&K, &V) -> bool) {
-        for (key, _) in self
+        for (key, value) in self
             .entries
             .extract_if(.., |key, value| !predicate(key, value))
         {
-            self.changes.add_removal(&key);
+            self.changes.add_removal(&key, &value);
         }
     }
 }
@@ -158,12 +176,13 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
     apply_without_conversion!();
 
     fn has_changes(&self) -> bool {
-        !self.changes.0.is_empty() || self.binding.is_replaced
+        !self.changes.by_key.is_empty() || self.binding.is_replaced
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
         self.migrated_keys = MigratedKeys::default();
-        self.changes.take_pairs(output);
+        (self.changes).write_pairs(output, |change| change.value.as_deref());
+        self.changes.by_key.clear();
     }
 
     fn convert_changes(
@@ -222,6 +241,24 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
     fn begin_rebuild(&mut self) {
         self.entries.clear();
         self.migrated_keys = MigratedKeys::default();
+    }
+
+    fn get_undo_method(&self) -> UndoMethod {
+        UndoMethod::Inverse
+    }
+
+    fn set_undo_recording(&mut self, is_enabled: bool) {
+        self.changes.is_undo_recorded = is_enabled;
+    }
+
+    fn take_undo(&mut self) -> Vec<u8> {
+        let mut undo = Vec::new();
+        (self.changes).write_pairs(&mut undo, |change| change.logged_value.as_deref());
+        undo
+    }
+
+    fn apply_undo(&mut self, undo: &[u8]) -> io::Result<()> {
+        self.apply_chunk(undo)
     }
 
     fn get_binding(&mut self) -> Option<&mut Binding> {

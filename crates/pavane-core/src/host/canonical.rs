@@ -187,6 +187,7 @@ impl Host {
         self.stored_frames.update_messages(&self.entries);
         (self.stored_frames)
             .visit_durable(&mut |_, table| table.take_changes(&mut Vec::new(), None));
+        self.begin_undo_log(true);
         (self.has_changes, self.has_stepped) = (self.storage.has_staged_changes(), false);
         Ok(())
     }

@@ -101,6 +101,8 @@ pub(crate) struct Host {
     pub services: Services,
     pub storage: Storage,
     pub is_running: bool,
+    /// Whether a [`Port`] takes its records.
+    pub has_replicated_log: bool,
     /// Whether the fields had unlogged changes at the last `note_changes`.
     pub has_changes: bool,
     /// Whether a step has run since the last `note_changes`.
@@ -182,6 +184,7 @@ impl Host {
             },
             storage: Storage::default(),
             is_running: false,
+            has_replicated_log: false,
             has_changes: false,
             has_stepped: false,
             has_scoped_calls: false,
@@ -295,6 +298,7 @@ impl Host {
         if !volatile_fields.is_empty() {
             self.restore_defaults(|name| volatile_fields.iter().any(|listed| listed == name));
         }
+        self.begin_undo_log(surroundings.environment.is_checked());
         self.uptime.start(surroundings.environment.read_clock());
         let outdated_slots = self.load_stored_frames(surroundings)?;
         (self.services.channels).verify_versions(&self.get_program().parts)?;

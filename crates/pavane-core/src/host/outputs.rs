@@ -15,6 +15,8 @@ const MAXIMUM_UNSPLIT_BYTES: usize = 2 << 30;
 struct SealedBatch {
     outputs: Vec<Output>,
     markers: Option<Markers>,
+    /// Whether further fragments of the record follow.
+    is_partial: bool,
     /// The offset of the record in the write-ahead log.
     offset: u64,
     /// The least offset that the fields still read once the record is stored.
@@ -126,6 +128,8 @@ impl Host {
 
     /// Replaces the last sealed batch, which has `record`, with one batch for each fragment.
     fn split_last_batch(&mut self, record: &[u8]) {
+        // A later leader may commit the remaining fragments, and this node has not applied the first.
+        self.storage.mark_irreversible();
         let held = &mut self.held;
         held.fragments = storage::split_record(record);
         let mut batch = held.sealed.pop_back().expect("the record has a batch");
@@ -137,16 +141,27 @@ impl Host {
         held.sealed
             .extend((1..held.fragments.len()).map(|_| SealedBatch {
                 markers: first_markers.take(),
+                is_partial: true,
                 retained_offset,
                 ..Default::default()
             }));
         held.sealed.push_back(batch);
     }
 
-    /// Whether the fields differ from what the stored records would rebuild.
-    pub fn has_unstored_changes(&mut self) -> bool {
-        self.note_changes();
-        self.has_changes || self.held.sealed.iter().any(|batch| batch.markers.is_some())
+    /// Makes the later changes of a role on a replicated log reversible until they are committed.
+    pub(super) fn begin_undo_log(&mut self, is_checked: bool) {
+        if self.has_replicated_log {
+            let (storage, mut fields) = self.split_storage();
+            storage.begin_undo_log(&mut fields, is_checked);
+        }
+    }
+
+    /// Returns the fields of a stopped role to their committed state. Returns false if that takes a rebuild.
+    pub fn undo_uncommitted_changes(&mut self) -> bool {
+        self.stored_frames.discard_mailbox_changes();
+        (self.has_changes, self.has_stepped) = (false, false);
+        let (storage, mut fields) = self.split_storage();
+        storage.undo_uncommitted_changes(&mut fields)
     }
 
     pub fn is_pass_due(&mut self) -> bool {
@@ -207,6 +222,9 @@ impl Host {
         if let Some(markers) = batch.markers {
             self.storage.confirm_record(markers, position);
             self.held.retained_offset = batch.retained_offset;
+            if !batch.is_partial {
+                self.storage.drop_undo_record();
+            }
         }
         self.held.sealed_bytes -= batch.backlog_bytes;
         if self.released.is_empty() {
@@ -263,6 +281,8 @@ impl Host {
         }
         if !self.decoded.is_current {
             self.role.state.verify_fields();
+            let (storage, mut fields) = self.split_storage();
+            storage.resume_undo_recording(&mut fields);
         }
         if !is_replicated {
             self.storage.discard_staged_changes(records);

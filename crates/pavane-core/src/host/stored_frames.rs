@@ -82,6 +82,11 @@ impl StoredFrames {
         }
     }
 
+    /// Forgets the mailboxes of frames that no longer run.
+    pub fn discard_mailbox_changes(&mut self) {
+        self.changed_mailboxes.clear();
+    }
+
     fn group_messages(&self, entry: &Entry) -> Mailbox {
         let mut mailbox = Mailbox::new();
         for message in entry.copy_mailbox(self.is_canonical) {

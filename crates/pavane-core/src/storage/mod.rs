@@ -12,6 +12,7 @@ mod retention;
 mod routes;
 #[cfg(test)]
 mod tests;
+mod undo;
 mod verification;
 
 pub(crate) use fragments::{PartialRecord, split_record};
@@ -122,7 +123,7 @@ impl Markers {
 }
 
 /// The progress of the pass that is being written.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Pass {
     field_index: usize,
     cursor: Vec<u8>,
@@ -148,6 +149,8 @@ pub(crate) struct Storage {
     pass_bytes: u64,
     /// Sections that were taken from the fields and belong to the next record.
     staged_sections: Vec<u8>,
+    /// Present while the role runs on a replicated log.
+    undo_log: Option<undo::UndoLog>,
     #[borsh(skip)]
     pub retention: retention::Retention,
     #[borsh(skip)]
@@ -220,7 +223,12 @@ impl Storage {
 
     /// Moves pending changes out of the fields, whose encoding does not include them.
     pub fn stage_changes(&mut self, fields: &mut dyn DurableFields) {
-        write_changes(fields, &mut self.staged_sections, None);
+        write_changes(
+            fields,
+            self.undo_log.as_mut(),
+            &mut self.staged_sections,
+            None,
+        );
     }
 
     /// Discards the staged changes, after adding them to `records` as one record.
@@ -269,6 +277,24 @@ impl Storage {
         offset: Option<u64>,
         foreign_bytes: usize,
     ) -> Markers {
+        let previous_state = self.save_writer_state();
+        let has_new_types = self.routes.is_outdated(fields);
+        let markers = self.write_sections(fields, settings, output, offset, foreign_bytes);
+        self.seal_undo_record(previous_state);
+        if has_new_types {
+            self.mark_irreversible();
+        }
+        markers
+    }
+
+    fn write_sections(
+        &mut self,
+        fields: &mut dyn DurableFields,
+        settings: &Settings,
+        output: &mut Vec<u8>,
+        offset: Option<u64>,
+        foreign_bytes: usize,
+    ) -> Markers {
         output.push(FORMAT_VERSION);
         let is_genesis =
             std::mem::replace(&mut self.coverage, Coverage::Complete) == Coverage::Empty;
@@ -283,7 +309,7 @@ impl Storage {
         }
         let start_length = output.len();
         output.append(&mut self.staged_sections);
-        write_changes(fields, output, offset);
+        write_changes(fields, self.undo_log.as_mut(), output, offset);
         let change_bytes = output.len() - start_length;
         self.count_logged_bytes(change_bytes, settings);
         self.retention.inspect_fields(fields);
@@ -653,29 +679,48 @@ pub(crate) fn list_field_changes(record: &Bytes, name: &str) -> io::Result<Vec<B
     Ok(changes)
 }
 
-fn write_changes(fields: &mut dyn DurableFields, output: &mut Vec<u8>, offset: Option<u64>) {
+fn write_changes(
+    fields: &mut dyn DurableFields,
+    mut undo_log: Option<&mut undo::UndoLog>,
+    output: &mut Vec<u8>,
+    offset: Option<u64>,
+) {
+    let mut field_index = 0;
     fields.visit_durable(&mut |name, field| {
-        if !field.has_changes() {
-            return;
+        if field.has_changes() {
+            let output = &mut *output;
+            match &mut undo_log {
+                Some(log) => log.add_section(field_index, field, |field| {
+                    write_field_section(name, field, output, offset)
+                }),
+                None => _ = write_field_section(name, field, output, offset),
+            }
         }
-        if field
-            .get_binding()
-            .is_some_and(|binding| binding.is_replaced)
-        {
-            field.take_changes(&mut Vec::new(), None);
-            field
-                .get_binding()
-                .expect("the type has a binding")
-                .is_replaced = false;
-            encode_into(&(Section::Replacement, name), output);
-            write_slice(output, |output| {
-                field.write_chunk(&mut Vec::new(), usize::MAX, output)
-            });
-        } else {
-            encode_into(&(Section::Changes, name), output);
-            write_slice(output, |output| field.take_changes(output, offset));
-        }
+        field_index += 1;
     });
+}
+
+/// Appends the pending changes of `field`, and returns them unless they replace its whole value.
+fn write_field_section<'a>(
+    name: &str,
+    field: &mut dyn Durable,
+    output: &'a mut Vec<u8>,
+    offset: Option<u64>,
+) -> Option<&'a [u8]> {
+    if (field.get_binding()).is_some_and(|binding| binding.is_replaced) {
+        field.take_changes(&mut Vec::new(), None);
+        let binding = field.get_binding().expect("the type has a binding");
+        binding.is_replaced = false;
+        encode_into(&(Section::Replacement, name), output);
+        write_slice(output, |output| {
+            field.write_chunk(&mut Vec::new(), usize::MAX, output)
+        });
+        return None;
+    }
+    encode_into(&(Section::Changes, name), output);
+    let start_length = output.len() + size_of::<u32>();
+    write_slice(output, |output| field.take_changes(output, offset));
+    Some(&output[start_length..])
 }
 
 /// Fails unless the operator has allowed stored data without a field or role to be discarded.

@@ -34,7 +34,7 @@ pub(crate) struct Retention {
     requested_index: Option<u64>,
     phased_bytes: u64,
     /// `phased_bytes` at the start of the latest pass.
-    pass_phased_bytes: u64,
+    pub(super) pass_phased_bytes: u64,
 }
 
 impl Retention {

@@ -1,10 +1,12 @@
 //! A replay from any retained position must rebuild every durable type, while it keeps changing.
 
+mod undo;
+
 use super::{DurableFields, Storage};
 use crate::settings::Settings;
 use crate::{
     Cell, Changeable, Durable, Logged, Mode, PHASE_COUNT, Parameters, Sequence, SpillSequence,
-    Table, decode, encode_into,
+    Table, UndoMethod, decode, encode_into,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use proptest::prelude::*;
@@ -28,11 +30,15 @@ struct PhasedMap {
     entries: BTreeMap<u8, (u8, u8)>,
     phase: u8,
     changes: Vec<u8>,
+    /// The entry that each pending change has replaced.
+    #[borsh(skip)]
+    undo: Vec<(u8, Option<(u8, u8)>)>,
 }
 
 impl PhasedMap {
     /// The value 0 removes the key.
     fn set_value(&mut self, key: u8, value: u8) {
+        self.undo.push((key, self.entries.get(&key).copied()));
         self.apply_changes(&[key, value], None).unwrap();
         self.changes.extend([key, value]);
     }
@@ -72,6 +78,22 @@ impl Durable for PhasedMap {
 
     fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
         self.entries.extend(decode::<Vec<(u8, (u8, u8))>>(chunk)?);
+        Ok(())
+    }
+
+    fn get_undo_method(&self) -> UndoMethod {
+        UndoMethod::Inverse
+    }
+
+    fn take_undo(&mut self) -> Vec<u8> {
+        crate::encode(&std::mem::take(&mut self.undo))
+    }
+
+    fn apply_undo(&mut self, undo: &[u8]) -> io::Result<()> {
+        for (key, entry) in decode::<Vec<(u8, Option<_>)>>(undo)?.into_iter().rev() {
+            self.entries.remove(&key);
+            self.entries.extend(entry.map(|entry| (key, entry)));
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@
 use crate::codec::{is_same_text, raise_missing_encoding};
 use crate::durable::Binding;
 use crate::member::format_privately;
-use crate::{Durable, Field, PHASE_COUNT, Value};
+use crate::{Durable, Field, PHASE_COUNT, UndoMethod, Value};
 use std::{fmt, io};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -32,6 +32,8 @@ pub(super) struct Verifier {
     initial: Vec<u8>,
     /// The encoding of the value that the log describes.
     logged: Vec<u8>,
+    /// What reverts the pending changes, from `take_undo` until they are taken.
+    undo: Option<Vec<u8>>,
     /// The hashes of the inputs of passed tests, direct-mapped.
     passed_hashes: Vec<u128>,
     /// The encoding and the `Debug` text of the value, as of [`Self::verify_encoding`].
@@ -52,6 +54,7 @@ impl Verifier {
             is_volatile: matches!(field, Field::Volatile(_)),
             initial: Vec::new(),
             logged: Vec::new(),
+            undo: None,
             passed_hashes: vec![0; CACHE_SLOT_COUNT],
             current: Vec::new(),
             text: String::new(),
@@ -160,6 +163,22 @@ impl Verifier {
             for &(pass_index, chunk_count) in positions {
                 self.verify_pass(field, Some((pass_index, chunk_count, changes)));
             }
+        }
+        self.decode_field(field, &self.current);
+    }
+
+    /// Verifies that `undo` leads from the current value to the logged one.
+    fn verify_undo(&self, field: &mut dyn Durable, undo: &[u8]) {
+        self.decode_field(field, &self.current);
+        let result = field.apply_undo(undo);
+        if result.is_err() || encode_field(field) != self.logged {
+            let actual = result.map_or_else(
+                |error| format!("an error: {error}"),
+                |()| format!("{field:?}"),
+            );
+            self.decode_field(field, &self.logged);
+            let name = self.name;
+            panic!("durable field `{name}` was {field:?}, but undoing its changes gives {actual}");
         }
         self.decode_field(field, &self.current);
     }
@@ -273,6 +292,10 @@ impl VerifiedField<'_> {
             None => hash_inputs(&[&verifier.current]),
         };
         verifier.run_once(hash, |verifier| verifier.verify_changes(field, changes));
+        if let Some(undo) = verifier.undo.take().filter(|_| changes.is_some()) {
+            let hash = hash_inputs(&[&hash.to_le_bytes(), &undo]);
+            verifier.run_once(hash, |verifier| verifier.verify_undo(field, &undo));
+        }
         verifier.logged.clone_from(&verifier.current);
     }
 }
@@ -325,6 +348,22 @@ impl Durable for VerifiedField<'_> {
 
     fn begin_rebuild(&mut self) {
         self.apply_logged(|field| field.begin_rebuild());
+    }
+
+    fn get_undo_method(&self) -> UndoMethod {
+        self.field.get_undo_method()
+    }
+
+    fn set_undo_recording(&mut self, is_enabled: bool) {
+        self.field.set_undo_recording(is_enabled);
+    }
+
+    fn take_undo(&mut self) -> Vec<u8> {
+        self.verifier.undo.insert(self.field.take_undo()).clone()
+    }
+
+    fn apply_undo(&mut self, undo: &[u8]) -> io::Result<()> {
+        self.apply_logged(|field| field.apply_undo(undo))
     }
 
     fn get_phased_bytes(&self) -> Option<u64> {

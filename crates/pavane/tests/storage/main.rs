@@ -22,4 +22,5 @@ mod names;
 mod parameters;
 mod record_sizes;
 mod types;
+mod undo;
 mod verification;

@@ -41,7 +41,7 @@ impl EncodeAs<u8> for Truncated {
     }
 }
 
-/// A durable type whose changes omit `values[1]`, and whose chunks omit `values[2]`.
+/// A durable type whose changes omit `values[1]`, whose chunks omit `values[2]`, and whose undo is empty.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(crate = "pavane::borsh")]
 pub struct Custom {
@@ -82,6 +82,14 @@ impl Durable for Custom {
 
     fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
         (self.values[0], self.values[1]) = decode(chunk)?;
+        Ok(())
+    }
+
+    fn get_undo_method(&self) -> pavane::UndoMethod {
+        pavane::UndoMethod::Inverse
+    }
+
+    fn apply_undo(&mut self, _: &[u8]) -> io::Result<()> {
         Ok(())
     }
 }
@@ -262,4 +270,34 @@ fn replacements_of_library_types_pass() {
     let requests = operations.map(|operation| apply::Request { operation });
     let scenario = create_scenario(nodes::owner(), requests);
     assert_eq!(find_violation(describe_system(), scenario), None);
+}
+
+mod replicated {
+    use pavane::prelude::*;
+
+    choreography! {
+        protocol WrongUndo;
+
+        role Log {}
+        role Store { durable custom: super::Custom }
+        node replica { Log, replicated Store }
+
+        on start lead at log: Log {
+            log.{ context.get_port_mut().start_role(1); }
+        }
+
+        on request write() at store: Store {
+            store.{ self.custom.set_value(0); }
+        }
+    }
+}
+
+#[test]
+fn undo_that_gives_another_value_is_a_violation() {
+    let scenario = create_scenario(
+        replicated::nodes::replica(),
+        [replicated::write::Request {}],
+    );
+    let message = find_violation(replicated::describe_system(), scenario).unwrap();
+    assert!(message.contains("undoing its changes gives"), "{message}");
 }

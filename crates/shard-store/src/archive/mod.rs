@@ -15,7 +15,7 @@ pub use reader::ArchiveReader;
 pub use writer::{ArchiveLimits, ArchiveWriter, LogState};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{Durable, DurableSchema, Sequence};
+use pavane::{Durable, DurableSchema, Sequence, UndoMethod};
 use std::io;
 
 /// The end of one span and the start of the next.
@@ -113,6 +113,22 @@ impl Durable for Archive {
 
     fn begin_rebuild(&mut self) {
         self.boundaries.begin_rebuild();
+    }
+
+    fn get_undo_method(&self) -> UndoMethod {
+        self.boundaries.get_undo_method()
+    }
+
+    fn set_undo_recording(&mut self, is_enabled: bool) {
+        self.boundaries.set_undo_recording(is_enabled);
+    }
+
+    fn take_undo(&mut self) -> Vec<u8> {
+        self.boundaries.take_undo()
+    }
+
+    fn apply_undo(&mut self, undo: &[u8]) -> io::Result<()> {
+        self.boundaries.apply_undo(undo)
     }
 
     fn get_retained_index(&self) -> Option<u64> {

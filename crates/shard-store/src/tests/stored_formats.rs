@@ -85,7 +85,7 @@ fn a_client_that_version_0_2_0_evicted_stays_refused() {
 fn a_rebuild_keeps_the_index_of_an_empty_queue_of_outcomes() {
     let (mut store, mut rebuilt) = (Store::default(), Store::default());
     record_conflict(&mut store, &create_commit(0, 1, Vec::new()), LIMITS);
-    store.contents.outcomes.drop_prefix(1);
+    store.contents.outcomes.drop_prefix(1, |_| ());
     rebuilt.begin_rebuild();
     for phase in 0..PHASE_COUNT {
         store.set_phase(phase);

@@ -7,6 +7,7 @@ mod bounded_steps;
 mod cluster;
 mod contact;
 mod contention;
+mod deposed_leaders;
 mod history;
 mod hot_keys;
 mod large_commits;

@@ -11,7 +11,7 @@ use pavane::prelude::*;
 const TAKEOVER_HEARTBEAT_FACTOR: u32 = 8;
 
 /// While its own disk is slow, a leader waits this many sync times for a majority. Replicas that
-/// share a disk stall together, and a new leader would only add the load of a rebuild.
+/// share a disk stall together, and a new leader would be no faster.
 const SYNC_DELAY_FACTOR: u32 = 4;
 /// Bounds that wait, as a multiple of `quorum_timeout`.
 const MAX_QUORUM_TIMEOUT_COUNT: u32 = 10;

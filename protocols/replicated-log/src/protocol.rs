@@ -12,7 +12,8 @@ use crate::messages::{
     Position, Pull, RecoveryProposal, Term, TermEnds, VoteRequest,
 };
 use crate::replica::{
-    Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, Pin, PullBackoff, Restore, VotingStatus,
+    Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, Pin, PullBackoff, Rebuild, Restore,
+    VotingStatus,
 };
 use crate::replica::{Damage, EntryDiscarded, EntryQuery, EntryReport, RepairReply, RepairRequest};
 use pavane::{ScenarioFlag, prelude::*};
@@ -83,6 +84,8 @@ choreography! {
         is_elected: bool,
         /// Whether the leader of `term` is stopping, and waits for this node's rebuild.
         is_needed_as_successor: bool,
+        /// Present while the replicated role is far behind `commit_index`.
+        rebuild: Option<Rebuild>,
         /// Whether entries are missing.
         catch_up: CatchUp,
         /// The appends that arrived while entries before them were missing.
@@ -280,7 +283,7 @@ choreography! {
     }
 
     /// Starts if the leader is slow, is stopping, or has a healthy follower of lower rank. The role
-    /// pauses until its last batch is committed, so the node needs no rebuild.
+    /// pauses until its last batch is committed, so none of its steps is undone.
     on timer transfer_leadership at leader: Leader every (HINT_INTERVAL) when (self.should_transfer(context)) {
         let term: Term = leader.(self.get_term());
         if let Some(member) = leader.(self.choose_successor(context)) {

@@ -5,7 +5,7 @@ use pavane::{Gauge, Gauges};
 
 impl Gauges for Replica {
     fn list_gauges(&self) -> Vec<Gauge> {
-        vec![
+        let mut gauges = vec![
             ("log_first_index", self.get_base().index + 1),
             ("log_last_index", self.get_last().index),
             ("log_commit_index", self.commit_index),
@@ -15,6 +15,10 @@ impl Gauges for Replica {
                 "log_repaired_entries",
                 self.repaired_payloads.get_range().end,
             ),
-        ]
+        ];
+        if let Some(rebuild) = &self.rebuild {
+            gauges.push(("log_rebuild_index", rebuild.applied_index));
+        }
+        gauges
     }
 }

@@ -68,6 +68,9 @@ impl Replica {
                  `pavane cluster accept-loss`",
             ),
             _ if damage.is_some() => damage.as_deref(),
+            (true, true) if self.rebuild.is_some() => {
+                Some("rebuilding: it votes, but cannot lead until it has applied its log")
+            }
             (true, true) => self.role_problem.as_deref(),
             (true, false) => {
                 Some("rejoining: copying the log, until a majority without this replica admits it")

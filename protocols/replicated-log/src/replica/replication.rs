@@ -1,12 +1,9 @@
 //! Storing the leader's entries and applying the committed ones.
 
-use super::catch_up::{Backlog, MAX_READ_ENTRY_COUNT, count_groups};
+use super::catch_up::MAX_READ_ENTRY_COUNT;
 use crate::Replica;
 use crate::messages::{Append, LeaderMessage, get_entry_bytes};
 use pavane::prelude::*;
-
-/// With more unapplied entries, a replica that won an election could not serve at once.
-const MAX_CANDIDATE_UNAPPLIED_COUNT: u64 = 256;
 
 /// A busy follower applies entries once it has so many, or `apply_batch_bytes`. It runs on cold caches, so
 /// each application has a fixed cost (journal/shard-cost.md).
@@ -15,10 +12,6 @@ const APPLY_BATCH_COUNT: u64 = 16;
 const MAX_DEFERRED_BYTES: usize = 512 << 10;
 /// Any positive delay ends after the turn that acknowledges the append, or starts its sync.
 const APPLY_DELAY: Duration = Duration::from_micros(1);
-
-/// An append advances a rebuild by this multiple of its own size. One turn may read many appends, so a
-/// fixed size for each would block the node.
-const REBUILD_RATE_FACTOR: usize = 4;
 
 /// The old entries that one step passes to the replicated role.
 const SUPPLY_BYTES: usize = 256 << 10;
@@ -53,15 +46,13 @@ impl Replica {
             return None;
         }
         let is_idle = append.entries.is_empty();
-        let byte_count = Backlog::count_bytes(&append);
+        self.add_rebuild_credit(&append);
         self.store_append(append, context);
         self.schedule_announcement(is_idle, context);
-        if !is_idle && self.is_rebuilding(context) {
-            self.apply_entry_bytes(REBUILD_RATE_FACTOR * byte_count, context);
-        } else if is_idle || !self.can_defer_entries(context) {
-            self.apply_entries(context);
-        } else {
+        if !is_idle && self.can_defer_entries(context) {
             self.schedule_full_batch(context);
+        } else if self.rebuild.is_none() {
+            self.apply_entries(context);
         }
         self.is_voting().then_some(())
     }
@@ -86,6 +77,7 @@ impl Replica {
     fn can_defer_entries(&self, context: &Context) -> bool {
         self.has_leader()
             && !self.is_elected
+            && self.rebuild.is_none()
             && !context.get_port().is_running()
             && self.get_next_unapplied_index(context) + 2 * APPLY_BATCH_COUNT > self.commit_index
     }
@@ -104,43 +96,19 @@ impl Replica {
     }
 
     pub(crate) fn has_overdue_entries(&self, context: &Context) -> bool {
-        self.has_unapplied_entries(context)
+        // A rebuild whose remaining entries were discarded needs a step to end.
+        (self.has_unapplied_entries(context) || self.rebuild.is_some())
             && !self.can_defer_entries(context)
             && !self.is_damaged(self.get_next_unapplied_index(context))
     }
 
-    fn has_unapplied_entries(&self, context: &Context) -> bool {
+    pub(super) fn has_unapplied_entries(&self, context: &Context) -> bool {
         self.get_next_unapplied_index(context) <= self.commit_index
     }
 
-    /// Whether the role is far behind the log, as after this node was deposed or restarted.
-    pub(crate) fn is_rebuilding(&self, context: &Context) -> bool {
-        self.get_next_unapplied_index(context) + MAX_CANDIDATE_UNAPPLIED_COUNT <= self.commit_index
-    }
-
-    fn may_lead_soon(&self) -> bool {
-        self.is_elected || self.is_needed_as_successor || !self.has_leader()
-    }
-
-    /// A follower leaves the disk and the processors to others, unless its group may wait for it.
-    pub(crate) fn get_apply_interval(&self, context: &Context) -> Duration {
-        match self.may_lead_soon() {
-            true => Duration::from_millis(1),
-            false => Duration::from_millis(16).max(self.get_catch_up_interval(context)),
-        }
-    }
-
-    /// Applies committed entries of at most about `apply_bytes`, and drops those that a checkpoint replaces.
-    pub(crate) fn apply_entries(&mut self, context: &mut Context) {
-        // The replicas of many groups may rebuild at once, on processors that leaders need.
-        let byte_limit = match self.may_lead_soon() {
-            true => self.apply_bytes,
-            false => self.apply_bytes / count_groups(context).isqrt(),
-        };
-        self.apply_entry_bytes(byte_limit, context);
-    }
-
-    fn apply_entry_bytes(&mut self, byte_limit: usize, context: &mut Context) {
+    /// Applies committed entries of about `byte_limit`, and drops those that a checkpoint replaces.
+    /// Returns the applied bytes.
+    pub(super) fn apply_entry_bytes(&mut self, byte_limit: usize, context: &mut Context) -> usize {
         let (mut byte_count, mut entry_count) = (0, 0);
         while self.has_unapplied_entries(context)
             && byte_count <= byte_limit
@@ -171,6 +139,7 @@ impl Replica {
             self.drop_entries(self.limit_compaction(index, context));
         }
         (context.get_port_mut()).set_first_index(self.log.get_range().start + 1);
+        byte_count
     }
 
     pub(crate) fn can_supply_entries(&self, context: &Context) -> bool {

@@ -49,7 +49,7 @@ pub const NONE: Bounds = Bounds {
     disks: &[Disk::Intact, Disk::Old, Disk::Empty],
 };
 
-fn create_write(key: u32, number: usize) -> write::Request {
+pub fn create_write(key: u32, number: usize) -> write::Request {
     write::Request {
         key,
         value: number.to_string(),

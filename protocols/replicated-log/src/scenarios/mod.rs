@@ -12,6 +12,7 @@ mod nightly;
 mod operator;
 mod properties;
 mod quick;
+mod rebuilds;
 mod stored_history;
 mod timeouts;
 mod transfer;
@@ -45,6 +46,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         lost_disks::list_scenarios(),
         nightly::list_scenarios(),
         operator::list_scenarios(),
+        rebuilds::list_scenarios(),
         stored_history::list_scenarios(),
         timeouts::list_scenarios(),
         transfer::list_scenarios(),

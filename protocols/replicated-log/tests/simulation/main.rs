@@ -11,6 +11,7 @@ mod faults;
 mod leader_change;
 mod migration;
 mod old_disks;
+mod rebuilds;
 mod recovery;
 mod slow_catch_up;
 mod transfer;

@@ -20,6 +20,7 @@ mod leadership;
 mod leases;
 mod lost_history;
 mod lost_machines;
+mod maintenance;
 mod moved_nodes;
 mod namespaces;
 mod overload;

@@ -11,6 +11,7 @@ mod install;
 mod majority;
 mod owner;
 mod process;
+mod rebuilds;
 mod relocation;
 mod resolve;
 mod restart;

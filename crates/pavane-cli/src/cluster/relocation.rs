@@ -11,6 +11,7 @@ use super::builds::Build;
 use super::majority::{
     MaintenanceLocks, get_majority, run_with_maintenance_locks, verify_majorities,
 };
+use super::rebuilds::wait_for_peers;
 use super::start::{Goal, start_nodes};
 use super::status::{NodeReport, StatusClient, is_same_group};
 use super::survey::Survey;
@@ -23,7 +24,7 @@ const INSTALL_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args, Debug)]
 pub struct MoveArguments {
-    /// The new machine. Defaults, for each node, to the least loaded one that can host it
+    /// The new machine. Defaults, for each node, to the least loaded one that can host it and is not suspected to be dead
     #[arg(long, value_name = "MACHINE")]
     to: Option<String>,
     /// Has no effect: each replica verifies its own disk
@@ -259,8 +260,13 @@ impl MoveArguments {
         if nodes.is_empty() {
             return self.complete_earlier_move(&cluster, &survey);
         }
-        let record_move =
-            |locks: &MaintenanceLocks| self.record_move(cluster.clone(), &select_nodes, locks);
+        // The group of a running node needs a successor for it. A dead node is replaced at once.
+        let mut running_nodes = cluster.list_answering_nodes(&survey);
+        running_nodes.retain(|node| nodes.contains(node));
+        let record_move = |locks: &MaintenanceLocks| {
+            wait_for_peers(&cluster, &running_nodes, timeout, locks)?;
+            self.record_move(cluster.clone(), &select_nodes, locks)
+        };
         let (cluster, names, goal) =
             run_with_maintenance_locks(&cluster, &survey, &nodes, timeout, record_move)?;
         self.start_successors(&cluster, &names, goal, timeout)
@@ -299,13 +305,18 @@ impl MoveArguments {
             |report: &NodeReport| names.contains(&report.name) && report.counts_in_quorums();
         (locks.verify_links(&survey.reports, is_stopping)).context("no node was moved")?;
         let mut manifest = cluster.manifest.clone();
+        let answering_nodes = cluster.list_answering_nodes(&survey);
+        let suspect_machines =
+            manifest.list_suspect_machines(|node| answering_nodes.contains(&node));
         for index in names
             .iter()
             .filter_map(|name| cluster.manifest.find_node(name))
         {
-            manifest
-                .move_node(index, self.to.as_deref())
-                .map_err(anyhow::Error::msg)?;
+            match self.to.as_deref() {
+                None => manifest.move_node_to_live_machine(index, &suspect_machines),
+                target => manifest.move_node(index, target),
+            }
+            .map_err(anyhow::Error::msg)?;
         }
         super::certificates::cover_new_hosts(&cluster, &manifest, &cluster.inspect_build())?;
         locks.renew_locks()?;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use pavane_runtime::config::NodeEntry;
 
 use super::majority::{MaintenanceLocks, run_with_maintenance_locks, verify_majorities};
+use super::rebuilds::{wait_for_peers, wait_for_rebuilds};
 use super::start::{Goal, spawn_nodes, wait_for_nodes};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::survey::Survey;
@@ -51,7 +52,8 @@ pub fn restart_nodes(
         )?;
         print_line(format_args!("Restarted {}", node.name))?;
     }
-    Ok(())
+    // The rebuilds of different groups have run side by side.
+    wait_for_rebuilds(cluster, nodes, timeout, None)
 }
 
 /// A replica that is paused or unreachable may still be voting.
@@ -71,6 +73,7 @@ fn restart_node(
     timeout: Duration,
 ) -> Result<()> {
     let group = cluster.list_group_nodes(&[node]);
+    wait_for_peers(cluster, &[node], timeout, locks)?;
     let reports = StatusClient::new(cluster)?.query_nodes(&group)?;
     verify_restart(&reports, node)?;
     locks.verify_links(&reports, |report| is_stopping_voter(report, node))?;

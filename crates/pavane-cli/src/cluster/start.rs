@@ -16,6 +16,7 @@ use rustix::process::{Resource, getrlimit};
 use super::bootstrap::offer_permits;
 use super::build_directories::BuildDirectories;
 use super::process::spawn_process;
+use super::rebuilds::wait_for_rebuilds;
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::survey::Survey;
 use super::{Cluster, get_executable_path, summarize_items};
@@ -34,7 +35,7 @@ pub enum Goal {
     Answering,
     /// Each node counts in the quorums of its group.
     Voting,
-    /// Each node serves and each group has a leader.
+    /// Each node serves or rebuilds its role, and each group has a leader.
     Serving,
 }
 
@@ -177,6 +178,9 @@ pub fn start_nodes(
     let start_time = Instant::now();
     let mut started = spawn_nodes(cluster, nodes)?;
     wait_for_nodes(cluster, nodes, goal, timeout, &mut started)?;
+    if goal != Goal::Answering {
+        wait_for_rebuilds(cluster, nodes, timeout, None)?;
+    }
     print_line(format_args!(
         "Started {} in {:.1} s; {} {}",
         format_count(started.len(), "node"),
@@ -289,7 +293,13 @@ pub fn wait_for_cluster(cluster: &mut Cluster, timeout: Duration) -> Result<()> 
         // A user without access to the permits can still wait.
         _ = offer_permits(cluster, PermitScope::ThisBoot);
         Ok(Survey::run(cluster)?.reports)
-    })
+    })?;
+    wait_for_rebuilds(
+        cluster,
+        &Vec::from_iter(&cluster.manifest.nodes),
+        timeout,
+        None,
+    )
 }
 
 fn wait_for_reports(
@@ -302,7 +312,8 @@ fn wait_for_reports(
     let progress = ProgressLine;
     loop {
         let query_time = Instant::now();
-        let reports = query_nodes()?;
+        let mut reports = query_nodes()?;
+        reports.iter_mut().for_each(NodeReport::ignore_rebuild);
         let is_ready = |report: &&NodeReport| match goal {
             Goal::Answering => report.has_answered(),
             Goal::Voting => report.counts_in_quorums(),

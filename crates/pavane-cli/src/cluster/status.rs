@@ -182,8 +182,25 @@ impl NodeReport {
     /// Whether this replica is `leader` or hears from it. One that is cut off still votes, but reports a
     /// problem that is not its leader's, or leads an earlier term.
     pub fn follows(&self, leader: &Self) -> bool {
-        (self.problem.is_none() || self.problem == leader.problem)
+        (self.problem.is_none() || self.problem == leader.problem || self.is_rebuilding_follower())
             && (self.term.is_none() || self.term == leader.term)
+    }
+
+    /// Returns the last applied entry of a replica that rebuilds its role.
+    pub fn get_rebuild_index(&self) -> Option<u64> {
+        self.gauges.get("log_rebuild_index").copied()
+    }
+
+    /// Whether it votes and has a leader, and only a rebuild keeps it from serving.
+    fn is_rebuilding_follower(&self) -> bool {
+        (self.problem.as_ref()).is_some_and(|text| text.starts_with("rebuilding:"))
+    }
+
+    /// Counts a rebuilding follower as serving, for a caller that waits for rebuilds separately.
+    pub fn ignore_rebuild(&mut self) {
+        if self.is_rebuilding_follower() {
+            (self.state, self.problem) = (NodeState::Serving, None);
+        }
     }
 
     /// Every release words its refusal of another wire version like this.

@@ -2,6 +2,7 @@
 //! operator moves the node or edits its machine.
 
 mod addresses;
+mod destinations;
 mod history;
 mod machines;
 
@@ -50,6 +51,16 @@ impl Manifest {
     /// # Errors
     /// The reason for which no such machine can host the node.
     pub fn move_node(&mut self, node_index: usize, target: Option<&str>) -> Result<(), String> {
+        self.move_node_among(node_index, target, |_| true)
+    }
+
+    /// Without a `target`, the name of the new machine satisfies `is_candidate`.
+    fn move_node_among(
+        &mut self,
+        node_index: usize,
+        target: Option<&str>,
+        is_candidate: impl Fn(&str) -> bool,
+    ) -> Result<(), String> {
         if let Some(name) = target
             && self.machines.iter().all(|machine| machine.name != name)
         {
@@ -65,7 +76,7 @@ impl Manifest {
         nodes[node_index].address.clear();
         assign_machines(&machines, &mut nodes, |machine| match target {
             Some(name) => machine.name == name,
-            None => Some(&machine.name) != source.as_ref(),
+            None => Some(&machine.name) != source.as_ref() && is_candidate(&machine.name),
         })?;
         assign_addresses(&machines, &mut nodes, &[&self.nodes[node_index].address])?;
         let node = &mut nodes[node_index];

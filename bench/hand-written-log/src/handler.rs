@@ -110,12 +110,6 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     region_sites: &[],
     region_callees: &[],
     has_returns: false,
-    outside_code: pavane_core::OutsideCode {
-        items: &[],
-        constants: &[],
-        compatible_edits: &[],
-        callees: &[],
-    },
     is_recurring: false,
     is_never_shed: false,
     has_several_names: true,

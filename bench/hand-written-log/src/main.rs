@@ -198,6 +198,8 @@ fn main() {
     let system = System {
         protocol: HandWrittenLog::INFO,
         kinds: &KINDS,
+        input_hashes: &[],
+        build: None,
     };
     let kind = NodeKind::new("replica")
         .add_role::<HandWrittenLog, Leader>(false)

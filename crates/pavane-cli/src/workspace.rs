@@ -119,7 +119,7 @@ fn exports_scenarios(package: &Package) -> bool {
     })
 }
 
-fn get_directory(package: &Package) -> &Path {
+pub fn get_directory(package: &Package) -> &Path {
     package
         .manifest_path
         .parent()

@@ -1,6 +1,6 @@
 //! The nodes of a cluster, and the members of each role.
 
-use crate::{Family, KindInfo, Member, MemberSet, RoleId, System};
+use crate::{BuildIdentity, Family, KindInfo, Member, MemberSet, RoleId, System};
 use std::{collections::HashMap, ops::Range};
 
 type Families = HashMap<RoleId, MemberSet, foldhash::fast::FixedState>;
@@ -21,6 +21,7 @@ pub struct Membership {
     groups: Vec<Group>,
     families: Families,
     is_replication_enabled: bool,
+    build: BuildIdentity,
 }
 
 impl Membership {
@@ -82,7 +83,13 @@ impl Membership {
             groups,
             families,
             is_replication_enabled,
+            build: system.get_build(),
         })
+    }
+
+    /// Returns the build of the system that declares the kinds.
+    pub fn get_build(&self) -> &BuildIdentity {
+        &self.build
     }
 
     /// Checks that each role of a kind that is not `#[optional]` has a member.

@@ -3,8 +3,8 @@
 //! A *part* is the projection of one procedure to one name. A *frame* is a running part.
 
 use crate::{
-    Codec, Condition, Context, JoinFunction, KeyType, Member, OutsideCode, PartId, RequestInfo,
-    RoleId, SchemaHash, TimerSource,
+    Codec, Condition, Context, JoinFunction, KeyType, Member, PartId, RequestInfo, RoleId,
+    SchemaHash, TimerSource,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{any::Any, fmt::Debug, io, time::Duration};
@@ -194,8 +194,6 @@ pub struct ProcedureInfo {
     pub schema: SchemaHash,
     /// A hash of the structure of the type that it returns to a `call`.
     pub result_schema: SchemaHash,
-    /// The functions and constants that read its variables, if it can be durable.
-    pub outside_code: OutsideCode,
     /// Whether instances that a trigger or `spawn` starts are durable.
     pub is_durable: bool,
     /// Whether a condition or timer starts its instances.

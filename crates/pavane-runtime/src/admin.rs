@@ -55,6 +55,9 @@ pub struct NodeStatus {
     pub cluster_id: ClusterId,
     /// A hash of its build's fingerprints and schemas.
     pub build_hash: String,
+    /// The id of the build.
+    #[serde(default)]
+    pub build_id: String,
     /// A hash of the nodes and generations that it knows.
     pub placement_hash: String,
     /// Its injected partition, with the peers in the order of the manifest.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pavane_core::{CodeHashes, NodeKind, StorageDescription, System, describe_edits};
+use pavane_core::{BuildIdentity, NodeKind, StorageDescription, System};
 use serde::{Deserialize, Serialize};
 
 /// The properties of a build of one node kind that decide how it can be deployed.
@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 pub struct BuildDescription {
     /// The node kind.
     pub kind: String,
+    /// The id of the build, and those that it declares compatible.
+    #[serde(default)]
+    pub identity: BuildIdentity,
     /// The kinds of the protocol that are declared `#[scalable]`.
     pub scalable_kinds: BTreeSet<String>,
     /// Whether the kind has a replicated role.
@@ -29,13 +32,7 @@ pub struct BuildDescription {
     hosted_procedures: BTreeMap<String, bool>,
     /// Those of them whose frames can be stored.
     #[serde(default)]
-    durable_procedures: BTreeSet<String>,
-    /// For each of those and of their callees, the code outside its block that reads its variables.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    outside_code: BTreeMap<String, CodeHashes>,
-    /// By `Logged` field of the replicated role, the code with which each replica applies its changes.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    replay_code: BTreeMap<String, CodeHashes>,
+    pub durable_procedures: BTreeSet<String>,
     /// By callee, the hash of the key type of the keyed calls.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     key_types: BTreeMap<String, u64>,
@@ -54,19 +51,10 @@ impl BuildDescription {
             });
         let mut hosted_procedures = BTreeMap::<_, bool>::new();
         let mut durable_procedures = system.list_durable_procedures();
-        let mut outside_code = BTreeMap::new();
         for part in kind.list_parts() {
             let name = part.procedure.format_name();
             let is_shared = part.procedure.has_several_names || !part.points.is_empty();
             let is_stored = durable_procedures.contains(&name);
-            for procedure in part
-                .procedure
-                .list_readers()
-                .into_iter()
-                .filter(|_| is_stored)
-            {
-                outside_code.insert(procedure.format_name(), procedure.compute_code_hashes());
-            }
             *hosted_procedures.entry(name).or_default() |= is_stored || is_shared;
         }
         durable_procedures.retain(|name| hosted_procedures.contains_key(name));
@@ -74,6 +62,7 @@ impl BuildDescription {
         let mut triggers = kind.list_parts().filter_map(|part| part.trigger);
         Self {
             kind: kind.name.to_owned(),
+            identity: system.get_build(),
             scalable_kinds: scalable_kinds.map(|kind| kind.name.to_owned()).collect(),
             is_replicated: kind
                 .programs
@@ -89,8 +78,6 @@ impl BuildDescription {
             fingerprints: fingerprints.collect(),
             hosted_procedures,
             durable_procedures,
-            outside_code,
-            replay_code: kind.compute_replay_hashes(),
             key_types: kind
                 .list_key_types()
                 .map(|ty| (ty.callee.to_owned(), ty.get_hash()))
@@ -112,22 +99,6 @@ impl BuildDescription {
                 (other.key_types.get(name)? != hash).then_some(name.as_str())
             }))
             .collect()
-    }
-
-    /// Describes each `Logged` field and otherwise compatible procedure whose stored values other code reads than in `previous`.
-    pub fn list_code_edits<'a>(&'a self, previous: &'a Self) -> impl Iterator<Item = String> {
-        let fields = self.replay_code.iter().filter_map(|(name, hashes)| {
-            let cause = describe_edits(previous.replay_code.get(name)?, hashes)?;
-            Some(format!("field `{name}`: {cause}"))
-        });
-        let procedures = self.outside_code.iter().filter_map(|(name, hashes)| {
-            let cause = describe_edits(previous.outside_code.get(name)?, hashes)?;
-            (!self
-                .list_incompatible_procedures(previous)
-                .contains(name.as_str()))
-            .then(|| format!("procedure `{name}`: {cause}"))
-        });
-        fields.chain(procedures)
     }
 
     /// Lists the procedures whose frames a node of this build may have stored, and that its replacement
@@ -190,6 +161,8 @@ mod tests {
             projection_json: "",
         },
         kinds: &[],
+        input_hashes: &[],
+        build: None,
     };
 
     /// Defines one build of a protocol in which a stateless kind has only a callee's frames.
@@ -261,36 +234,12 @@ mod tests {
 
     define_build!(rekeyed, 10, on request run() at worker: Worker { call attempt() at worker key (1_u64); });
 
-    macro_rules! define_limit {
-        ($name:ident, $limit:literal) => {
-            mod $name {
-                const LIMIT: u32 = $limit;
-
-                pavane::choreography! {
-                    protocol Jobs;
-                    role Worker {}
-                    node worker { Worker }
-                    durable on request run(count: u32) at worker: Worker { wait worker.(count < self::LIMIT); }
-                }
-            }
-        };
-    }
-
-    define_limit!(low_limit, 1);
-    define_limit!(high_limit, 2);
-
     #[test]
-    fn key_types_and_code_outside_the_block_are_compared() {
+    fn key_types_are_compared() {
         let (old, new) = (describe_build!(keyed), describe_build!(rekeyed));
         assert_eq!(
             new.list_incompatible_procedures(old),
             ["Jobs::attempt"].into()
-        );
-        let (old, new) = (describe_build!(low_limit), describe_build!(high_limit));
-        assert_eq!(old.list_code_edits(old).count(), 0);
-        assert!(
-            String::from_iter(new.list_code_edits(old))
-                .contains(r#"#[compatible_edit("value of self::LIMIT""#)
         );
     }
 
@@ -349,84 +298,5 @@ mod tests {
                 expected
             );
         }
-    }
-
-    mod logged {
-        use pavane::prelude::*;
-
-        #[pavane::data]
-        #[derive(Default)]
-        pub struct Total(u64);
-
-        impl Changeable for Total {
-            type Change = u64;
-
-            fn apply_change(&mut self, amount: u64) {
-                self.0 += amount;
-            }
-        }
-
-        choreography! {
-            protocol Totals;
-            role Bank { durable total: Logged<Total> }
-            node bank { replicated Bank }
-            node teller { Bank }
-        }
-    }
-
-    #[test]
-    fn the_replay_code_of_a_replicated_logged_field_is_compared() {
-        // The compiler hashes no item of a `#[cfg(test)]` module.
-        let [previous, edited] = [1, 2].map(|hash| {
-            let mut build = BuildDescription::new(&EMPTY_SYSTEM, &logged::nodes::bank());
-            let hashes = build.replay_code.get_mut("Bank.total").unwrap();
-            hashes.insert("Total::apply_change".into(), hash);
-            build
-        });
-        assert_eq!(previous.list_code_edits(&previous).count(), 0);
-        assert_eq!(edited.list_code_edits(&previous).count(), 1);
-        assert!(logged::nodes::teller().compute_replay_hashes().is_empty());
-    }
-
-    macro_rules! define_account {
-        ($name:ident { $($field:ident),* }) => {
-            mod $name {
-                use pavane::prelude::*;
-
-                #[pavane::data]
-                #[derive(Default)]
-                pub struct Account { $($field: u64),* }
-
-                impl Changeable for Account {
-                    type Change = u64;
-
-                    fn apply_change(&mut self, amount: u64) {
-                        self.balance += amount;
-                    }
-                }
-
-                choreography! {
-                    protocol Accounts;
-                    role Bank { durable account: Logged<Account> }
-                    node bank { replicated Bank }
-                }
-            }
-        };
-    }
-
-    define_account!(account { balance, owner });
-    define_account!(reordered_account { owner, balance });
-
-    /// An open bug. A replica of the new build refuses the logged changes once it is elected.
-    #[test]
-    #[should_panic(expected = "the rolling restart is allowed")]
-    fn a_reordered_logged_value_prevents_a_rolling_restart() {
-        let (old_kind, new_kind) = (account::nodes::bank(), reordered_account::nodes::bank());
-        let old = BuildDescription::new(&EMPTY_SYSTEM, &old_kind);
-        let new = BuildDescription::new(&EMPTY_SYSTEM, &new_kind);
-        let reason_count = new.list_code_edits(&old).count()
-            + old_kind.list_storage_conflicts(&new.storage).len()
-            + new_kind.list_storage_conflicts(&old.storage).len();
-        assert!(reason_count > 0, "the rolling restart is allowed");
     }
 }

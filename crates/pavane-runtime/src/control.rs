@@ -37,6 +37,11 @@ pub enum ControlRequest {
     /// Writes these files to the node's `tls/`, and uses them for new connections. A certificate
     /// without a key is for the prepared one.
     InstallCertificates(Certificates),
+    /// Refuses new client requests, so that the durable instances can end.
+    PauseRequests {
+        /// The time until the node accepts requests again.
+        ttl: Duration,
+    },
     /// Resolves the suspended instance with this id.
     ResolveInstance(String, crate::Resolution),
     /// Fails at any other node than the one called `name`. With `grant`, the node starts again with it.

@@ -48,6 +48,7 @@ impl EmbeddedNode {
     ) -> Result<Self, NodeError> {
         directory.verify_no_legacy_manifest()?;
         let manifest = directory.load_manifest()?;
+        let system = crate::build_record::adopt_installed_build(system, kind.name, directory)?;
         let (event_sender, events) = broadcast::channel(EVENT_CAPACITY);
         let (ready_sender, ready) = oneshot::channel();
         let (exit_sender, exit) = oneshot::channel();

@@ -28,6 +28,13 @@ pub struct Placement {
     changed_nodes: BTreeMap<usize, NodeEntry>,
 }
 
+/// What a node sends ahead of its messages on each connection.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PeerDeployment {
+    pub placement: Placement,
+    pub build: pavane_core::BuildIdentity,
+}
+
 impl Placement {
     /// Returns the number of nodes.
     pub fn get_node_count(&self) -> usize {

@@ -1,6 +1,7 @@
 //! The `main` function of a node's executable.
 
 use std::error::Error;
+use std::io::Write;
 use std::path::PathBuf;
 
 use clap::Parser;
@@ -10,10 +11,10 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::NonBlockingBuilder;
 
-use crate::NodeError;
 use crate::config::{ClusterDirectory, Topology};
 use crate::control::BuildDescription;
 use crate::server::{Control, Server};
+use crate::{BuildRecord, NodeError};
 
 /// Further lines are dropped while standard error blocks.
 const MAX_QUEUED_LOG_LINES: usize = 1024;
@@ -42,6 +43,9 @@ struct QueryArguments {
     /// Prints the description of the build as JSON
     #[arg(long)]
     describe_build: bool,
+    /// Prints the id of the build and its inputs as JSON
+    #[arg(long)]
+    print_build_record: bool,
     /// Prints, as JSON, the fields of the storage description in this file that the build cannot open
     #[arg(long)]
     check_storage: Option<PathBuf>,
@@ -53,6 +57,7 @@ struct QueryArguments {
 fn run_query(
     system: &System,
     kind: &NodeKind,
+    record_json: &str,
     query: &QueryArguments,
 ) -> Result<(), Box<dyn Error>> {
     if let Some(path) = &query.check_topology {
@@ -63,6 +68,8 @@ fn run_query(
     } else if let Some(path) = &query.compare_legacy_build {
         let differences = kind.list_legacy_differences(system, &std::fs::read(path)?);
         serde_json::to_writer(std::io::stdout(), &differences)?;
+    } else if query.print_build_record {
+        writeln!(std::io::stdout(), "{record_json}")?;
     } else {
         serde_json::to_writer(std::io::stdout(), &BuildDescription::new(system, kind))?;
     }
@@ -72,10 +79,20 @@ fn run_query(
 /// Runs the node that the command line names (`--data-dir DIR --node NAME`), and exits the process:
 /// with 0 after SIGTERM or SIGINT, with 1 after a failure, and with 2 after a usage error.
 pub fn run_main(system: System, kind: NodeKind) -> ! {
+    run_recorded_main(system, kind, "null")
+}
+
+/// Like [`run_main`], for an executable of `pavane build`, whose [`BuildRecord`] is `record_json`.
+#[doc(hidden)]
+pub fn run_recorded_main(system: System, kind: NodeKind, record_json: &str) -> ! {
+    let record: Option<BuildRecord> =
+        serde_json::from_str(record_json).expect("`record_json` is a build record or null");
+    let system = record.map_or(system, |record| system.with_build(record.identity));
     crate::disable_huge_pages();
     crate::Allocator::delay_purging();
     if let Ok(query) = QueryArguments::try_parse() {
-        let result = run_query(&system, &kind, &query).inspect_err(|error| eprintln!("{error}"));
+        let result = run_query(&system, &kind, record_json, &query)
+            .inspect_err(|error| eprintln!("{error}"));
         std::process::exit(result.is_err().into());
     }
     let arguments = Arguments::parse();

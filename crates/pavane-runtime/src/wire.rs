@@ -90,7 +90,7 @@ pub(crate) enum Packet {
     NotLeader,
     /// When the sender takes the next batch of its group's replicated role.
     NextBatch(Announcement),
-    /// The payload is the sender's placement, as JSON.
+    /// The payload is the sender's placement and build, as JSON.
     Placement,
     /// Opens a connection for one `ControlRequest`. The payload, and that of the response, is JSON.
     Control { cluster_id: u128 },

@@ -145,6 +145,9 @@ impl Ledger {
 impl Changeable for Ledger {
     type Change = Cut;
 
+    /// The store's tests open the data of its releases.
+    const IS_COMPATIBLE_WITH_UNKNOWN_BUILD: bool = true;
+
     fn apply_change(&mut self, cut: Cut) {
         self.cut_number = cut.number;
         self.end = cut.end;
@@ -160,5 +163,95 @@ impl Changeable for Ledger {
                     .drain(..record.count_slices_through(applied_cut));
             });
         self.sources.merge(&cut.slices, SourceRecord::add_slice);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Run;
+    use std::time::Instant;
+
+    /// Returns a cut with a slice for a pseudorandom `active_percent` of the sources, which apply it `lag` cuts later.
+    fn create_cut(ledger: &Ledger, source_count: usize, active_percent: u64, lag: u64) -> Cut {
+        let mut cut = Cut {
+            number: ledger.cut_number + 1,
+            end: ledger.end,
+            is_trim_point: false,
+            first_position: 1,
+            slices: MemberMap::new(),
+            applied_cuts: MemberMap::new(),
+        };
+        let initial_record = SourceRecord::default();
+        for index in 0..source_count {
+            let hash = (cut.number << 16 | index as u64)
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                .wrapping_pow(2)
+                >> 32;
+            if hash % 100 >= active_percent {
+                continue;
+            }
+            let source = Member::from_group(index);
+            let record = ledger.sources.get(source).unwrap_or(&initial_record);
+            let run = Run {
+                first_index: record.frontier.count,
+                first_position: cut.end.position,
+                length: 1 + hash % 61,
+            };
+            let slice = Slice {
+                cut: cut.number,
+                previous_cut: record.last_cut,
+                run,
+                byte_count: record.byte_count + 150 * run.length,
+                decisions: Vec::new(),
+                abort_floor: 0,
+                first_position: 1,
+            };
+            cut.end.position += run.length;
+            cut.slices.insert(source, slice);
+            cut.applied_cuts
+                .insert(source, cut.number.saturating_sub(lag));
+        }
+        cut
+    }
+
+    /// With `--release -- --nocapture`, it also measures a record of one cut.
+    #[test]
+    fn follower_rebuilds_the_ledger_from_its_records() {
+        const CUT_COUNT: u32 = 600;
+
+        for (source_count, active_percent, lag) in [
+            (4, 100, 3),
+            (32, 100, 3),
+            (200, 100, 3),
+            (200, 20, 3),
+            (200, 100, 50),
+        ] {
+            let (mut leader, mut follower) = <(Logged<Ledger>, Logged<Ledger>)>::default();
+            let (mut leader_time, mut follower_time, mut byte_count) =
+                (Duration::ZERO, Duration::ZERO, 0);
+            for _ in 0..CUT_COUNT {
+                let (cut, mut record) = (
+                    create_cut(&leader, source_count, active_percent, lag),
+                    Vec::new(),
+                );
+                let start_time = Instant::now();
+                leader.apply_change(cut);
+                leader.take_changes(&mut record, None);
+                let logged_time = Instant::now();
+                follower.apply_changes(&record, None).unwrap();
+                follower_time += logged_time.elapsed();
+                leader_time += logged_time - start_time;
+                byte_count += record.len();
+            }
+            assert_eq!(*follower, *leader);
+            println!(
+                "{source_count} sources, {active_percent}% active, lag {lag}: ledger {} B, record {} B, leader {:?}, follower {:?}",
+                pavane::encode(&*leader).len(),
+                byte_count / CUT_COUNT as usize,
+                leader_time / CUT_COUNT,
+                follower_time / CUT_COUNT
+            );
+        }
     }
 }

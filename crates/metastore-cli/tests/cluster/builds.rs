@@ -81,8 +81,8 @@ fn kill_before_call(cluster: &Cluster, arguments: &[&str], pattern: &str) {
 /// The steps with which an installation replaces a build that has served.
 const INSTALLATION_CALLS: [&str; 4] = [
     "rename */bin.new",
+    "fsync */bin",
     "rename */bin.previous",
-    "rename */bin",
     "rename */bin.pending",
 ];
 
@@ -96,6 +96,11 @@ fn repetition_of_an_interrupted_rollback_installs_the_previous_build() {
             roll_out_build(&cluster, build);
         }
         kill_before_call(&cluster, &["rollback"], pattern);
+        // A service manager starts nodes without completing the installation.
+        assert!(
+            is_installed(&cluster, "working") || is_installed(&cluster, "faulty"),
+            "{pattern}"
+        );
         cluster.run_pavane(&["rollback"]);
         assert!(is_installed(&cluster, "working"), "{pattern}");
         assert!(is_previous_build(&cluster, "faulty"), "{pattern}");

@@ -1,11 +1,14 @@
 //! Replaces `bin/` and `bin.previous/` so that the next command can complete an interrupted installation.
 //!
 //! The rename of `bin.new/` to `bin.pending/` commits an installation. Only `bin.new/` is ever incomplete.
+//! `bin.pending/` and `bin/` are then exchanged, so a service manager always finds a whole build.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 
 use crate::files::{lock_directory, save_file, sync_path};
 
@@ -15,6 +18,8 @@ pub const DEPLOYED_MARKER: &str = ".deployed";
 const REINSTALLED_MARKER: &str = ".reinstalled";
 /// Exists beside [`REINSTALLED_MARKER`] until a command starts a node.
 const UNSTARTED_MARKER: &str = ".unstarted";
+/// Is written to `bin/` before its replacement. In `bin.pending/`, it shows that the exchange has happened.
+const REPLACED_MARKER: &str = ".replaced";
 
 /// The directories of executables in one data directory, which the caller locks.
 pub struct BuildDirectories {
@@ -57,6 +62,31 @@ impl BuildDirectories {
         self.complete_installation()
     }
 
+    /// Exchanges `pending` and `current` once. Returns false if there is no `current`, or if the file system
+    /// cannot exchange directories, as NFS cannot.
+    fn exchange_builds(&self) -> Result<bool> {
+        if self.pending.join(REPLACED_MARKER).exists() {
+            return Ok(true);
+        }
+        if !self.current.exists() {
+            return Ok(false);
+        }
+        save_file(&self.current.join(REPLACED_MARKER), &[], 0o644)?;
+        match renameat_with(
+            CWD,
+            &self.pending,
+            CWD,
+            &self.current,
+            RenameFlags::EXCHANGE,
+        ) {
+            Ok(()) => sync_path(&self.root).map(|()| true),
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(false),
+            Err(error) => {
+                Err(error).with_context(|| format!("cannot replace {}", self.current.display()))
+            }
+        }
+    }
+
     /// Moves the committed build, if there is one, to `current`. It can be repeated after any step.
     pub fn complete_installation(&self) -> Result<()> {
         let Self {
@@ -74,20 +104,29 @@ impl BuildDirectories {
         // rollback has installed may have served before, so a further rollback keeps it.
         let has_served = |directory: &Path| directory.join(DEPLOYED_MARKER).exists();
         let is_reinstalled = |directory: &Path| directory.join(REINSTALLED_MARKER).exists();
-        let reverts_rollback = is_reinstalled(current) && is_reinstalled(pending);
-        let keeps_previous = has_served(previous) && !has_served(current) && !reverts_rollback;
+        let is_exchanged = self.exchange_builds()?;
+        let (old, new) = if is_exchanged {
+            (pending, current)
+        } else {
+            (current, pending)
+        };
+        let reverts_rollback = is_reinstalled(old) && is_reinstalled(new);
+        let keeps_previous = has_served(previous) && !has_served(old) && !reverts_rollback;
         let replace_directory = || -> Result<()> {
-            if current.exists() {
+            if old.exists() {
                 self.remove_staged_files()?;
-                let discarded = if keeps_previous { current } else { previous };
+                let discarded = if keeps_previous { old } else { previous };
                 if discarded.exists() {
                     fs::rename(discarded, staged)?;
                 }
                 if !keeps_previous {
-                    fs::rename(current, previous)?;
+                    fs::rename(old, previous)?;
                 }
             }
-            Ok(fs::rename(pending, current)?)
+            if !is_exchanged {
+                fs::rename(new, current)?;
+            }
+            Ok(())
         };
         replace_directory().with_context(|| format!("cannot replace {}", current.display()))?;
         sync_path(root)?;

@@ -11,7 +11,7 @@ use pavane_runtime::control::{BuildDescription, StorageConflict};
 use rustix::io::Errno;
 
 use super::build_directories::{BuildDirectories, DEPLOYED_MARKER};
-use super::status::is_started_from_directory;
+use super::status::{NodeReport, is_started_from_directory};
 use super::survey::Survey;
 use super::{Cluster, summarize_items};
 use crate::files::{lock_directory, read_bytes, save_file};
@@ -34,6 +34,48 @@ pub fn is_refused(conflict: &StorageConflict, manifest: &Manifest, kind: &str) -
         || !manifest
             .get_parameters(kind)
             .get_or("Node", "drop_unknown_fields", false)
+}
+
+/// Names the nodes in `reports` that have durable work, if there are any, and their durable procedures.
+pub fn describe_durable_work(survey: &Survey, reports: &[NodeReport]) -> Option<String> {
+    let list_busy_nodes =
+        || (reports.iter()).filter(|report| report.has_durable_work == Some(true));
+    list_busy_nodes().next()?;
+    let procedures = (survey.builds.iter())
+        .filter(|(build, _)| list_busy_nodes().any(|report| report.kind == build.kind))
+        .flat_map(|(build, _)| &build.durable_procedures);
+    Some(format!(
+        "durable instances remain on {} (of {})",
+        summarize_items(list_busy_nodes().map(|report| report.name.clone()), ", "),
+        summarize_items(
+            BTreeSet::from_iter(procedures)
+                .into_iter()
+                .map(|name| format!("`{name}`")),
+            " or "
+        )
+    ))
+}
+
+/// Describes the builds, unless a node of `build` may take the messages and stored instances of `running`.
+pub fn describe_undeclared_pair(
+    survey: &Survey,
+    build: &BuildDescription,
+    running: &BuildDescription,
+) -> Option<String> {
+    if build.identity.is_compatible(&running.identity) {
+        return None;
+    }
+    let mut ids = [&build.identity.id, &running.identity.id];
+    ids.sort();
+    let reason = format!(
+        "builds {} and {} are not declared compatible",
+        ids[0], ids[1]
+    );
+    match describe_durable_work(survey, &survey.reports) {
+        Some(work) => Some(format!("{reason}, and {work}")),
+        // The only node of a cluster has no peer.
+        None => (survey.reports.len() > 1).then_some(reason),
+    }
 }
 
 /// Returns a topology with the groups and parameters of `manifest`.
@@ -231,13 +273,26 @@ impl Build {
                 reasons.insert("the wire version differs from this command's; to keep the running release, use its `pavane`".to_owned());
             }
         }
+        // A declaration helps only if nothing else differs.
+        let mut declarations = BTreeMap::new();
+        for (running, _) in &survey.builds {
+            declarations.extend(self.descriptions.get(&running.kind).and_then(|own| {
+                let declaration = own.identity.describe_declaration(&running.identity);
+                Some((describe_undeclared_pair(survey, own, running)?, declaration))
+            }));
+        }
+        let is_declarable = declarations.keys().eq(&reasons);
+        let alternatives = declarations.values().filter(|_| is_declarable).map(|declaration| {
+            format!("\nOr, if both builds can run together and resume each other's instances, {declaration}")
+        });
         ensure!(
             reasons.is_empty(),
             "the build in {} is incompatible with the running nodes, so nothing was changed:\n  {}\n\
-             To deploy it, stop the clients and let durable instances end, run `pavane cluster down` on every machine, \
-             and then install it and run `pavane cluster up`. `pavane cluster rollback` reinstalls the previous build",
+             To deploy it, run `pavane cluster down --drain` on every machine, \
+             and then install it and run `pavane cluster up`. `pavane cluster rollback` reinstalls the previous build{}",
             self.directory.display(),
-            summarize_items(reasons.into_iter(), "\n  ")
+            summarize_items(reasons.into_iter(), "\n  "),
+            String::from_iter(alternatives)
         );
         Ok(())
     }

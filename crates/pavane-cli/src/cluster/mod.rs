@@ -6,6 +6,7 @@ mod bootstrap;
 mod build_directories;
 mod builds;
 mod certificates;
+mod drain;
 mod export;
 mod install;
 mod majority;
@@ -131,7 +132,16 @@ pub enum ClusterCommand {
         directory: DirectoryArgument,
     },
     /// Stops every local node gracefully, and keeps the stored data
-    Down(DirectoryArgument),
+    Down {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// First refuses new requests on all machines, and waits for the durable instances to end. If they do
+        /// not, it stops nothing
+        #[arg(long)]
+        drain: bool,
+        #[command(flatten)]
+        timeout: TimeoutArgument,
+    },
     /// Saves the data of the whole cluster as it is at one instant, while the cluster serves
     Backup(backup::BackupArguments),
     /// Creates a new cluster with the data of a backup, like `init`
@@ -466,7 +476,17 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             directory.open_cluster()?,
             node,
         )?),
-        ClusterCommand::Down(directory) => signal::stop_cluster(&directory.open_cluster()?),
+        ClusterCommand::Down {
+            directory,
+            drain,
+            timeout,
+        } => {
+            let mut cluster = directory.open_cluster()?;
+            if drain {
+                drain::drain_cluster(&mut cluster, timeout.get_duration())?;
+            }
+            signal::stop_cluster(&cluster)
+        }
         ClusterCommand::Backup(arguments) => arguments.create_backup(),
         ClusterCommand::Restore(arguments) => arguments.restore_backup(),
         ClusterCommand::AcceptLoss(arguments) => arguments.accept_loss(),

@@ -23,7 +23,7 @@ pub fn find_changed_directory(command: &ClusterCommand) -> Option<&DirectoryArgu
         Status { .. }
         | Bootstrap { .. }
         | Address { .. }
-        | Down(_)
+        | Down { .. }
         | Backup(_)
         | Kill { .. }
         | Pause { .. }

@@ -1,28 +1,54 @@
 //! Restarts nodes one at a time, to roll out new executables or settings.
 
+use std::fs::File;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::NodeEntry;
 
 use super::majority::{MaintenanceLocks, run_with_maintenance_locks, verify_majorities};
+use super::process::is_locked;
 use super::rebuilds::{wait_for_peers, wait_for_rebuilds};
 use super::start::{Goal, spawn_nodes, wait_for_nodes};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::survey::Survey;
-use super::{Cluster, signal};
+use super::{Cluster, signal, summarize_items};
 use crate::output::print_line;
 
 /// Restarts the nodes that run on this host.
 pub fn restart_running_nodes(cluster: &Cluster, survey: &Survey, timeout: Duration) -> Result<()> {
     let running = signal::list_running_nodes(cluster, &cluster.manifest.nodes)?;
     let nodes: Vec<_> = running.into_iter().map(|(node, _)| node).collect();
-    ensure!(
-        !nodes.is_empty(),
-        "no node runs on this host; start them with `pavane cluster up`"
-    );
+    if nodes.is_empty() {
+        verify_no_external_process(cluster, &cluster.manifest.nodes)?;
+        bail!("no node runs on this host; start them with `pavane cluster up`");
+    }
     restart_nodes(cluster, survey, &nodes, timeout)?;
+    verify_no_external_process(cluster, &cluster.manifest.nodes)
+        .context("the rollout is incomplete")?;
     cluster.inspect_build().mark_if_served(cluster)
+}
+
+/// Fails if one of `nodes` runs from this directory in a process that `pavane cluster` has not started.
+fn verify_no_external_process<'a>(
+    cluster: &Cluster,
+    nodes: impl IntoIterator<Item = &'a NodeEntry>,
+) -> Result<()> {
+    let mut names = Vec::new();
+    for node in nodes {
+        if let Ok(directory) = File::open(cluster.directory.get_node_directory(&node.name))
+            && is_locked(&directory)?
+            && cluster.find_process(node)?.is_none()
+        {
+            names.push(node.name.clone());
+        }
+    }
+    ensure!(
+        names.is_empty(),
+        "this command cannot restart the nodes that a service manager or another program runs: {}; restart them there, one at a time",
+        summarize_items(names.into_iter(), ", ")
+    );
+    Ok(())
 }
 
 /// Ends at the first node that does not come back, so that a bad executable stops only one node.
@@ -33,6 +59,7 @@ pub fn restart_nodes(
     timeout: Duration,
 ) -> Result<()> {
     survey.verify_agreement()?;
+    verify_no_external_process(cluster, nodes.iter().copied()).context("no node was stopped")?;
     cluster
         .inspect_build()
         .verify_compatibility(cluster, survey)?;

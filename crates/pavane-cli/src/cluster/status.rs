@@ -58,7 +58,8 @@ pub struct NodeReport {
     domain: Option<String>,
     log_path: PathBuf,
     pub problem: Option<String>,
-    has_durable_work: Option<bool>,
+    build_id: Option<String>,
+    pub has_durable_work: Option<bool>,
     stuck_instances: Vec<StuckInstance>,
     pub suspended_instances: Vec<SuspendedInstance>,
     pub gauges: BTreeMap<String, u64>,
@@ -99,6 +100,7 @@ impl NodeReport {
             domain: node.domain.clone(),
             log_path: cluster.get_log_path(node),
             problem: None,
+            build_id: None,
             has_durable_work: None,
             stuck_instances: Vec::new(),
             suspended_instances: Vec::new(),
@@ -131,6 +133,7 @@ impl NodeReport {
         self.problem = status.problem;
         self.gauges = status.gauges;
         self.broken_links = status.broken_links;
+        self.build_id = Some(status.build_id);
         self.has_durable_work = Some(status.has_durable_work);
         self.stuck_instances = status.stuck_instances;
         self.suspended_instances = status.suspended_instances;

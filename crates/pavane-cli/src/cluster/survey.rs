@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{BuildDescription, ControlRequest, NodeDescription, Placement};
 
-use super::builds::is_refused;
+use super::builds::{describe_undeclared_pair, is_refused};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::{Cluster, summarize_items};
 
@@ -220,7 +220,7 @@ impl Survey {
                         .iter()
                         .map(|name| format!("procedure `{name}` differs")),
                 );
-                reasons.extend(build.list_code_edits(running));
+                reasons.extend(describe_undeclared_pair(self, build, running));
                 if build.kind != running.kind
                     || !build.is_replicated
                     || build.storage == running.storage

@@ -3,6 +3,7 @@
 //! It is a workspace of its own under the user's target directory. It has the user's lock file,
 //! profiles and patches, and builds into the same directory, so it reuses their dependencies.
 
+mod build_id;
 mod call_graph;
 mod determinism;
 mod hidden_state;
@@ -60,6 +61,9 @@ impl std::error::Error for CompileErrors {}
 /// What cargo built.
 #[derive(Default)]
 struct Artifacts {
+    /// Everything that was compiled or found fresh.
+    units: Vec<cargo_metadata::Artifact>,
+    build_scripts: Vec<cargo_metadata::BuildScript>,
     /// The path of each executable, by the name of its source.
     executables: BTreeMap<String, PathBuf>,
     /// The crate name and the path of each library.
@@ -110,6 +114,10 @@ impl<'a> Harness<'a> {
             .create_manifest(copies.get(&package.directory).unwrap_or(&package.directory))?;
         update_file(&harness.directory.join("Cargo.toml"), manifest.to_string())?;
         update_executable(&harness.get_wrapper_path(), harness.create_wrapper(&copies))?;
+        update_file(
+            &harness.directory.join("build.rs"),
+            build_id::BUILD_SCRIPT_SOURCE,
+        )?;
         harness.copy_lock_file()?;
         // Cargo reads no manifest without a target.
         harness.write_program("describe", programs::DESCRIBE_SOURCE)?;
@@ -249,7 +257,9 @@ impl<'a> Harness<'a> {
                 Message::CompilerMessage(message) => {
                     print_diagnostic(message.message.rendered.unwrap_or_default())
                 }
+                Message::BuildScriptExecuted(script) => artifacts.build_scripts.push(script),
                 Message::CompilerArtifact(artifact) => {
+                    artifacts.units.push(artifact.clone());
                     if let Some(path) = artifact
                         .filenames
                         .iter()

@@ -75,7 +75,7 @@ impl Harness<'_> {
         Ok(modules.into_iter().map(|(_, text)| text).collect())
     }
 
-    fn describe_system(&self) -> Result<Description> {
+    fn describe_system(&self) -> Result<(Description, Artifacts)> {
         let artifacts = self.build_program(
             "describe",
             DESCRIBE_SOURCE.to_owned(),
@@ -89,7 +89,10 @@ impl Harness<'_> {
             .output()
             .with_context(create_message)?;
         ensure!(output.status.success(), "the protocol is not valid");
-        serde_json::from_slice(&output.stdout).with_context(create_message)
+        Ok((
+            serde_json::from_slice(&output.stdout).with_context(create_message)?,
+            artifacts,
+        ))
     }
 }
 
@@ -112,16 +115,21 @@ fn read_emitted_files<'a>(
 
 /// Builds the protocol crate and returns what it declares.
 pub fn describe_system(package: &ProtocolPackage) -> Result<Description> {
-    Harness::generate(package, &Overlay::new())?.describe_system()
+    Ok(Harness::generate(package, &Overlay::new())?
+        .describe_system()?
+        .0)
 }
 
-/// Builds one executable for each node kind, and returns their paths in `output_directory`.
+/// Builds one executable for each node kind, and returns their paths in `output_directory` and the build's id.
 pub fn build_nodes(
     package: &ProtocolPackage,
     output_directory: &Path,
-) -> Result<BTreeMap<String, PathBuf>> {
+) -> Result<(BTreeMap<String, PathBuf>, String)> {
     let harness = Harness::generate(package, &Overlay::new())?;
-    let kinds = harness.describe_system()?.kinds;
+    let (Description { kinds, .. }, artifacts) = harness.describe_system()?;
+    let metadata = harness.load_metadata()?;
+    let record = harness.identify_build(&metadata, &artifacts)?;
+    let record_json = serde_json::to_string(&record)?;
     ensure!(
         !kinds.is_empty(),
         "the choreography of package `{}` has no `node` item",
@@ -132,16 +140,20 @@ pub fn build_nodes(
     let create_source = |kind: &String| {
         let call = format!(
             "std::hint::black_box(\"{CRATE_LIST_PREFIX}{crate_list};\");\n    \
-             pavane::runtime::run_main(protocol::describe_system(), protocol::nodes::r#{kind}())"
+             pavane::runtime::run_recorded_main(protocol::describe_system(), protocol::nodes::r#{kind}(), {record_json:?})"
         );
         (format!("node-{kind}"), format_main(&call) + ALLOCATOR)
     };
-    let built_paths = harness
-        .build_programs(
-            &kinds.iter().map(create_source).collect(),
-            &Harness::list_node_arguments(),
-        )?
-        .executables;
+    let artifacts = harness.build_programs(
+        &kinds.iter().map(create_source).collect(),
+        &Harness::list_node_arguments(),
+    )?;
+    ensure!(
+        harness.identify_build(&metadata, &artifacts)? == record,
+        "an input of package `{}` changed during the build; run the command again",
+        package.name
+    );
+    let built_paths = artifacts.executables;
     let mut paths = BTreeMap::new();
     for kind in kinds {
         let path = output_directory.join(&kind);
@@ -151,7 +163,7 @@ pub fn build_nodes(
         }
         paths.insert(kind, path);
     }
-    Ok(paths)
+    Ok((paths, record.identity.id))
 }
 
 /// Builds the checker for the protocol with `overlay` applied, and copies it to `output_path`.

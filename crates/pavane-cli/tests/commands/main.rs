@@ -1,6 +1,7 @@
 //! Runs the `pavane` command as a user would, on crates that `pavane new` creates outside the checkout.
 
 mod backups;
+mod build_ids;
 mod check;
 mod cluster;
 mod examples;
@@ -149,6 +150,18 @@ impl Project {
 
     fn call_node(&self, node: &str, procedure: &str, body: &Value) -> Value {
         read_response(send_request(&self.get_address(node), procedure, body))
+    }
+
+    /// Adds the declaration for whose lack `cluster init --topology topology_path` refuses the edited crate.
+    fn declare_compatibility(&self, topology_path: &str) {
+        let arguments = format!("cluster init --topology {topology_path} --data-dir data");
+        let error = self.run_pavane(&arguments, 2).stderr;
+        let mut quotations = error.split('`');
+        let line = quotations
+            .find(|text| text.starts_with("compatible-builds"))
+            .expect(&error);
+        let tables = format!("[package.metadata.pavane]\n{line}\n[dependencies]");
+        self.replace_text("Cargo.toml", "[dependencies]", &tables);
     }
 
     fn replace_text(&self, file: &str, old_text: &str, new_text: &str) {

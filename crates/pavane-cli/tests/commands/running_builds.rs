@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::{Output, Project, assert_contains, run_command};
 
 #[track_caller]
-fn run_cluster(project: &Project, arguments: &str, expected_exit_code: i32) -> Output {
+pub fn run_cluster(project: &Project, arguments: &str, expected_exit_code: i32) -> Output {
     project.run_pavane(
         &format!("cluster {arguments} --data-dir data"),
         expected_exit_code,
@@ -94,6 +94,7 @@ fn start_compares_a_deployed_build_with_the_running_ones() {
         "durable last_version",
         "durable added: Cell<u64>, durable last_version",
     );
+    project.declare_compatibility("topologies/local.toml");
     for arguments in [
         "init --topology topologies/local.toml",
         "restart primary-0",
@@ -225,6 +226,7 @@ fn build_that_lacks_a_stored_parameter_is_not_installed() {
     );
     let added_line = "[parameters]\nmax_value = 5";
     project.replace_text("topologies/local.toml", "[parameters]", added_line);
+    project.declare_compatibility("topologies/local.toml");
     run_cluster(&project, "init --topology topologies/local.toml", 0);
     run_cluster(&project, "restart", 0);
     for arguments in ["rollback", "init --executables data/bin.previous"] {

@@ -154,6 +154,7 @@ fn replicas_read_the_entries_of_other_builds_and_suspend_an_instance_together() 
         "first: u32,\n    pub second: u32,",
         "second: u32,\n    pub first: u32,",
     );
+    project.declare_compatibility("topologies/local.toml");
     run_cluster("init --topology topologies/local.toml");
     run_cluster(&format!("restart {}", REPLICAS[0]));
     for (key, is_new_build) in [(2, true), (3, false)] {

@@ -24,7 +24,6 @@ mod json;
 mod keepalive;
 mod keys;
 mod naming;
-mod outside_code;
 mod procedure;
 mod role;
 mod schema;
@@ -32,7 +31,6 @@ mod step;
 mod type_check;
 
 pub use json::deny_unknown_fields;
-pub(crate) use schema::find_previous_name;
 pub use schema::{derive_schema, has_encoded_type};
 
 use crate::ast::Choreography;
@@ -45,6 +43,9 @@ use quote::{ToTokens, quote_spanned};
 use syn::spanned::Spanned;
 use syn::{Attribute, Ident};
 
+/// An attribute of version 0.5.0, whose error names its successor.
+const EDIT_ATTRIBUTE: &str = "compatible_edit";
+
 /// Returns the items of a choreography. `projections` is empty if any procedure has an error.
 pub(crate) fn emit_choreography(
     choreography: &Choreography,
@@ -55,18 +56,22 @@ pub(crate) fn emit_choreography(
 ) -> TokenStream {
     let name = &choreography.name;
     let mut attributes = choreography.attributes.clone();
-    for own_attribute in [crate::BROADCAST_ATTRIBUTE, outside_code::EDIT_ATTRIBUTE] {
+    for own_attribute in [crate::BROADCAST_ATTRIBUTE, EDIT_ATTRIBUTE] {
         attributes.retain(|attribute| !attribute.path().is_ident(own_attribute));
     }
-    let outside_code = outside_code::OutsideCodeEmitter::new(choreography);
-    let attribute_errors = &outside_code.errors;
+    let edits = (choreography.attributes.iter())
+        .filter(|attribute| attribute.path().is_ident(EDIT_ATTRIBUTE));
+    let attribute_errors = TokenStream::from_iter(edits.map(|attribute| {
+        let message = "`#[compatible_edit]` no longer exists; delete it, and declare a pair of builds with `compatible-builds` in Cargo.toml (docs/deployments.md)";
+        syn::Error::new_spanned(attribute, message).into_compile_error()
+    }));
     let attributes = emit_documented(&attributes, &format!("The protocol `{name}`."));
     let type_checks = type_check::TypeChecks::new(choreography, projections);
     let (own_guards, shared_guard) = type_checks.emit_guards();
     let (role_structs, role_impls): (Vec<_>, Vec<_>) = choreography
         .roles
         .iter()
-        .map(|role| role::emit_role(role, roles, &type_checks, &outside_code))
+        .map(|role| role::emit_role(role, roles, &type_checks))
         .unzip();
     let interfaces = choreography
         .procedures
@@ -84,7 +89,6 @@ pub(crate) fn emit_choreography(
             name,
             projection,
             &type_checks,
-            &outside_code,
             &mut item_names,
             is_broadcast,
         )

@@ -1,7 +1,6 @@
 //! The static description of a procedure, its trigger, and its interface to clients and callers.
 
 use super::naming::{ItemNames, PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
-use super::outside_code::OutsideCodeEmitter;
 use super::schema::{emit_result_schema_hash, emit_schema_hash, reject_custom_encoding};
 use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
@@ -219,7 +218,6 @@ pub(super) struct ProcedureEmitter<'a> {
     pub protocol: &'a Ident,
     schema: TokenStream,
     result_schema: TokenStream,
-    outside_code: TokenStream,
 }
 
 impl<'a> ProcedureEmitter<'a> {
@@ -227,7 +225,6 @@ impl<'a> ProcedureEmitter<'a> {
         protocol: &'a Ident,
         projection: &'a mut Projection,
         type_checks: &TypeChecks,
-        outside_code: &OutsideCodeEmitter,
         item_names: &mut ItemNames,
         is_broadcast: bool,
     ) -> Self {
@@ -237,9 +234,6 @@ impl<'a> ProcedureEmitter<'a> {
         let is_callable = matches!(header.trigger, Trigger::Call);
         let result_schema =
             emit_result_schema_hash(header.result.as_ref().filter(|_| is_callable), type_checks);
-        // It reads the types of variables as the user spelled them.
-        let outside_code =
-            outside_code.emit_for_procedure(&projection.procedure, projection.fingerprint);
         type_checks.wrap_types(projection);
         let procedure = &projection.procedure;
         let name = procedure.header.name.unraw().to_string();
@@ -261,7 +255,6 @@ impl<'a> ProcedureEmitter<'a> {
             protocol,
             schema,
             result_schema,
-            outside_code,
         }
     }
 
@@ -320,7 +313,7 @@ impl<'a> ProcedureEmitter<'a> {
                 }
                 _ => None,
             });
-        let (layout_hash, outside_code) = (self.projection.layout_hash, &self.outside_code);
+        let layout_hash = self.projection.layout_hash;
         let qualified_name = format!("{protocol}::{name}");
         let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
             let id = &items.id_constant;
@@ -347,7 +340,6 @@ impl<'a> ProcedureEmitter<'a> {
                 fingerprint: #fingerprint,
                 schema: #schema,
                 result_schema: #result_schema,
-                outside_code: #outside_code,
                 is_durable: #is_durable,
                 is_recurring: #is_recurring,
                 is_never_shed: #is_never_shed,

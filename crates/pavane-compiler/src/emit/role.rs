@@ -1,6 +1,5 @@
 //! Roles and node kinds.
 
-use super::outside_code::OutsideCodeEmitter;
 use super::procedure::ProcedureEmitter;
 use super::schema::{emit_describe_fields, list_rust_attributes};
 use super::type_check::{TypeChecks, emit_public_field};
@@ -29,7 +28,6 @@ pub(super) fn emit_role(
     role: &Role,
     roles: &Roles,
     type_checks: &TypeChecks,
-    outside_code: &OutsideCodeEmitter,
 ) -> (TokenStream, TokenStream) {
     let (name, name_text) = (&role.name, role.name.to_string());
     let attributes = emit_documented(
@@ -95,7 +93,7 @@ pub(super) fn emit_role(
             Some(code!(impl pavane_core::Ordered for #name {})),
         ),
     };
-    let describe_fields = emit_describe_fields(role, type_checks, outside_code);
+    let describe_fields = emit_describe_fields(role, type_checks);
     let implementations = code! {
         impl pavane_core::Role for #name {
             const INFO: pavane_core::RoleInfo = pavane_core::RoleInfo {
@@ -266,6 +264,12 @@ pub(super) fn emit_nodes(choreography: &Choreography, roles: &Roles) -> TokenStr
             }
         });
     }
+    // There is no file unless rustc runs the compiler.
+    let input_hashes = protocol
+        .span()
+        .local_file()
+        .map(|_| crate::build_inputs::get_input_hashes());
+    let input_hashes = proc_macro2::Literal::byte_string(input_hashes.unwrap_or_default());
     code! {
         /// The node kinds, each with the code of its own roles only.
         pub mod nodes {
@@ -281,6 +285,8 @@ pub(super) fn emit_nodes(choreography: &Choreography, roles: &Roles) -> TokenStr
                 ::pavane::System {
                     protocol: <#protocol as pavane_core::Protocol>::INFO,
                     kinds: &[#(#kinds),*],
+                    input_hashes: #input_hashes,
+                    build: ::core::option::Option::None,
                 }
             }
         }

@@ -1,6 +1,5 @@
 //! The code that describes the structure of types, against `pavane-core`'s `schema` module.
 
-use super::outside_code::OutsideCodeEmitter;
 use super::type_check::TypeChecks;
 use crate::ast::{FieldKind, Role};
 use crate::source_text::format_tokens;
@@ -123,8 +122,6 @@ fn strip_group(ty: &Type) -> &Type {
 struct Options {
     /// The value of an added field in older data.
     added: Option<TokenStream>,
-    /// Whether `added` is a value other than the `Default`.
-    has_explicit_value: bool,
     renamed_from: Option<LitStr>,
     migrate_from: Option<Type>,
     encode_as: Option<Type>,
@@ -154,7 +151,6 @@ impl Options {
                 }
                 match name.as_str() {
                     "added" if meta.input.peek(Token![=]) => {
-                        options.has_explicit_value = true;
                         options.added = Some(meta.value()?.parse::<Expr>()?.into_token_stream());
                     }
                     "added" => {
@@ -200,12 +196,6 @@ const RENAMED_SYNTAX: &str = "renamed_from = \"NAME\"";
 const LEGACY_SYNTAX: &str = "legacy_types(ID, ...)";
 const TYPE_SYNTAX: [&str; 2] = ["migrate_from = OLD_TYPE", "encode_as = TYPE"];
 
-/// Returns the `renamed_from` among the `attributes` of a variant.
-pub(crate) fn find_previous_name(attributes: &[Attribute]) -> Option<String> {
-    let options = Options::parse(attributes, &[RENAMED_SYNTAX]).ok()?;
-    Some(options.renamed_from?.value())
-}
-
 fn is_pavane_attribute(attribute: &Attribute) -> bool {
     attribute.path().is_ident("pavane")
 }
@@ -246,11 +236,7 @@ pub(super) fn list_rust_attributes(attributes: &[Attribute]) -> Vec<Attribute> {
 }
 
 /// Returns the method `RoleState::describe_fields` of `role`.
-pub(super) fn emit_describe_fields(
-    role: &Role,
-    type_checks: &TypeChecks,
-    outside_code: &OutsideCodeEmitter,
-) -> TokenStream {
+pub(super) fn emit_describe_fields(role: &Role, type_checks: &TypeChecks) -> TokenStream {
     let qualify = |name: String| {
         if name.contains('.') {
             name
@@ -279,8 +265,7 @@ pub(super) fn emit_describe_fields(
                     Some(name) => code!(::core::option::Option::Some(#name)),
                     None => code!(::core::option::Option::None),
                 };
-                let replay_code = outside_code.emit_for_field(&field.ty).into_iter();
-                code!(schema.add_field(#name, #previous_name, #describe); #(schema.set_replay_code(#name, #replay_code);)*)
+                code!(schema.add_field(#name, #previous_name, #describe);)
             }
         })
     };
@@ -289,11 +274,7 @@ pub(super) fn emit_describe_fields(
             qualify(name.unraw().to_string()),
             emit_durable_type(&ty, &ty),
         );
-        let replay_code = match outside_code.emit_for_field(&ty) {
-            Some(description) => code!(::core::option::Option::Some(#description)),
-            None => code!(::core::option::Option::None),
-        };
-        code!(schema.add_migration::<Self, #ty>(#name, #describe, #replay_code, #function);)
+        code!(schema.add_migration::<Self, #ty>(#name, #describe, #function);)
     };
     let syntax = ["migrate(FIELD: OLD_TYPE => FUNCTION)", LEGACY_SYNTAX];
     let migrations = Options::parse(&role.attributes, &syntax).map(|options| {
@@ -421,13 +402,13 @@ fn emit_fields(fields: &Fields, has_initializer: bool) -> syn::Result<TokenStrea
         reject_custom_encoding(&field.attrs, field)?;
         let describe = emit_stored_type(ty);
         let (previous_name, default) = (options.emit_previous_name(), options.added.iter());
-        let (errors, is_explicit) = (reject_spill_sequences(ty), options.has_explicit_value);
+        let errors = reject_spill_sequences(ty);
         output.extend(code! {
             #errors
             hasher.hash_text(#text);
             hasher.add_field(#name, |hasher| { #describe });
             #previous_name
-            #(hasher.set_default(#is_explicit, |output| ::pavane::encode_into::<#ty>(&{ #default }, output));)*
+            #(hasher.set_default(|output| ::pavane::encode_into::<#ty>(&{ #default }, output));)*
         });
     }
     Ok(output)

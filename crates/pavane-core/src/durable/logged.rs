@@ -1,142 +1,202 @@
-//! A durable value of the user's own type, changed by logical operations.
+//! A durable value of the user's own type, whose records hold the difference between its encodings.
 
+use super::delta::{apply_delta, write_delta};
+use super::legacy_changes::LegacyChanges;
 use super::{Binding, Conversion};
 use crate::codec::create_error;
-use crate::{Data, Durable, encode, encode_into};
+use crate::{BuildIdentity, Data, Durable, decode, encode, encode_into, read_slice, write_slice};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{fmt, io, ops::Deref};
+use std::{fmt, io, ops::Deref, sync::OnceLock};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The bytes of pending changes above which they are compared with the size of the value.
-const MIN_COMPARED_BYTES: usize = 4 << 10;
-
-/// A value up to this size is logged whole, so that no other build ever applies its changes.
+/// A value up to this size is logged whole.
 const MAX_WHOLE_BYTES: usize = 4 << 10;
 
-/// The changes of a value up to this size end with its checksum in every record. Encoding a larger one
-/// that often could stall the node, so it gets a checksum only after changes of twice its size.
-const MAX_CHECKED_BYTES: usize = 256 << 10;
+/// Applying a delta copies the value. A whole value after this many bounds that work for each logged byte.
+const MAX_DELTA_COUNT: usize = 256;
 
-/// The byte before each item of a record.
+/// A delta at most doubles its base, which bounds what a damaged one allocates.
+const MAX_GROWTH_FACTOR: usize = 2;
+
+/// The byte before each item of a record. Only version 0.5.0 and earlier ones wrote changes and checksums.
 const CHANGE_TAG: u8 = 0;
 const VALUE_TAG: u8 = 1;
 const CHECKSUM_TAG: u8 = 2;
+const DELTA_TAG: u8 = 3;
 
 /// A value with deterministic changes.
 pub trait Changeable: Data {
     /// One change.
     type Change: Data;
 
-    /// Applies `change`. A restart applies stored changes again, so new behaviour needs a new variant.
+    /// Declares that `apply_change` computes what it did in every build with Pavane 0.5.0 or earlier,
+    /// whose records hold changes. It is for a library that tests this on stored data.
+    const IS_COMPATIBLE_WITH_UNKNOWN_BUILD: bool = false;
+
+    /// Applies `change`. Only the resulting value is stored, so a later build may compute another.
     fn apply_change(&mut self, change: Self::Change);
 }
 
-/// Logs each change of `T`. A checkpoint writes `T` whole, so it should stay below a few MiB.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+/// Logs the bytes of `T` that have changed. Each such record encodes `T`, so it should stay below 1 MiB.
+#[derive(Clone)]
 pub struct Logged<T> {
-    value: T,
+    /// Empty while `encoding` awaits decoding, which a replica and a replay need not do for each delta.
+    value: OnceLock<T>,
     /// Changes are ignored until the checkpoint, which contains them, has been applied.
     is_rebuilding: bool,
-    #[borsh(skip)]
-    changes: Vec<u8>,
-    /// Whether the pending changes have outgrown the value, which is then logged in their place. A
-    /// value that is no durable field, and whose changes nothing takes, would otherwise keep them all.
-    #[borsh(skip)]
-    is_logged_whole: bool,
-    /// The length of the value's encoding when it was last measured or read, or 0.
-    #[borsh(skip)]
-    known_length: usize,
-    /// The bytes of the changes that were taken since the last checksum or whole value.
-    #[borsh(skip)]
-    unchecked_length: usize,
-    /// Whether the value was rebuilt from other types, so that it need not match a checksum.
-    #[borsh(skip)]
-    is_converted: bool,
-    /// Whether changes may follow the last whole value in the log.
-    #[borsh(skip)]
-    has_logged_changes: bool,
-    /// Whether changes were replayed since the last whole value or matching checksum.
-    #[borsh(skip)]
-    has_unverified_changes: bool,
-    /// Whether the replay has stopped, since `apply_change` may panic on a converted value. Unless a
-    /// whole value follows, the role refuses to start because of `reordering_hash`.
-    #[borsh(skip)]
-    has_skipped_changes: bool,
-    /// See [`Durable::get_replay_reordering`].
-    #[borsh(skip)]
-    reordering_hash: Option<(u32, u32)>,
-    #[borsh(skip)]
+    is_changed: bool,
+    /// The last logged encoding, in the types of the build that wrote it.
+    encoding: Vec<u8>,
+    /// The deltas that may precede the next whole value. It is 0 unless this value has logged `encoding`.
+    remaining_delta_count: usize,
+    legacy_changes: LegacyChanges,
     binding: Binding,
 }
 
-impl<T: Changeable> Logged<T> {
-    /// Logs and applies `change`.
-    pub fn apply_change(&mut self, change: T::Change) {
-        if !self.is_logged_whole {
-            encode_into(&(CHANGE_TAG, &change), &mut self.changes);
+impl<T> Logged<T> {
+    fn from_value(value: T, is_rebuilding: bool) -> Self {
+        Self {
+            value: value.into(),
+            is_rebuilding,
+            is_changed: false,
+            encoding: Vec::new(),
+            remaining_delta_count: 0,
+            legacy_changes: LegacyChanges::default(),
+            binding: Binding::default(),
         }
-        self.value.apply_change(change);
-        // Measuring the value only after changes of twice its length amortizes the cost.
-        if self.changes.len() > MIN_COMPARED_BYTES.max(2 * self.known_length) {
-            self.known_length =
-                borsh::object_length(&self.value).expect("the value has a Borsh encoding");
-            if self.known_length < self.changes.len() {
-                (self.changes, self.is_logged_whole) = (Vec::new(), true);
-            }
-        }
-    }
-
-    fn restore_value(&mut self, value: T, conversion: &Conversion) {
-        (self.value, self.is_converted) = (value, !conversion.is_type_unchanged(0));
-        (self.has_logged_changes, self.has_unverified_changes) = (false, false);
-        self.has_skipped_changes = false;
     }
 }
 
-impl<T> Deref for Logged<T> {
+impl<T: Changeable> Logged<T> {
+    /// Applies `change`, and logs the result.
+    pub fn apply_change(&mut self, change: T::Change) {
+        self.decode_pending_value().expect(DECODING_MESSAGE);
+        (self.value.get_mut().expect("the value is decoded")).apply_change(change);
+        self.is_changed = true;
+    }
+
+    fn decode_pending_value(&mut self) -> io::Result<()> {
+        if self.value.get().is_none() {
+            self.value = decode::<T>(&self.encoding)?.into();
+        }
+        Ok(())
+    }
+
+    fn replay_legacy_changes(&mut self, build: &BuildIdentity) -> io::Result<()> {
+        if !self.legacy_changes.is_empty() {
+            // The copy keeps a refused value unchanged.
+            let mut value = decode(&encode::<T>(self))?;
+            self.legacy_changes.replay_changes::<T>(&mut value, build)?;
+            (self.value, self.legacy_changes) = (value.into(), LegacyChanges::default());
+        }
+        Ok(())
+    }
+
+    fn restore_value(&mut self, value: Option<T>, encoding: Vec<u8>, conversion: &Conversion) {
+        self.value = value.map_or_else(OnceLock::new, OnceLock::from);
+        (self.encoding, self.remaining_delta_count) = (encoding, 0);
+        self.legacy_changes = LegacyChanges::new(conversion);
+    }
+
+    fn read_delta(&mut self, input: &mut &[u8], conversion: &Conversion) -> io::Result<()> {
+        let (checksum, delta) = (u64::deserialize(input)?, read_slice(input)?);
+        if self.encoding.is_empty() {
+            // The checker applies changes to a value that it has decoded.
+            self.encoding = encode::<T>(self);
+        }
+        let max_length = MAX_GROWTH_FACTOR * self.encoding.len();
+        let encoding = apply_delta(&self.encoding, delta, max_length)?;
+        if xxh3_64(&encoding) != checksum {
+            return Err(create_error("a delta does not fit the value before it"));
+        }
+        let value = (!conversion.is_type_unchanged(0)).then(|| conversion.decode_value(&encoding));
+        self.restore_value(value.transpose()?, encoding, conversion);
+        Ok(())
+    }
+
+    /// Appends the delta to `encoding` to `output`, unless the whole value is due or shorter.
+    fn try_write_delta(&self, encoding: &[u8], output: &mut Vec<u8>) -> bool {
+        let lengths = MAX_WHOLE_BYTES + 1..=MAX_GROWTH_FACTOR * self.encoding.len();
+        if self.remaining_delta_count == 0 || !lengths.contains(&encoding.len()) {
+            return false;
+        }
+        let start_length = output.len();
+        encode_into(&(DELTA_TAG, xxh3_64(encoding)), output);
+        write_slice(output, |output| {
+            write_delta(&self.encoding, encoding, output)
+        });
+        let is_shorter = output.len() - start_length < encoding.len();
+        if !is_shorter {
+            output.truncate(start_length);
+        }
+        is_shorter
+    }
+}
+
+const DECODING_MESSAGE: &str = "a `Logged` value decodes the encoding of its own type";
+
+impl<T: Default> Default for Logged<T> {
+    fn default() -> Self {
+        Self::from_value(T::default(), false)
+    }
+}
+
+impl<T: BorshDeserialize> Deref for Logged<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        &self.value
+        (self.value).get_or_init(|| decode(&self.encoding).expect(DECODING_MESSAGE))
     }
 }
 
-impl<T: fmt::Debug> fmt::Debug for Logged<T> {
+impl<T: fmt::Debug + BorshDeserialize> fmt::Debug for Logged<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.value.fmt(formatter)
+        T::fmt(self, formatter)
+    }
+}
+
+impl<T: BorshSerialize + BorshDeserialize> BorshSerialize for Logged<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&**self, self.is_rebuilding).serialize(writer)
+    }
+}
+
+impl<T: BorshDeserialize> BorshDeserialize for Logged<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (value, is_rebuilding) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::from_value(value, is_rebuilding))
     }
 }
 
 impl<T: Changeable> Durable for Logged<T> {
-    apply_without_conversion!();
+    /// A `Durable` type that wraps this one does not forward `open_value`, so it applies legacy changes here.
+    fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()> {
+        self.convert_changes(changes, offset, &Conversion::default())?;
+        self.replay_legacy_changes(&BuildIdentity::default())
+    }
+
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.convert_chunk(chunk, &Conversion::default())
+    }
 
     fn has_changes(&self) -> bool {
-        !self.changes.is_empty() || self.is_logged_whole || self.binding.is_replaced
+        self.is_changed || self.binding.is_replaced
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
-        let (is_logged_whole, has_changes) = (
-            std::mem::take(&mut self.is_logged_whole),
-            !self.changes.is_empty(),
-        );
-        self.unchecked_length += self.changes.len();
-        self.has_logged_changes |= has_changes;
-        let is_check_due =
-            self.known_length <= MAX_CHECKED_BYTES || self.unchecked_length > 2 * self.known_length;
-        if !(is_logged_whole || has_changes && is_check_due) {
-            return output.append(&mut self.changes);
+        if !self.has_changes() {
+            return;
         }
-        let mut encoding = encode(&self.value);
-        (self.known_length, self.unchecked_length) = (encoding.len(), 0);
-        if is_logged_whole || encoding.len() <= MAX_WHOLE_BYTES {
-            self.changes.clear();
-            self.has_logged_changes = false;
-            output.push(VALUE_TAG);
-            output.append(&mut encoding);
+        let mut encoding = Vec::with_capacity(self.encoding.len());
+        encode_into::<T>(self, &mut encoding);
+        if self.try_write_delta(&encoding, output) {
+            self.remaining_delta_count -= 1;
         } else {
-            output.append(&mut self.changes);
-            encode_into(&(CHECKSUM_TAG, xxh3_64(&encoding)), output);
+            output.push(VALUE_TAG);
+            output.extend_from_slice(&encoding);
+            self.remaining_delta_count = MAX_DELTA_COUNT;
         }
+        (self.encoding, self.is_changed) = (encoding, false);
     }
 
     fn convert_changes(
@@ -145,36 +205,17 @@ impl<T: Changeable> Durable for Logged<T> {
         _: Option<u64>,
         conversion: &Conversion,
     ) -> io::Result<()> {
-        while !self.is_rebuilding && !changes.is_empty() {
-            self.is_converted |= !conversion.is_type_unchanged(0);
-            match u8::deserialize(&mut changes)? {
-                CHANGE_TAG => {
-                    self.reordering_hash = self
-                        .get_replay_reordering()
-                        .or_else(|| conversion.get_reordering_hashes());
-                    self.has_skipped_changes |= self.is_converted
-                        && conversion.is_replay_refused
-                        && self.reordering_hash == conversion.get_reordering_hashes();
-                    let change = conversion.read_value(1, &mut changes)?;
-                    if !self.has_skipped_changes {
-                        self.value.apply_change(change);
-                    }
-                    (self.has_logged_changes, self.has_unverified_changes) = (true, true);
-                }
+        let input = &mut changes;
+        while !self.is_rebuilding && !input.is_empty() {
+            match u8::deserialize(input)? {
                 VALUE_TAG => {
-                    self.restore_value(conversion.read_value(0, &mut changes)?, conversion)
+                    let (start, value) = (*input, conversion.read_value(0, input)?);
+                    let encoding = start[..start.len() - input.len()].to_vec();
+                    self.restore_value(Some(value), encoding, conversion);
                 }
-                CHECKSUM_TAG => {
-                    let checksum = u64::deserialize(&mut changes)?;
-                    if !self.is_converted && checksum != xxh3_64(&encode(&self.value)) {
-                        return Err(create_error(format!(
-                            "`apply_change` of `{}` gives another value than in the build that logged the changes; \
-                             restore its behaviour, and give the new behaviour a new variant of `Change`",
-                            std::any::type_name::<T>()
-                        )));
-                    }
-                    self.has_unverified_changes &= self.is_converted;
-                }
+                DELTA_TAG => self.read_delta(input, conversion)?,
+                CHANGE_TAG => self.legacy_changes.read_change::<T>(input, conversion)?,
+                CHECKSUM_TAG => self.legacy_changes.set_checksum(u64::deserialize(input)?),
                 tag => {
                     return Err(create_error(format!(
                         "a logged change has the unknown tag {tag}"
@@ -186,15 +227,17 @@ impl<T: Changeable> Durable for Logged<T> {
     }
 
     fn write_chunk(&self, _: &mut Vec<u8>, _: usize, output: &mut Vec<u8>) -> bool {
-        encode_into(&self.value, output);
+        encode_into::<T>(self, output);
         true
     }
 
     fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
-        self.restore_value(conversion.decode_value(chunk)?, conversion);
-        (self.is_rebuilding, self.known_length) = (false, chunk.len());
-        // A replica that has kept the records before this checkpoint still replays their changes.
-        self.has_logged_changes = chunk.len() > MAX_WHOLE_BYTES;
+        self.restore_value(
+            Some(conversion.decode_value(chunk)?),
+            chunk.to_vec(),
+            conversion,
+        );
+        self.is_rebuilding = false;
         Ok(())
     }
 
@@ -206,17 +249,10 @@ impl<T: Changeable> Durable for Logged<T> {
         self.binding.is_replaced = true;
     }
 
-    fn is_replay_verified(&self) -> Option<bool> {
-        Some(!self.has_unverified_changes)
-    }
-
-    fn get_replay_reordering(&self) -> Option<(u32, u32)> {
-        self.reordering_hash.filter(|_| self.has_unverified_changes)
-    }
-
-    fn supersede_logged_changes(&mut self) {
-        let has_changes = self.has_logged_changes || !self.changes.is_empty();
-        self.is_logged_whole |= has_changes && !self.has_skipped_changes;
+    fn open_value(&mut self, build: &BuildIdentity) -> io::Result<()> {
+        self.decode_pending_value()?;
+        self.is_changed |= !self.legacy_changes.is_empty();
+        self.replay_legacy_changes(build)
     }
 
     fn get_undo_method(&self) -> super::UndoMethod {

@@ -4,7 +4,7 @@
 //! each field in chunks while it keeps changing. To rebuild a field, the node takes a default
 //! value, calls [`Durable::begin_rebuild`], and applies all changes and chunks from the start of a
 //! complete pass in their logged order. Changes must therefore apply to a partial value: "set key
-//! to 5", not "increment key". [`Logged`] lifts that restriction for small values.
+//! to 5", not "increment key". [`Logged`] derives such changes for a small value.
 //!
 //! A large value can be *phased*: a pass then writes only what has not changed for a cycle of
 //! [`PHASE_COUNT`] passes, and a rebuild reads that many passes. See [`Durable::get_phased_bytes`].
@@ -24,6 +24,8 @@ macro_rules! apply_without_conversion {
 
 mod binding;
 mod cell;
+mod delta;
+mod legacy_changes;
 mod logged;
 mod migrated_keys;
 mod sequence;
@@ -178,23 +180,11 @@ pub trait Durable: Value {
     #[doc(hidden)]
     fn log_default(&mut self) {}
 
-    /// If the user's code applies the logged changes, returns whether the value is known to be the one
-    /// that their writer had.
+    /// Completes a rebuilt value before its role starts in `build`.
     #[doc(hidden)]
-    fn is_replay_verified(&self) -> Option<bool> {
-        None
+    fn open_value(&mut self, _build: &crate::BuildIdentity) -> io::Result<()> {
+        Ok(())
     }
-
-    /// If the user's code has applied unverified changes to types whose fields or variants were
-    /// reordered or migrated, or whose integers were widened, returns the `from` and `to` of the attribute that accepts that.
-    #[doc(hidden)]
-    fn get_replay_reordering(&self) -> Option<(u32, u32)> {
-        None
-    }
-
-    /// Makes the next record hold the whole value, if the user's code would otherwise have to compute it.
-    #[doc(hidden)]
-    fn supersede_logged_changes(&mut self) {}
 
     /// Returns the identity of a value whose replacement the node can log, as one chunk that follows
     /// `begin_rebuild`.

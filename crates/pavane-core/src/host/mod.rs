@@ -22,8 +22,9 @@ mod schedule;
 mod services;
 mod state;
 mod step;
-mod stored_code;
+mod stored_build;
 mod stored_frames;
+mod stored_keys;
 mod suspension;
 mod triggers;
 mod unknown_procedures;
@@ -47,8 +48,9 @@ use crate::{
 };
 use entry::Entries;
 use std::{any::Any, collections::VecDeque, io, sync::Arc, time::Duration};
-use stored_code::StoredCode;
+use stored_build::StoredBuild;
 use stored_frames::StoredFrames;
+use stored_keys::StoredKeys;
 
 /// What a step can reach outside its own role.
 pub(crate) struct Surroundings<'a> {
@@ -117,7 +119,8 @@ pub(crate) struct Host {
     entries: Entries,
     /// The encoded durable frames, which `start` loads.
     stored_frames: StoredFrames,
-    stored_code: StoredCode,
+    stored_build: StoredBuild,
+    stored_keys: StoredKeys,
     uptime: uptime::Uptime,
     collector: collector::Collector,
     triggers: Vec<triggers::Trigger>,
@@ -135,7 +138,8 @@ pub(crate) struct Host {
 struct AllFields<'a> {
     role: &'a mut RoleFields,
     stored_frames: &'a mut StoredFrames,
-    stored_code: &'a mut StoredCode,
+    stored_build: &'a mut StoredBuild,
+    stored_keys: &'a mut StoredKeys,
     uptime: &'a mut uptime::Uptime,
     channels: &'a mut channels::Channels,
 }
@@ -147,7 +151,8 @@ impl DurableFields for AllFields<'_> {
         self.channels.visit_durable(visit);
         // The checker runs one build, and has no clock.
         if self.get_schema().is_some() {
-            visit("Node.frames.code", &mut self.stored_code.rows);
+            visit("Node.frames.build", &mut self.stored_build.writer);
+            visit("Node.frames.code", &mut self.stored_keys.rows);
             visit("Node.frames.uptime", &mut self.uptime.stored_us);
         }
     }
@@ -156,7 +161,8 @@ impl DurableFields for AllFields<'_> {
         let state = self.role.create_state();
         self.role.state.reset_fields(state);
         *self.stored_frames = StoredFrames::default();
-        *self.stored_code = StoredCode::default();
+        *self.stored_build = StoredBuild::default();
+        *self.stored_keys = StoredKeys::default();
         *self.uptime = Default::default();
         *self.channels = Default::default();
     }
@@ -194,7 +200,8 @@ impl Host {
             settings: environment.settings,
             entries: Entries::default(),
             stored_frames: StoredFrames::default(),
-            stored_code: StoredCode::default(),
+            stored_build: StoredBuild::default(),
+            stored_keys: StoredKeys::default(),
             uptime: Default::default(),
             collector: Default::default(),
             tasks: VecDeque::new(),
@@ -215,7 +222,8 @@ impl Host {
         let Self {
             role,
             stored_frames,
-            stored_code,
+            stored_build,
+            stored_keys,
             uptime,
             services,
             storage,
@@ -226,7 +234,8 @@ impl Host {
             AllFields {
                 role,
                 stored_frames,
-                stored_code,
+                stored_build,
+                stored_keys,
                 uptime,
                 channels: &mut services.channels,
             },
@@ -281,11 +290,7 @@ impl Host {
     /// Resumes the durable frames and runs the `on start` procedures. `services.nonce` is set.
     pub fn start(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
         self.is_running = true;
-        self.verify_retired_fields()?;
-        // A migration may read or replace any field. `open_fields` reports a schema error.
-        if self.storage.get_schema_error().is_none() {
-            self.verify_replayed_fields()?;
-        }
+        self.open_values(surroundings)?;
         let start_time = surroundings.environment.read_clock();
         self.has_changes |= self.storage.open_fields(&mut self.role.state)?;
         let elapsed_time = surroundings
@@ -342,14 +347,6 @@ impl Host {
         }
         self.services.waiters.last_ticket = last_ticket;
         self.services.waiters.ready.extend(later_slots);
-    }
-
-    /// Lets the next record of a node that is stopping hold what another build could not derive.
-    fn prepare_for_stop(&mut self) {
-        self.role
-            .state
-            .visit_durable(&mut |_, field| field.supersede_logged_changes());
-        self.has_changes |= self.split_storage().1.has_changes();
     }
 
     /// Drops everything volatile, and refuses the requests that were not answered.

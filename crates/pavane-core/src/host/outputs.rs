@@ -179,7 +179,6 @@ impl Host {
     ) {
         let (settings, start) = (self.settings, output.len());
         self.stored_frames.update_messages(&self.entries);
-        self.stored_code.record_fields();
         self.uptime.record_time(!self.stored_frames.is_empty());
         let (storage, mut fields) = self.split_storage();
         let markers =

@@ -96,9 +96,6 @@ impl Host {
             self.sweep_responders_if_due(surroundings.environment.now),
         ];
         self.run_woken_frames(surroundings);
-        if surroundings.environment.hints.is_stopping {
-            self.prepare_for_stop();
-        }
         let waiters = &self.services.waiters;
         if self.has_stepped
             || has_backlog

@@ -7,7 +7,7 @@ use super::versions::Decisions;
 use crate::codec::create_error;
 use crate::{Data, Schema, SchemaHasher, decode, encode, encode_into};
 use borsh::BorshDeserialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,8 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 enum Source {
     /// The stored field at this index.
     Stored(usize),
-    /// The encoded value of an added field, and whether it comes from `added = VALUE`.
-    Default(Vec<u8>, bool, Decisions),
+    /// The encoded value of an added field.
+    Default(Vec<u8>, Decisions),
 }
 
 /// The conversion of one type. Numbers without a name are indices of other steps.
@@ -74,79 +74,6 @@ pub struct Conversion {
     steps: Vec<Step>,
     /// The first step for each type. It is empty if no type has changed.
     roots: Vec<usize>,
-    reordering_hashes: Option<(u32, u32)>,
-    /// Whether there are `reordering_hashes`, and no `#[compatible_edit]` declares them.
-    pub(crate) is_replay_refused: bool,
-}
-
-/// Hashes the reorderings, widenings, migrations and explicit added values below a list of steps.
-struct ReorderingHasher<'a> {
-    steps: &'a [Step],
-    /// By step. It is `None` during the visit, which ends the recursion of a recursive type.
-    hashes: BTreeMap<usize, Option<u64>>,
-}
-
-/// The current position, the stored position and the step of a field, variant or type argument.
-type Child = (usize, usize, Option<usize>);
-
-fn list_unmoved_children(steps: &[usize]) -> Vec<Child> {
-    Vec::from_iter((steps.iter().enumerate()).map(|(index, &step)| (index, index, Some(step))))
-}
-
-impl ReorderingHasher<'_> {
-    fn hash_children(&mut self, mut children: Vec<Child>) -> Option<u64> {
-        children.sort_unstable();
-        let (mut inversions, mut hashes) = (Vec::new(), Vec::new());
-        for (index, &(position, stored_position, step)) in children.iter().enumerate() {
-            let overtaken = (children[index..].iter()).filter(|later| later.1 < stored_position);
-            inversions.extend(overtaken.map(|later| (position, later.0)));
-            let hash = step.and_then(|step| self.hash_step(step));
-            hashes.extend(hash.map(|hash| (position, hash)));
-        }
-        (inversions.len() + hashes.len() > 0).then(|| xxh3_64(&encode(&(inversions, hashes))))
-    }
-
-    fn hash_step(&mut self, index: usize) -> Option<u64> {
-        if let Some(&hash) = self.hashes.get(&index) {
-            return hash;
-        }
-        let children = match &self.steps[index] {
-            Step::Copy(_) => return None,
-            &Step::WidenInteger {
-                old_bytes,
-                new_bytes,
-                is_signed,
-            } => {
-                let widths = encode(&(old_bytes, new_bytes, is_signed));
-                return (old_bytes != new_bytes).then(|| xxh3_64(&widths));
-            }
-            Step::Repeat { steps, .. } => list_unmoved_children(steps),
-            Step::Record { steps, sources } => (sources.iter().enumerate())
-                .filter_map(|(position, source)| match *source {
-                    Source::Stored(stored) => Some((position, stored, Some(steps[stored]))),
-                    Source::Default(..) => None,
-                })
-                .collect(),
-            Step::Variants(variants) => (variants.iter())
-                .map(|&(stored_tag, tag, step)| (tag.into(), stored_tag.into(), step))
-                .collect(),
-            // A migration need not commute with the changes that were logged after the value.
-            &Step::Migrate(step, ..) => return Some(xxh3_64(&encode(&self.hash_step(step)))),
-            &Step::Rename(step, _) => return self.hash_step(step),
-        };
-        self.hashes.insert(index, None);
-        let mut hash = self.hash_children(children);
-        if let Step::Record { sources, .. } = &self.steps[index] {
-            // A record that a replayed change creates would lack the added value.
-            for (position, source) in sources.iter().enumerate() {
-                if let Source::Default(bytes, true, _) = source {
-                    hash = Some(xxh3_64(&encode(&(hash, position, bytes))));
-                }
-            }
-        }
-        self.hashes.insert(index, hash);
-        hash
-    }
 }
 
 impl Conversion {
@@ -182,17 +109,9 @@ impl Conversion {
             };
         }
         let roots = planner.plan_children(0, root)?;
-        let mut hasher = ReorderingHasher {
-            steps: &planner.steps,
-            hashes: BTreeMap::new(),
-        };
-        let edit_hash = hasher.hash_children(list_unmoved_children(&roots));
-        let hash_type = || xxh3_64(&encode(&current.extract_type(root, false)));
         Ok(Self {
             steps: planner.steps,
             roots,
-            reordering_hashes: edit_hash.map(|hash| (hash as u32, hash_type() as u32)),
-            is_replay_refused: false,
         })
     }
 
@@ -203,13 +122,6 @@ impl Conversion {
     /// Whether the field's type at `type_index` has kept its encoding.
     pub(crate) fn is_type_unchanged(&self, type_index: usize) -> bool {
         (self.roots.get(type_index)).is_none_or(|&root| matches!(self.steps[root], Step::Copy(_)))
-    }
-
-    /// Returns the `from` and `to` of the `#[compatible_edit]` for reordered fields or variants, migrations, added values and widened
-    /// integers, if there are any. `from` hashes those edits with their locations, and `to` the current type.
-    /// Nodes whose stored types differ only by other edits thus need the same attribute.
-    pub(crate) fn get_reordering_hashes(&self) -> Option<(u32, u32)> {
-        self.reordering_hashes
     }
 
     /// Returns the decisions of the steps that can run.
@@ -369,7 +281,6 @@ pub(super) fn skip_value<'a>(
     let conversion = Conversion {
         steps: planner.steps,
         roots: vec![root],
-        ..Conversion::default()
     };
     Some(
         conversion
@@ -624,7 +535,7 @@ impl<'a> Planner<'a> {
                     &bytes,
                 );
                 let decisions = Decisions::new(&description, field.code.encode_default.is_some());
-                Source::Default(bytes, field.code.is_default_explicit, decisions)
+                Source::Default(bytes, decisions)
             };
             sources.push(match (source, field.code.encode_default) {
                 (Some(index), _) => {
@@ -675,7 +586,6 @@ pub fn convert_stored<Old: Data + Schema, New: Data + Schema>(old: &Old) -> io::
     Conversion {
         steps: planner.steps,
         roots,
-        ..Conversion::default()
     }
     .decode_value(&encode(old))
 }

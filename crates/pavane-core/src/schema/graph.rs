@@ -34,8 +34,6 @@ pub(crate) struct Code {
     pub rust_name: &'static str,
     /// The encoder of the value that an added field has in older data.
     pub encode_default: Option<fn(&mut Vec<u8>)>,
-    /// Whether that value comes from `added = VALUE`, so that it may differ from the `Default`.
-    pub is_default_explicit: bool,
     pub previous_name: Option<&'static str>,
     /// The node of the previous type, and the conversion from it.
     pub migration: Option<(usize, Migrator)>,

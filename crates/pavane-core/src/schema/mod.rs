@@ -205,8 +205,7 @@ impl SchemaHasher {
         self.get_last_node().code.previous_name = Some(name);
     }
 
-    pub fn set_default(&mut self, is_explicit: bool, encode_default: fn(&mut Vec<u8>)) {
-        self.get_last_node().code.is_default_explicit = is_explicit;
+    pub fn set_default(&mut self, encode_default: fn(&mut Vec<u8>)) {
         self.get_last_node().code.encode_default = Some(encode_default);
     }
 

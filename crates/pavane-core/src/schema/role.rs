@@ -3,9 +3,7 @@
 use super::graph::TypeGraph;
 use super::versions::Decisions;
 use super::{Conversion, SchemaHasher};
-use crate::{
-    CodeHashes, Durable, NodeKind, OutsideCode, Parameters, Role, RoleId, RoleState, encode,
-};
+use crate::{Durable, NodeKind, Parameters, Role, RoleId, RoleState, encode};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,8 +27,6 @@ pub(crate) struct Migration {
     pub create_value: fn() -> Box<dyn RetiredValue>,
     /// Passes the value to the role.
     pub run: MigrationFunction,
-    /// The code that applies the changes of the value, if it is a [`crate::Logged`].
-    pub replay_code: OutsideCode,
 }
 
 /// A field of this build, or one of an earlier build with its migration.
@@ -64,8 +60,6 @@ pub struct RoleSchema {
     /// The first field of this build that contains a timer.
     pub(crate) timer_field: Option<&'static str>,
     pub(crate) consumed_types: ConsumedTypes,
-    /// By field, the code that applies its changes if it is a [`crate::Logged`].
-    pub(crate) replay_code: BTreeMap<&'static str, OutsideCode>,
 }
 
 impl RoleSchema {
@@ -76,7 +70,6 @@ impl RoleSchema {
             types: StoredTypes::new(),
             timer_field: None,
             consumed_types: ConsumedTypes::new(),
-            replay_code: BTreeMap::new(),
         };
         state.describe_fields(&mut schema);
         schema
@@ -110,17 +103,11 @@ impl RoleSchema {
         });
     }
 
-    /// Sets the code that a restart runs for the logged changes of the field `name`.
-    pub fn set_replay_code(&mut self, name: &'static str, code: OutsideCode) {
-        self.replay_code.insert(name, code);
-    }
-
     /// Adds the field `name` of an earlier build, whose value `migrate` moves into the role.
     pub fn add_migration<R: Role, T: Durable + Default + Any>(
         &mut self,
         name: &'static str,
         describe: fn(&mut SchemaHasher),
-        replay_code: Option<OutsideCode>,
         migrate: fn(&mut R, T),
     ) {
         let run = move |role: &mut dyn Any, value: Box<dyn Any>| {
@@ -135,7 +122,6 @@ impl RoleSchema {
             role: R::INFO.id,
             create_value: || Box::new(T::default()),
             run: Box::new(run),
-            replay_code: replay_code.unwrap_or_default(),
         });
         let root = self.hasher.collect_node(describe);
         let stored_type = encode(&self.hasher.graph.extract_type(root, false));
@@ -216,16 +202,8 @@ impl RoleSchema {
         if candidates.is_empty() {
             return Err(Mismatch::Unknown(name.to_owned()));
         }
-        let (index, mut conversion) =
-            (self.select_target(&stored, &candidates)).map_err(create_error)?;
-        let target = &self.targets[index];
-        let code = match &target.migration {
-            Some(migration) => Some(&migration.replay_code),
-            None => self.replay_code.get(target.name),
-        };
-        conversion.is_replay_refused = (code.zip(conversion.get_reordering_hashes()))
-            .is_some_and(|(code, hashes)| code.describe_reordering(target.name, hashes).is_some());
-        Ok((index, conversion))
+        self.select_target(&stored, &candidates)
+            .map_err(create_error)
     }
 
     /// Selects the first of `candidates` whose type equals `stored`, or else converts `stored` to the
@@ -327,23 +305,6 @@ impl NodeKind {
             let schema = RoleSchema::new(&*(program.create)(&Parameters::default()));
             (program.role.info.name, program.role.is_replicated, schema)
         })
-    }
-
-    /// Returns the hashes of the replay code of each `Logged` field of the replicated role.
-    pub fn compute_replay_hashes(&self) -> BTreeMap<String, CodeHashes> {
-        let mut hashes = BTreeMap::new();
-        for program in self.programs.iter().filter(|each| each.role.is_replicated) {
-            let mut state = (program.create)(&Parameters::default());
-            let replay_code = RoleSchema::new(&*state).replay_code;
-            state.visit_durable_fields(&mut |name, field| {
-                if let crate::Field::Durable(field) = field
-                    && let Some(code) = field.is_replay_verified().and(replay_code.get(name))
-                {
-                    hashes.insert(name.to_owned(), code.compute_hashes());
-                }
-            });
-        }
-        hashes
     }
 
     /// Returns the types that nodes of this kind store.

@@ -31,8 +31,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it. Version 4 extends
 /// [`Section::Schemas`], the tables of the node and the changes of a [`crate::Logged`], and adds
-/// [`Section::Fragment`].
-const FORMAT_VERSION: u8 = 4;
+/// [`Section::Fragment`]. Version 5 adds the build of the stored frames, and the deltas of a `Logged`.
+const FORMAT_VERSION: u8 = 5;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
 /// A pass that frees nothing still shortens recovery. It follows changes of this many times its size.
 const PINNED_PASS_FACTOR: u64 = 64;
@@ -205,9 +205,9 @@ impl Storage {
         }
     }
 
-    /// Lists the fields that [`Self::open_fields`] would pass to migrations.
-    pub fn list_retired_fields(&self) -> impl Iterator<Item = routes::RetiredField<'_>> {
-        (self.routes.list_retired_fields()).filter(|_| self.get_schema_error().is_none())
+    /// Visits the fields that [`Self::open_fields`] would pass to migrations.
+    pub fn visit_retired_fields(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
+        self.routes.visit_retired_fields(visit);
     }
 
     /// Returns the least offset in the write-ahead log that a field of an earlier build may still read.

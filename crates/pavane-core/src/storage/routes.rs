@@ -7,7 +7,7 @@ use crate::schema::{
     ConsumedTypes, Conversion, Decisions, Mismatch, RetiredValue, RoleSchema, StoredTypes,
 };
 use crate::settings::Settings;
-use crate::{Durable, OutsideCode, encode_into};
+use crate::{Durable, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, io, rc::Rc};
@@ -49,9 +49,6 @@ impl SchemaSection {
         })
     }
 }
-
-/// The name, the replay code and the value of a field that awaits its migration.
-pub(crate) type RetiredField<'a> = (&'static str, &'a OutsideCode, &'a dyn Durable);
 
 struct Route {
     /// An index into [`RoleSchema::targets`].
@@ -304,20 +301,16 @@ impl Routes {
         }
     }
 
-    pub fn list_retired_fields(&self) -> impl Iterator<Item = RetiredField<'_>> {
-        self.by_name.values().filter_map(|route| {
-            let target = &self.schema.as_ref()?.targets[route.target];
-            let value: &dyn Durable = route.retired_value.as_deref()?;
-            Some((target.name, &target.migration.as_ref()?.replay_code, value))
-        })
+    pub fn visit_retired_fields(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
+        for route in self.by_name.values_mut() {
+            if let (Some(schema), Some(value)) = (&self.schema, &mut route.retired_value) {
+                visit(schema.targets[route.target].name, &mut **value);
+            }
+        }
     }
 
     pub fn visit_retired_values(&mut self, mut visit: impl FnMut(&mut dyn Durable)) {
-        let values = self
-            .by_name
-            .values_mut()
-            .filter_map(|route| route.retired_value.as_mut());
-        values.for_each(|value| visit(&mut **value));
+        self.visit_retired_fields(&mut |_, value| visit(value));
     }
 
     /// Calls `apply` on the value to which the stored field `name` leads.

@@ -18,8 +18,10 @@ use super::relay_candidates::Locations;
 use super::resolver::{Resolution, Resolver};
 use super::tunnels::{Link, LinkChecks};
 use super::{ConnectionId, Connections, Protocol, Waker};
+use crate::BuildIdentity;
 use crate::config::{ClusterId, Manifest};
 use crate::log_text::escape_log_text;
+use crate::placement::PeerDeployment;
 use crate::tls;
 use crate::wire::{Packet, PeerPair, encode_handshake, encode_packet};
 
@@ -102,6 +104,7 @@ pub(crate) struct Peers {
     pub(super) moved_replicas: Vec<usize>,
     /// The payload of [`Packet::Placement`].
     pub(super) placement_json: Vec<u8>,
+    build: BuildIdentity,
     pub tls: Option<Arc<rustls::ClientConfig>>,
     max_queue_bytes: usize,
     pub(super) peers: HashMap<usize, Peer>,
@@ -127,6 +130,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(
         manifest: &Manifest,
+        build: BuildIdentity,
         node_index: usize,
         group_nodes: Range<usize>,
         tls: Option<Arc<rustls::ClientConfig>>,
@@ -142,6 +146,7 @@ impl Peers {
             forwarder: Forwarder::default(),
             moved_replicas: Vec::new(),
             placement_json: Vec::new(),
+            build,
             tls,
             max_queue_bytes: manifest
                 .get_settings(&manifest.nodes[node_index].kind)
@@ -168,7 +173,8 @@ impl Peers {
         self.moved_replicas = (self.group_nodes.clone())
             .filter(|&index| manifest.nodes[index].generation > 0)
             .collect();
-        self.placement_json = serde_json::to_vec(&manifest.get_placement())
+        let (placement, build) = (manifest.get_placement(), self.build.clone());
+        self.placement_json = serde_json::to_vec(&PeerDeployment { placement, build })
             .expect("a placement has only string and integer keys");
     }
 
@@ -610,7 +616,7 @@ mod tests {
         let mut connections =
             Connections::listen(ANY_PORT, None, waker.clone(), &Settings::default(), share)
                 .unwrap();
-        let mut peers = Peers::new(&manifest, 0, 0..1, None, waker);
+        let mut peers = Peers::new(&manifest, Default::default(), 0, 0..1, None, waker);
         peers.queue_packet(&mut connections, 1, Route::Direct, &Packet::Probe, &[]);
         peers.peers.get_mut(&1).unwrap().untried_addresses = addresses.into_iter().rev().collect();
         (peers, connections)
@@ -661,7 +667,14 @@ mod tests {
         for node in &mut manifest.nodes {
             node.address = listener.local_addr().unwrap().to_string();
         }
-        let mut peers = Peers::new(&manifest, 0, 0..1, None, Waker::new().unwrap());
+        let mut peers = Peers::new(
+            &manifest,
+            Default::default(),
+            0,
+            0..1,
+            None,
+            Waker::new().unwrap(),
+        );
         (1..33).for_each(|index| peers.send_packet(&mut connections, index, &Packet::Probe, &[]));
         let counts = [(); 5].map(|()| {
             peers.connect_peers(&mut connections, Duration::ZERO);
@@ -679,7 +692,14 @@ mod tests {
         let mut manifest = Manifest::resolve_topology(&topology, None).unwrap();
         manifest.move_node(1, None).unwrap();
         manifest.nodes[1].address = listener.local_addr().unwrap().to_string();
-        let mut peers = Peers::new(&manifest, 0, 0..2, None, Waker::new().unwrap());
+        let mut peers = Peers::new(
+            &manifest,
+            Default::default(),
+            0,
+            0..2,
+            None,
+            Waker::new().unwrap(),
+        );
         peers.link_checks = LinkChecks::default();
 
         // A second process of the replica connects between two packets.

@@ -11,7 +11,7 @@ use pavane_core::{Membership, NodeKind, Port, System};
 use super::Server;
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
 use crate::control::{BuildDescription, ControlRequest, NodeDescription};
-use crate::placement::{Placement, PlacementRecord};
+use crate::placement::{PeerDeployment, Placement, PlacementRecord};
 use crate::tls::Certificates;
 
 pub(super) struct Deployment {
@@ -29,6 +29,8 @@ pub(super) struct Deployment {
     pub failure: Option<ConfigError>,
     /// The last holder of the maintenance lock, and the uptime at which its lock expires.
     maintenance_lock: (u64, Duration),
+    /// The uptime until which [`ControlRequest::PauseRequests`] applies.
+    pub request_pause_deadline: Duration,
 }
 
 fn describe_replacement(successor: &NodeEntry) -> String {
@@ -100,6 +102,7 @@ impl Deployment {
             manifest,
             failure: None,
             maintenance_lock: Default::default(),
+            request_pause_deadline: Duration::ZERO,
         })
     }
 
@@ -173,10 +176,17 @@ impl Server {
         self.peers.announce_placement(indices.collect());
     }
 
-    /// Merges the encoded placement of a peer, and returns it.
+    /// Merges the encoded placement of a peer, and returns it. Fails for a peer of an incompatible build.
     pub(super) fn receive_placement(&mut self, json: &[u8]) -> Result<Placement, String> {
-        let placement = serde_json::from_slice(json)
+        let PeerDeployment { placement, build } = serde_json::from_slice(json)
             .map_err(|error| format!("malformed placement: {error}"))?;
+        let own_build = &self.deployment.build.identity;
+        if !own_build.is_compatible(&build) {
+            return Err(format!(
+                "node `{}` runs build {}, and its peer build {}, which are not declared compatible",
+                self.entry.name, own_build.id, build.id
+            ));
+        }
         self.merge_placement(&placement)?;
         match &self.deployment.failure {
             Some(error) => Err(error.to_string()),
@@ -268,6 +278,9 @@ impl Server {
             }
             ControlRequest::PrepareKeys(id) => prepared_keys = Some(self.prepare_keys(id)?),
             ControlRequest::CheckCertificates(update) => drop(self.verify_certificates(&update)?),
+            ControlRequest::PauseRequests { ttl } => {
+                self.deployment.request_pause_deadline = self.now.saturating_add(ttl)
+            }
             ControlRequest::InstallCertificates(certificates) => {
                 self.install_certificates(&certificates)?
             }

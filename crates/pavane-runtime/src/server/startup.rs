@@ -123,6 +123,7 @@ impl Server {
             suspension_file,
             peers: Peers::new(
                 &manifest,
+                system.get_build(),
                 node_index,
                 group.nodes.clone(),
                 client_tls,

@@ -33,6 +33,8 @@ impl Server {
         self.stop_time
             .map(|_| "the node is stopping")
             .or_else(|| self.get_permit_problem())
+            .or((self.now < self.deployment.request_pause_deadline)
+                .then_some("the cluster is being drained"))
             .or((!self.node.is_started()).then_some(LOST_DATA_PROBLEM))
             .or(self.node.get_problem())
     }
@@ -54,6 +56,7 @@ impl Server {
             kind: self.entry.kind.clone(),
             group: self.entry.group.clone(),
             cluster_id: self.cluster_id,
+            build_id: self.deployment.build.identity.id.clone(),
             build_hash: self.deployment.build.compute_hash(),
             placement_hash: self.deployment.placement.compute_hash(),
             pid: std::process::id(),

@@ -49,6 +49,10 @@ impl Cluster {
         suspensions: Option<&Rc<Suspensions>>,
     ) -> io::Result<Self> {
         let parameters = Arc::new(parameters);
+        // The fixtures of earlier releases are of the unknown build.
+        let declaring_build =
+            pavane::runtime::BuildIdentity::new(&system.get_build().id, ["unknown"]);
+        let system = system.with_build(system.build.cloned().unwrap_or(declaring_build));
         let membership = Membership::new(&system, &[(kind.name, logs.len())]).unwrap();
         let start_node = |(node_index, log): (usize, &Log)| {
             let config = NodeConfig {

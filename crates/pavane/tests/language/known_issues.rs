@@ -3,41 +3,6 @@
 use crate::cluster::{Cluster, Log, get_receiver};
 use pavane::__private::{ParameterValue, Parameters};
 
-mod upgraded {
-    use pavane::prelude::*;
-
-    /// Version 0.4.0 wrote the same log for `finish(1)`, whether this number was 1 or 2.
-    fn is_commit_code(code: u8) -> bool {
-        code == 2
-    }
-
-    choreography! {
-        protocol Bank;
-        role Server { has_committed: bool }
-        node server { Server }
-
-        durable on request finish(code: u8) at server: Server {
-            sleep server.(Duration::from_secs(1));
-            server.{ self.has_committed = is_commit_code(code); }
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "the stored decision has changed")]
-fn an_edit_in_the_build_that_upgrades_from_0_4_0_keeps_the_meaning_of_a_stored_frame() {
-    let logs = pavane::decode(include_bytes!("decision_0.4.0.bin")).unwrap();
-    let (system, kind) = (upgraded::describe_system(), upgraded::nodes::server());
-    // A build that refuses the frame would be right too.
-    if let Ok(mut cluster) = Cluster::recover(system, kind, logs) {
-        assert_eq!(cluster.count_frames(), [1]);
-        cluster.advance_time(crate::case::DELAY);
-        assert_eq!(cluster.count_frames(), [0]);
-        let server = cluster.nodes[0].get_role::<upgraded::Server>().unwrap();
-        assert!(server.has_committed, "the stored decision has changed");
-    }
-}
-
 mod quorum {
     use crate::case::*;
 

@@ -1,7 +1,6 @@
-//! A conversion of a `Logged` value runs before the changes that were logged after that value.
+//! A conversion of a `Logged` value applies to the value that its writer last had, also after a crash.
 
 use crate::cluster::{Cluster, Log};
-use std::time::Duration;
 
 /// Defines a build from the further fields of `Account`, the attributes of `Ledger` and the name of its field.
 macro_rules! define_ledger {
@@ -97,13 +96,10 @@ impl merged_bonus::Bank {
     }
 }
 
-/// Returns a node that has logged 1,000 accounts whole, and then a deposit and 1,000 more as changes.
+/// Returns a node that has logged 1,000 accounts whole, and then a deposit and 1,000 more as deltas.
 fn open_accounts() -> Cluster {
     let mut cluster = Cluster::start(original::describe_system(), original::nodes::bank(), 1);
-    cluster.send_request(0, original::change::Request { id: None });
-    let logs = stop_gracefully(cluster);
-    cluster = Cluster::recover(original::describe_system(), original::nodes::bank(), logs).unwrap();
-    for id in [Some(7), None] {
+    for id in [None, Some(7), None] {
         cluster.send_request(0, original::change::Request { id });
     }
     assert_eq!(
@@ -115,22 +111,10 @@ fn open_accounts() -> Cluster {
     cluster
 }
 
-fn stop_gracefully(mut cluster: Cluster) -> Vec<Log> {
-    cluster.nodes[0].handle_stop_request();
-    cluster.advance_time(Duration::ZERO);
-    cluster.logs
-}
-
 #[test]
-fn an_added_value_reaches_every_row_or_is_refused() {
-    let accounts = added_value::recover_accounts(stop_gracefully(open_accounts())).unwrap();
+fn an_added_value_reaches_every_row() {
+    let accounts = added_value::recover_accounts(open_accounts().logs).unwrap();
     assert!(accounts.len() == 2000 && accounts.iter().all(|account| account.is_verified));
-    let result = added_value::recover_accounts(open_accounts().logs).map(drop);
-    let error = result.expect_err("the build must refuse");
-    assert!(
-        error.to_string().contains("types of Bank.ledger"),
-        "{error}"
-    );
 }
 
 #[test]
@@ -144,25 +128,19 @@ fn an_added_default_needs_no_declaration_after_a_crash() {
 }
 
 #[test]
-fn superseded_changes_are_not_applied_to_a_migrated_value() {
-    let logs = stop_gracefully(open_accounts());
+fn a_migration_needs_no_graceful_stop() {
+    let logs = open_accounts().logs;
     let mut cluster =
         Cluster::recover(pruned::describe_system(), pruned::nodes::bank(), logs).unwrap();
     cluster.send_request(0, pruned::change::Request { id: Some(7) });
     let accounts = pruned::recover_accounts(cluster.logs.clone()).unwrap();
     assert_eq!(accounts, [pruned::Account { balance: 200 }]);
-    // This change is replayed, since the value exceeds 4 KiB again.
     cluster.send_request(0, pruned::change::Request { id: None });
     assert_eq!(pruned::recover_accounts(cluster.logs).unwrap().len(), 1000);
-    let error = pruned::recover_accounts(open_accounts().logs).unwrap_err();
-    assert!(
-        error.to_string().contains("types of Bank.ledger"),
-        "{error}"
-    );
 }
 
 #[test]
-fn a_migration_of_another_field_receives_no_value_with_skipped_changes() {
+fn a_migration_of_another_field_receives_the_latest_value() {
     let add_deposit = || {
         let (system, kind) = (with_bonus::describe_system(), with_bonus::nodes::bank());
         let mut cluster = Cluster::recover(system, kind, open_accounts().logs).unwrap();
@@ -179,34 +157,5 @@ fn a_migration_of_another_field_receives_no_value_with_skipped_changes() {
             bank.ledger.accounts[&7].balance
         })
     };
-    let error = recover_balance(add_deposit().logs).unwrap_err();
-    assert!(
-        error.to_string().contains("types of Bank.ledger"),
-        "{error}"
-    );
-    assert_eq!(recover_balance(stop_gracefully(add_deposit())).unwrap(), 300);
-}
-
-#[test]
-fn a_graceful_stop_logs_a_value_that_was_read_from_a_checkpoint() {
-    use pavane::{Durable, Logged};
-    let (mut ledger, mut chunk) = (Logged::<original::Ledger>::default(), Vec::new());
-    ledger.apply_change(None);
-    ledger.write_chunk(&mut Vec::new(), usize::MAX, &mut chunk);
-    let mut restored = Logged::<original::Ledger>::default();
-    restored.apply_chunk(&chunk).unwrap();
-    restored.supersede_logged_changes();
-    assert!(restored.has_changes());
-}
-
-/// An open bug. The removed record is the one that a leader cannot commit after its followers have stopped.
-#[test]
-#[should_panic(expected = "cannot apply the logged changes")]
-fn a_graceful_stop_without_a_majority_allows_a_migration() {
-    let mut cluster = open_accounts();
-    cluster.run_for(Duration::from_secs(600));
-    let record_count = cluster.logs[0].len();
-    let mut logs = stop_gracefully(cluster);
-    logs[0].truncate(record_count);
-    pruned::recover_accounts(logs).unwrap();
+    assert_eq!(recover_balance(add_deposit().logs).unwrap(), 300);
 }

@@ -155,7 +155,7 @@ fn a_logged_value_replaces_changes_that_outgrow_it() {
 }
 
 #[test]
-fn a_large_logged_value_is_not_measured_for_each_record() {
+fn a_large_logged_value_is_encoded_once_for_each_record() {
     use pavane::borsh::{BorshDeserialize, BorshSerialize};
     use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -183,5 +183,5 @@ fn a_large_logged_value_is_not_measured_for_each_record() {
         (0..100).for_each(|_| logged.apply_change("a".repeat(ROW_BYTES)));
         logged.take_changes(&mut Vec::new(), None);
     }
-    assert_eq!(ENCODING_COUNT.load(Ordering::Relaxed), 1);
+    assert_eq!(ENCODING_COUNT.load(Ordering::Relaxed), 10);
 }

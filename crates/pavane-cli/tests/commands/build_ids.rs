@@ -1,0 +1,308 @@
+//! The id of a build, and the deployment of one with another id.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::json;
+
+use crate::running_builds::run_cluster;
+use crate::{
+    Project, assert_contains, create_command, get_target_directory, run_command, send_request,
+};
+
+const UP: &str = "up --topology topology.toml";
+const INIT: &str = "init --topology topology.toml";
+
+const DECISION_SOURCE: &str = "
+use pavane::prelude::*;
+
+const COMMIT_CODE: u8 = 1;
+
+choreography! {
+    protocol Decisions;
+    role Server { is_open: bool, durable outcome: Cell<Option<bool>> }
+    node server { Server }
+
+    durable procedure finish(code: u8) at server: Server {
+        wait server.(self.is_open);
+        sleep server.(Duration::from_millis(500));
+        server.{ self.outcome.set(Some(code == COMMIT_CODE)); }
+    }
+
+    on request commit() at server: Server { spawn finish(COMMIT_CODE) at server; }
+    on request open() at server: Server { server.{ self.is_open = true; } }
+    on request get_outcome() -> Option<bool> at server: Server { return server.(*self.outcome); }
+}
+
+pub fn list_scenarios() -> Vec<pavane::checker::Scenario> {
+    Vec::new()
+}
+";
+
+/// A node that runs as under a service manager, until it is dropped.
+struct Service(Child);
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+fn start_service(project: &Project, kind: &str, name: &str) -> Service {
+    let mut command = Command::new(project.directory.join("data/bin").join(kind));
+    command
+        .args(["--data-dir", "data", "--node", name])
+        .current_dir(&project.directory);
+    let mut service = Service(command.stderr(Stdio::null()).spawn().unwrap());
+    while project.get_node(name)["state"] != "serving" {
+        assert_eq!(service.0.try_wait().unwrap(), None);
+    }
+    service
+}
+
+fn write_file(project: &Project, path: &str, text: &str) {
+    let path = project.directory.join(path);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, text).unwrap();
+}
+
+fn create_project(name: &str, source: &str, topology: &str) -> Project {
+    let project = Project::create(name);
+    write_file(&project, "src/lib.rs", source);
+    write_file(&project, "topology.toml", topology);
+    project
+}
+
+fn get_build_id(project: &Project, variables: &[(&str, &str)]) -> String {
+    let mut command = create_command(&project.directory, "build --json");
+    let output = run_command(command.envs(variables.iter().copied()), 0);
+    output.parse_json()["build_id"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn edit_of_a_function_joins_a_cluster_only_after_a_declaration() {
+    let source = include_str!("../fixtures/view_change.rs");
+    let topology = "group = [{ kind = 'replica', count = 3 }]\nparameters = { view_timeout = '3600s', quorum_timeout = '3s' }";
+    let project = create_project("edited-primary", source, topology);
+    let append_value = || project.call_node("replica-0", "append", &json!({ "value": 1 }));
+    run_cluster(&project, UP, 0);
+    let old_id = project.get_node("replica-0")["build_id"].clone();
+    assert_eq!(append_value(), 0);
+
+    project.replace_text("src/lib.rs", "(view as usize %", "((view + 1) as usize %");
+    assert_contains(
+        &run_cluster(&project, INIT, 2).stderr,
+        "not declared compatible",
+    );
+
+    // Without its peers' refusal, this second primary would acknowledge index 0 too.
+    run_cluster(&project, "kill replica-1", 0);
+    project.run_pavane("build --output-dir data/bin", 0);
+    assert_contains(
+        &run_cluster(&project, "start replica-1", 2).stderr,
+        "not declared compatible",
+    );
+    let service = start_service(&project, "replica", "replica-1");
+    let stream = send_request(
+        &project.get_address("replica-1"),
+        "append",
+        &json!({ "value": 2 }),
+    );
+    assert_contains(
+        &std::io::read_to_string(stream).unwrap(),
+        "no quorum acknowledged",
+    );
+    assert_contains(
+        &run_cluster(&project, "status", 0).stdout,
+        "not declared compatible",
+    );
+    drop(service);
+
+    write_file(&project, "src/lib.rs", &format!("{source}// A comment.\n"));
+    project.declare_compatibility("topology.toml");
+    for arguments in [INIT, "start replica-1", "kill replica-2"] {
+        run_cluster(&project, arguments, 0);
+    }
+    assert_eq!(project.get_node("replica-0")["build_id"], old_id);
+    assert_ne!(project.get_node("replica-1")["build_id"], old_id);
+    // The primary may still delay its next connection to the peer that it has refused.
+    let is_acknowledged = |_| {
+        let stream = send_request(
+            &project.get_address("replica-0"),
+            "append",
+            &json!({ "value": 3 }),
+        );
+        std::io::read_to_string(stream)
+            .unwrap()
+            .starts_with("HTTP/1.1 200")
+    };
+    assert!((0..10).any(is_acknowledged));
+
+    // The declaration does not cover a further edit.
+    project.replace_text("src/lib.rs", "(view as usize %", "((view + 1) as usize %");
+    assert_contains(
+        &run_cluster(&project, INIT, 2).stderr,
+        "not declared compatible",
+    );
+}
+
+#[test]
+fn instances_are_drained_before_another_build_starts() {
+    let topology = "group = [{ kind = 'server' }]\nruntime = { drain_timeout = '1ms' }";
+    let project = create_project("drained", DECISION_SOURCE, topology);
+    let call_server = |procedure| project.call_node("server-0", procedure, &json!({}));
+    run_cluster(&project, UP, 0);
+    call_server("commit");
+    project.replace_text("src/lib.rs", "u8 = 1", "u8 = 0");
+    assert_contains(
+        &run_cluster(&project, INIT, 2).stderr,
+        "`Decisions::finish`",
+    );
+    assert_contains(
+        &run_cluster(&project, "down --drain --timeout 0", 2).stderr,
+        "no node was stopped",
+    );
+    call_server("open");
+    for arguments in ["down --drain", UP] {
+        run_cluster(&project, arguments, 0);
+    }
+    assert_eq!(call_server("get_outcome"), true);
+
+    // The only node needs no declaration while it has no instance.
+    for arguments in ["rollback", "restart"] {
+        run_cluster(&project, arguments, 0);
+    }
+    call_server("commit");
+    run_cluster(&project, "down", 0);
+    assert_contains(
+        &run_cluster(&project, UP, 2).stderr,
+        "cannot resume a stored instance",
+    );
+}
+
+#[test]
+fn restart_fails_for_a_node_of_a_service_manager() {
+    let project = Project::create("service-manager");
+    for arguments in ["up --topology topologies/local.toml", "kill backup-1"] {
+        run_cluster(&project, arguments, 0);
+    }
+    let _service = start_service(&project, "backup", "backup-1");
+    for arguments in ["restart", "restart backup-1"] {
+        assert_contains(
+            &run_cluster(&project, arguments, 2).stderr,
+            "another program runs: backup-1;",
+        );
+    }
+}
+
+/// Creates a project with a dependency that its code does not name, and that has a build script.
+fn create_dependent_project() -> Project {
+    let project = create_project("inputs", DECISION_SOURCE, "");
+    project.replace_text(
+        "Cargo.toml",
+        "[dependencies]",
+        "[dependencies]\ncodes = { path = 'codes' }",
+    );
+    let script = r#"fn main() {
+        let directory = std::env::var("OUT_DIR").unwrap();
+        std::fs::write(format!("{directory}/limit.rs"), format!("pub const LIMIT: u8 = 1; // {directory}")).unwrap();
+    }"#;
+    let library = r#"include!(concat!(env!("OUT_DIR"), "/limit.rs"));
+        pub const MODE: Option<&str> = option_env!("CODE_MODE");
+        pub const TABLE: &str = include_str!("../table.txt");"#;
+    for (path, text) in [
+        (
+            "codes/Cargo.toml",
+            "package = { name = 'codes', edition = '2024' }\nfeatures = { strict = [] }\n[dependencies]\n",
+        ),
+        ("codes/build.rs", script),
+        ("codes/src/lib.rs", library),
+        ("codes/table.txt", "first"),
+    ] {
+        write_file(&project, path, text);
+    }
+    project
+}
+
+#[test]
+fn id_depends_on_each_input_and_on_nothing_else() {
+    let project = create_dependent_project();
+    let original_id = get_build_id(&project, &[]);
+
+    let checkout = create_dependent_project();
+    write_file(&checkout, "src/main.rs", "fn main() {}");
+    checkout.replace_text(
+        "Cargo.toml",
+        "[dependencies]",
+        "[profile.release.package.codes]\nopt-level = 1\n[dependencies]",
+    );
+    assert_eq!(get_build_id(&checkout, &[("UNREAD", "1")]), original_id);
+
+    let mut ids = BTreeSet::from([original_id]);
+    assert!(ids.insert(get_build_id(&project, &[("CODE_MODE", "")])));
+    for (path, old_text, new_text) in [
+        (
+            "Cargo.toml",
+            "path = 'codes'",
+            "path = 'codes', features = ['strict']",
+        ),
+        (
+            "codes/Cargo.toml",
+            "[dependencies]",
+            "[dependencies]\nitoa = '1'",
+        ),
+        ("codes/build.rs", "u8 = 1", "u8 = 2"),
+        (
+            "codes/build.rs",
+            "fn main() {",
+            "fn main() { println!(\"cargo::rustc-cfg=has_limit\");",
+        ),
+        ("codes/table.txt", "first", "second"),
+    ] {
+        project.replace_text(path, old_text, new_text);
+        assert!(ids.insert(get_build_id(&project, &[])), "{new_text}");
+    }
+}
+
+#[test]
+fn embedded_node_has_the_installed_id_only_with_its_sources() {
+    let project = create_project(
+        "embedded-id",
+        DECISION_SOURCE,
+        "group = [{ kind = 'server' }]",
+    );
+    let host_source = r#"fn main() -> Result<(), Box<dyn std::error::Error>> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let directory = pavane::runtime::config::ClusterDirectory::new("data");
+            let (system, kind) = (embedded_id::describe_system(), embedded_id::nodes::server());
+            let node = pavane::runtime::EmbeddedNode::start(system, kind, &directory, "server-0").await?;
+            print!("{}", node.connect_client().await?.get_status().await?.build_id);
+            Ok(node.stop().await?)
+        })
+    }"#;
+    project.replace_text(
+        "Cargo.toml",
+        "[dependencies]",
+        "[dev-dependencies]\ntokio = '1'\n[dependencies]",
+    );
+    run_cluster(&project, INIT, 0);
+    write_file(&project, "examples/embedded-id-host.rs", host_source);
+    let mut command = Command::new(env!("CARGO"));
+    command
+        .args(["run", "--release", "--example", "embedded-id-host"])
+        .current_dir(&project.directory);
+    command
+        .env("CARGO_TARGET_DIR", get_target_directory())
+        .env("CARGO_PROFILE_RELEASE_OPT_LEVEL", "0");
+    assert_eq!(
+        run_command(&mut command, 0).stdout,
+        get_build_id(&project, &[])
+    );
+    project.replace_text("src/lib.rs", "u8 = 1", "u8 = 0");
+    assert_contains(
+        &run_command(&mut command, 1).stderr,
+        "`file src/lib.rs of embedded-id` differs",
+    );
+}

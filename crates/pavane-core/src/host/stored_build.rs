@@ -1,0 +1,99 @@
+//! Keeps a build from resuming the instances and messages of one that is not declared compatible.
+
+use super::{Host, Surroundings};
+use crate::codec::create_error;
+use crate::{BuildIdentity, Cell, PartInfo, ProcedureInfo};
+use std::collections::BTreeSet;
+use std::io;
+
+#[derive(Default)]
+pub(super) struct StoredBuild {
+    /// The build that last stored or resumed a durable frame or message of the role.
+    pub writer: Cell<BuildIdentity>,
+    /// This build, from the start of the role until it becomes the `writer`.
+    unrecorded: Option<BuildIdentity>,
+}
+
+pub(super) fn refuse_procedure(procedure: &ProcedureInfo, cause: &str) -> io::Error {
+    create_error(format!(
+        "cannot resume a stored instance that runs procedure `{}`: {cause}; or start the previous build on all nodes, and stop it once none has `has_durable_work` in its status",
+        procedure.format_name()
+    ))
+}
+
+impl Host {
+    /// Notes that this build has run `part`, which may leave a durable frame or message.
+    pub(super) fn record_procedure(&mut self, part: &PartInfo) {
+        // The checker runs one build.
+        if self.role.state.schema.is_some() {
+            if let Some(build) = self.stored_build.unrecorded.take() {
+                self.stored_build.writer.set(build);
+            }
+            self.stored_keys.record_procedure(part.procedure);
+        }
+    }
+
+    /// Calls [`crate::Durable::open_value`] on each field, and on those that migrations will consume.
+    pub(super) fn open_values(&mut self, surroundings: &Surroundings) -> io::Result<()> {
+        // `open_fields` reports a schema error.
+        if self.storage.get_schema_error().is_some() || self.role.state.schema.is_none() {
+            return Ok(());
+        }
+        let build = surroundings.environment.config.membership.get_build();
+        let mut first_error = None;
+        let mut open_value = |name: &'static str, field: &mut dyn crate::Durable| {
+            if let Err(cause) = field.open_value(build) {
+                first_error
+                    .get_or_insert(format!("cannot open the stored field `{name}`: {cause}"));
+            }
+            self.has_changes |= field.has_changes();
+        };
+        self.storage.visit_retired_fields(&mut open_value);
+        self.role.state.visit_durable(&mut open_value);
+        first_error.map_or(Ok(()), |message| Err(create_error(message)))
+    }
+
+    /// Fails if an incompatible build has stored a loaded frame or an unacknowledged message.
+    pub(super) fn verify_stored_instances(
+        &mut self,
+        surroundings: &Surroundings,
+    ) -> io::Result<()> {
+        if self.role.state.schema.is_none() {
+            return Ok(());
+        }
+        let entries = self.entries.slots.iter().map(|(_, entry)| entry);
+        let frame_parts = entries
+            .filter(|entry| !entry.is_tombstone())
+            .map(|entry| entry.part.id);
+        let ids =
+            BTreeSet::from_iter(frame_parts.chain(self.services.channels.list_addressed_parts()));
+        let mut stored_parts = self.get_program().parts.to_vec();
+        stored_parts.retain(|part| ids.iter().any(|id| id.has_same_procedure(part.id)));
+
+        // No declaration helps if a key type has changed, so that error takes precedence.
+        let converted_keys = self.convert_keys()?;
+        let build = surroundings.environment.config.membership.get_build();
+        let writer = &*self.stored_build.writer;
+        if let Some(part) = stored_parts.first()
+            && !build.is_compatible(writer)
+        {
+            let cause = format!(
+                "it is of build {}, and this is build {}; if stored values keep their meaning, {}",
+                writer.id,
+                build.id,
+                build.describe_declaration(writer)
+            );
+            return Err(refuse_procedure(part.procedure, &cause));
+        }
+        self.stored_build.unrecorded = Some(build.clone());
+        for part in stored_parts {
+            self.record_procedure(part);
+            self.has_stepped = true;
+        }
+        for (slot, key) in converted_keys {
+            self.entries.replace_key(slot, key);
+            self.store_frame(surroundings, slot);
+        }
+        Ok(())
+    }
+}

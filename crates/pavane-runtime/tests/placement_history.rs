@@ -132,7 +132,7 @@ fn move_separates_nodes_that_share_an_address() {
 }
 
 #[test]
-fn data_moves_of_version_2_are_kept() {
+fn data_moves_of_version_2_are_kept_and_only_an_export_needs_version_4() {
     let temporary = tempfile::tempdir().unwrap();
     let directory = ClusterDirectory::new(temporary.path());
     let save_manifest = |manifest: &Manifest| -> Value {
@@ -149,11 +149,14 @@ fn data_moves_of_version_2_are_kept() {
     stored["former_addresses"] = json!({"shard-0-0": former_address});
     fs::write(directory.get_manifest_path(), stored.to_string()).unwrap();
     let migrated = save_manifest(&directory.load_manifest().unwrap());
-    assert_eq!(migrated["version"], 4);
+    assert_eq!(migrated["version"], 3);
     let node = &migrated["nodes"][0];
     assert_eq!(node["data_move_generation"], edited.nodes[0].generation);
     assert_eq!(node["is_exported"], Value::Null);
     assert_eq!(node["min_data_generation"], Value::Null);
+    let mut exported = edited;
+    exported.nodes[0].record_export(&original.nodes[0]);
+    assert_eq!(save_manifest(&exported)["version"], 4);
 }
 
 #[test]

@@ -8,8 +8,13 @@ use std::path::{Path, PathBuf};
 use serde::Deserialize;
 
 use super::placement::DataMovesOfVersion2;
-use super::{ConfigError, MANIFEST_VERSION, Manifest, Topology};
+use super::{ConfigError, MANIFEST_VERSION, Manifest, NodeEntry, Topology};
 use crate::tls;
+
+#[derive(Deserialize)]
+struct Header {
+    version: u32,
+}
 
 /// A cluster's data directory: `cluster.json`, `tls/`, and `nodes/NAME/` for each node.
 #[derive(Clone, Debug)]
@@ -119,16 +124,11 @@ impl ClusterDirectory {
         name: &str,
         manifest: &Manifest,
     ) -> Result<(), ConfigError> {
-        Self::new(self.get_node_directory(name)).save_manifest(manifest)
+        Self::new(self.get_node_directory(name)).write_manifest(manifest)
     }
 
     /// Reads the manifest.
     pub fn load_manifest(&self) -> Result<Manifest, ConfigError> {
-        #[derive(Deserialize)]
-        struct Header {
-            version: u32,
-        }
-
         let path = self.get_manifest_path();
         let bytes = fs::read(&path).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => ConfigError::from_message(
@@ -157,8 +157,34 @@ impl ClusterDirectory {
         Ok(manifest)
     }
 
-    /// Replaces the manifest atomically.
+    /// Replaces the manifest atomically. That of an earlier release keeps its version until an export, so that
+    /// `rollback` can return to that release if this one refuses the stored data.
     pub fn save_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
+        let versions = manifest.nodes.iter().map(|node| match node {
+            NodeEntry {
+                is_exported: true, ..
+            } => 4,
+            NodeEntry {
+                min_data_generation: 0,
+                data_move_generation: 0,
+                ..
+            } => 2,
+            _ => 3,
+        });
+        let stored_version = (self.read_manifest_version())
+            .map_or(MANIFEST_VERSION, |version| version.min(MANIFEST_VERSION));
+        self.write_manifest(&Manifest {
+            version: versions.fold(stored_version, u32::max),
+            ..manifest.clone()
+        })
+    }
+
+    pub(super) fn read_manifest_version(&self) -> Option<u32> {
+        let bytes = fs::read(self.get_manifest_path()).ok()?;
+        Some(serde_json::from_slice::<Header>(&bytes).ok()?.version)
+    }
+
+    fn write_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
         let bytes = serde_json::to_vec_pretty(manifest).expect("a manifest has only string keys");
         if fs::read(self.get_manifest_path()).is_ok_and(|stored| stored == bytes) {
             return Ok(());

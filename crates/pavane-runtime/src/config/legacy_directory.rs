@@ -6,9 +6,7 @@ impl ClusterDirectory {
     /// Returns whether `cluster.json` has version 1. The data then has no schema, and `pavane cluster`
     /// has not yet compared a later build with the one that wrote it.
     pub fn has_legacy_manifest(&self) -> bool {
-        let bytes = std::fs::read(self.get_manifest_path()).unwrap_or_default();
-        serde_json::from_slice::<serde_json::Value>(&bytes)
-            .is_ok_and(|manifest| manifest["version"] == 1)
+        self.read_manifest_version() == Some(1)
     }
 
     /// Fails if [`Self::has_legacy_manifest`] holds.

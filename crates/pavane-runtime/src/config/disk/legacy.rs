@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::NodeDisk;
 use super::superblock::{Acceptance, DirectoryState};
-use crate::config::Manifest;
+use crate::config::{ClusterDirectory, ConfigError, Manifest};
 
 pub(super) const LINEAGE_NAME: &str = "lineage.json";
 const RESTORE_NAME: &str = "restore.json";
@@ -55,11 +55,6 @@ struct EmptyLogRecord {
     is_lost: Option<bool>,
 }
 
-#[derive(Default, Deserialize)]
-struct ManifestHeader {
-    version: u32,
-}
-
 /// Returns `None` for a missing file, and the default for a damaged one.
 fn load_json<T: DeserializeOwned + Default>(path: &Path) -> Option<T> {
     path.exists().then(|| {
@@ -100,8 +95,8 @@ impl NodeDisk {
     /// Derives the superblock of a directory that has files and none.
     pub(super) fn load_legacy_directory(&mut self, manifest: &Manifest) {
         self.superblock.state = DirectoryState::Active;
-        let header: ManifestHeader = load_json(&self.get_path("cluster.json")).unwrap_or_default();
-        if header.version > MAX_MANIFEST_VERSION {
+        let copy = ClusterDirectory::new(self.get_path("."));
+        if copy.read_manifest_version() > Some(MAX_MANIFEST_VERSION) {
             // The directory has had a superblock.
             return;
         }
@@ -188,8 +183,9 @@ impl NodeDisk {
             && !manifest.bootstrapped_groups.contains(&node.name)
     }
 
-    /// Deletes the files that the superblock has replaced. One that outlasts a crash is not read again.
-    pub(super) fn remove_legacy_files(&self) {
+    /// Deletes the files that the superblock has replaced.
+    pub(super) fn remove_legacy_files(&self) -> Result<(), ConfigError> {
+        let mut needs_sync = false;
         for name in [
             LINEAGE_NAME,
             RESTORE_NAME,
@@ -199,8 +195,18 @@ impl NodeDisk {
             "data-lost",
             "former-certificates.json",
         ] {
-            _ = fs::remove_file(self.get_path(name));
+            let path = self.get_path(name);
+            if path.exists() {
+                fs::remove_file(&path).map_err(|error| ConfigError::from_io(&path, error))?;
+                needs_sync = true;
+            }
         }
+        if needs_sync {
+            let path = self.get_path(".");
+            (fs::File::open(&path).and_then(|directory| directory.sync_all()))
+                .map_err(|error| ConfigError::from_io(&path, error))?;
+        }
+        Ok(())
     }
 
     /// Returns the time of the latest restore in any directory of the node, which must not apply after

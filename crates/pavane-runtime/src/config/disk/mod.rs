@@ -105,11 +105,8 @@ impl NodeDisk {
         disk.load_legacy_times();
         let path = disk.get_path(SUPERBLOCK_NAME);
         match load_checksummed::<Superblock>(&path, SUPERBLOCK_VERSION)? {
-            // The files of an earlier release were copied into the directory after a start without them.
-            Some(Superblock {
-                state: DirectoryState::Empty,
-                ..
-            }) if disk.get_path(LINEAGE_NAME).exists() => disk.load_legacy_directory(manifest),
+            // An earlier release has run here since, or its files were copied over these.
+            _ if disk.get_path(LINEAGE_NAME).exists() => disk.load_legacy_directory(manifest),
             Some(superblock) => disk.set_stored_superblock(superblock),
             None if path.exists() => disk.superblock.state = DirectoryState::Active,
             None if disk.has_files() => disk.load_legacy_directory(manifest),
@@ -146,8 +143,7 @@ impl NodeDisk {
         )?;
         self.set_stored_superblock(superblock);
         self.legacy_trust = None;
-        self.remove_legacy_files();
-        Ok(())
+        self.remove_legacy_files()
     }
 
     fn verify_identity(&self) -> Result<(), ConfigError> {

@@ -181,6 +181,27 @@ fn machines_that_all_start_from_the_initial_manifest_bootstrap_no_second_store()
 }
 
 #[test]
+fn only_machine_of_a_cluster_starts_before_its_bootstrap() {
+    let machines = Machines::create();
+    let topology = format_topology(&[1]).replace("replicas = 3", "replicas = 1");
+    expect_success(machines.run_init(&topology));
+    machines.start_machines(&["m1"]);
+    machines.commit_keys(10);
+    machines.stop_machines(&["m1"]);
+    for name in [OPERATOR, "m1"] {
+        expect_success(machines.run_export(name, &topology.replace("127.0.0.", "127.0.1.")));
+    }
+    machines.distribute_files("m2");
+    copy_path(
+        &machines.get_path("m1/nodes"),
+        &machines.get_path("m2/nodes"),
+    );
+    machines.run_pavane("m2", "up");
+    machines.run_pavane("m1", "bootstrap");
+    machines.verify_keys();
+}
+
+#[test]
 fn nodes_beside_the_permits_bootstrap_the_other_machines() {
     let machines = Machines::create();
     expect_success(machines.run_init_in("m1", &format_topology(&[1, 2, 3]), &[]));

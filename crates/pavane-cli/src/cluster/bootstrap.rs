@@ -100,6 +100,25 @@ pub fn has_permits(cluster: &Cluster) -> bool {
     names.is_ok_and(|names| !names.is_empty())
 }
 
+/// Returns whether the nodes here can serve only after `bootstrap` in another directory. Empty directories count
+/// only if the operator `has_named_machine`, since a cluster on one machine has otherwise lost them.
+pub fn awaits_remote_permits(cluster: &Cluster, has_named_machine: bool) -> bool {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let is_new_machine = || {
+        let nodes = list_durable_nodes(&manifest.nodes, &cluster.inspect_build());
+        !nodes.is_empty()
+            && nodes
+                .iter()
+                .all(|node| directory.is_node_uncreated(manifest, node))
+    };
+    let has_export = (manifest.nodes.iter())
+        .any(|node| node.is_exported && directory.has_export(manifest, node));
+    !has_permits(cluster) && (has_export || has_named_machine && is_new_machine())
+}
+
 /// See [`bootstrap::deliver_permits`].
 pub fn offer_permits(cluster: &Cluster, scope: PermitScope) -> Result<Vec<PendingNode>> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();

@@ -427,7 +427,13 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             }
             // The other machines may be started later, so their groups cannot be awaited.
             let is_whole_cluster = nodes.len() == cluster.manifest.nodes.len();
-            let goal = if is_whole_cluster {
+            let awaits_permits = bootstrap::awaits_remote_permits(&cluster, machine.is_some());
+            if awaits_permits {
+                eprintln!(
+                    "note: these nodes have no current data; if they are new or exported, they await `pavane cluster bootstrap`"
+                );
+            }
+            let goal = if is_whole_cluster && !awaits_permits {
                 start::Goal::Serving
             } else {
                 start::Goal::Answering

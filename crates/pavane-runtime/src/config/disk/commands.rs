@@ -146,6 +146,19 @@ impl ClusterDirectory {
         Ok(disk.progress.get_record().is_some() || disk.has_legacy_marker())
     }
 
+    /// Returns whether the directory of `node` is empty, and nothing here shows that the node has existed.
+    pub fn is_node_uncreated(&self, manifest: &Manifest, node: &NodeEntry) -> bool {
+        NodeDisk::load(self, manifest, node).is_ok_and(|disk| {
+            decide_verdict(&disk.read_facts(0, Durability::UNREPLICATED)) == Verdict::Uncreated
+        })
+    }
+
+    /// Returns whether the directory of `node` is an export, or a copy of one.
+    pub fn has_export(&self, manifest: &Manifest, node: &NodeEntry) -> bool {
+        NodeDisk::load(self, manifest, node)
+            .is_ok_and(|disk| matches!(disk.superblock.state, DirectoryState::Exported { .. }))
+    }
+
     /// Returns whether the directory of the stopped or paused `node` has all that it has acknowledged.
     pub fn has_current_data(
         &self,

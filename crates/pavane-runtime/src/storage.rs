@@ -11,7 +11,7 @@ use pavane_core::{Node, Write};
 use pavane_wal::{Directory, Options, Writer};
 
 use crate::NodeError;
-use crate::config::DiskHistory;
+use crate::config::{DiskHistory, ProgressUpdate};
 use crate::log_disk::LogDisk;
 use crate::network::Waker;
 use crate::replica_group::ReplicaGroup;
@@ -110,6 +110,7 @@ struct Append {
     payload_ranges: Vec<Range<u64>>,
     retained_offset: u64,
     checkpoint_offset: u64,
+    progress_update: Option<ProgressUpdate>,
 }
 
 impl Append {
@@ -120,6 +121,7 @@ impl Append {
         writer.set_checkpoint(self.checkpoint_offset);
         let end_offset =
             writer.append_record(self.write.offset, &self.write.bytes, &self.payload_ranges)?;
+        (self.progress_update).map_or(Ok(()), ProgressUpdate::store_record)?;
         Ok(Completion {
             byte_count: self.write.bytes.len(),
             duration: start.elapsed(),
@@ -143,6 +145,9 @@ pub(crate) struct Storage {
     /// The least offset that a backup has yet to read.
     pub pinned_offset: Option<u64>,
     history: DiskHistory,
+    /// Whether no replica has this node's data. A log whose last sectors are lost looks like one with a torn
+    /// write, so such a node syncs its progress record after each append (journal/entry-repair.md).
+    has_only_copy: bool,
     appends: Option<mpsc::SyncSender<Append>>,
     completions: mpsc::Receiver<Result<Completion, NodeError>>,
     thread: Option<JoinHandle<()>>,
@@ -159,7 +164,12 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn spawn(writer: Writer, history: DiskHistory, waker: Waker) -> io::Result<Self> {
+    pub fn spawn(
+        writer: Writer,
+        history: DiskHistory,
+        has_only_copy: bool,
+        waker: Waker,
+    ) -> io::Result<Self> {
         let reader = writer.create_reader();
         let writer = Arc::new(Mutex::new(writer));
         let thread_writer = writer.clone();
@@ -179,6 +189,7 @@ impl Storage {
             reader,
             pinned_offset: None,
             history,
+            has_only_copy,
             appends: Some(appends),
             completions,
             thread: Some(thread),
@@ -278,7 +289,11 @@ impl Storage {
         };
         self.is_writing = true;
         self.write_start = Instant::now();
+        let end_offset = write.offset + write.bytes.len() as u64;
         let append = Append {
+            progress_update: (self.has_only_copy)
+                .then(|| self.history.prepare_progress_update(end_offset))
+                .flatten(),
             payload_ranges: node.list_payload_ranges(write.offset),
             write,
             retained_offset,

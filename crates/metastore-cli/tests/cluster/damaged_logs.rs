@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use metastore::{Write, read_log};
 use metastore_cli::StoreClient;
 
+use crate::backups::compile_library;
+use crate::processes::assert_failure;
 use crate::support::{Cluster, wait_until};
 
 const COMMIT_COUNT: u64 = 400;
@@ -263,9 +265,7 @@ async fn majority_with_one_damaged_commit_refuses_the_replica_that_missed_it() {
         .create_pavane_command(&["up", "--timeout", "8"])
         .output()
         .unwrap();
-    assert!(!output.status.success(), "the shard serves");
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(stderr.contains("no other replica has supplied"), "{stderr}");
+    assert_failure(output, "no other replica has supplied");
 }
 
 #[tokio::test]
@@ -278,6 +278,50 @@ async fn replica_of_a_group_of_two_replaces_an_unreadable_log() {
     make_manifest_unreadable(&get_node_path(&cluster, SHARD_REPLICAS[0]));
     cluster.run_pavane(&["up"]);
     verify_log_entry(&client, 1).await;
+}
+
+#[tokio::test]
+async fn only_replica_reports_a_synced_tail_that_a_power_loss_has_destroyed() {
+    let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }]";
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let (name, copy_path) = (
+        SHARD_REPLICAS[0],
+        cluster.get_directory().join("synced-record"),
+    );
+    cluster.run_pavane(&["kill", name]);
+    let mut command = cluster.create_pavane_command(&["up"]);
+    command
+        .env("LD_PRELOAD", compile_library(&cluster, "copying_sync"))
+        .env("SYNCED_PATTERN", "*/shard-0-0.progress/*")
+        .env("SYNCED_COPY_PATH", &copy_path);
+    assert!(command.output().unwrap().status.success());
+    commit_value(&cluster.create_client(), 1).await;
+    cluster.run_pavane(&["kill", name]);
+
+    // The power loss discards the unsynced writes of the progress record.
+    for entry in fs::read_dir(cluster.get_directory().join("markers/shard-0-0.progress")).unwrap() {
+        let path = entry.unwrap().path();
+        if !path.is_symlink() {
+            fs::write(path, fs::read(&copy_path).unwrap()).unwrap();
+        }
+    }
+    let (first_path, position, _) = find_value(&cluster, name, 1).unwrap();
+    for path in list_segments(&cluster, name)
+        .into_iter()
+        .filter(|path| *path >= first_path)
+    {
+        let length = if path == first_path { position } else { 4096 };
+        File::options()
+            .write(true)
+            .open(path)
+            .unwrap()
+            .set_len(length as u64)
+            .unwrap();
+    }
+    let output = cluster
+        .create_pavane_command(&["up", "--timeout", "5"])
+        .output();
+    assert_failure(output.unwrap(), "its stored data is lost");
 }
 
 #[test]

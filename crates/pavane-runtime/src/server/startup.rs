@@ -118,7 +118,7 @@ impl Server {
             ..Default::default()
         };
         Ok(Self {
-            storage: Storage::spawn(writer, history, control.waker.clone())?,
+            storage: Storage::spawn(writer, history, !is_replica, control.waker.clone())?,
             grant: None,
             suspension_file,
             peers: Peers::new(

@@ -4,7 +4,7 @@ use pavane_core::Recovery;
 
 use super::superblock::{DirectoryState, Superblock, draw_lineage_id};
 use super::verdict::{Verdict, decide_verdict};
-use super::{NodeDisk, PermitRequest, PermitScope, get_unix_time_ms};
+use super::{NodeDisk, PermitRequest, PermitScope, ProgressUpdate, get_unix_time_ms};
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
 
 /// What the roles of a node store.
@@ -203,6 +203,12 @@ impl DiskHistory {
             self.activate_directory()?;
         }
         self.disk.progress.record_offset(end_offset)
+    }
+
+    /// Returns the update that makes a later [`Self::record_sync`] of `end_offset` outlast a power loss. Without
+    /// one, that call syncs a new record.
+    pub fn prepare_progress_update(&self, end_offset: u64) -> Option<ProgressUpdate> {
+        self.disk.progress.prepare_update(end_offset)
     }
 
     /// Call it in each turn of the event loop.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::error::IoContext;
-use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::manifest::{COPY_NAME, MANIFEST_NAME, Manifest};
 use crate::metadata::get_metadata_path;
 use crate::segment::parse_segment_sequence;
 use crate::{Error, Identity, Options, Recovery, Result};
@@ -67,7 +67,11 @@ impl Directory {
     /// Verifies the owner of the directory and starts reading its records.
     pub fn recover(&self, options: Options) -> Result<Recovery> {
         self.verify_unused()?;
-        let manifest = match Manifest::load(&self.locked)? {
+        let stored_manifest = match options.copies_metadata {
+            true => Manifest::load_or_restore(&self.locked)?,
+            false => Manifest::load(&self.locked)?,
+        };
+        let mut manifest = match stored_manifest {
             Some(manifest) => manifest,
             None if self.locked.list_segments()?.is_empty() => {
                 let manifest = Manifest::new(self.identity.clone());
@@ -85,6 +89,9 @@ impl Directory {
                 stored: manifest.identity,
                 expected: self.identity.clone(),
             });
+        }
+        if options.copies_metadata {
+            manifest.enable_copy(&self.locked)?;
         }
         Recovery::open(self.locked.clone(), manifest, options)
     }
@@ -125,7 +132,8 @@ impl Directory {
             .expect("the range is unbounded");
         create_directory(&destination)?;
         // A crash in between leaves segments without a manifest, which is corruption again.
-        let mut paths = vec![self.locked.path.join(MANIFEST_NAME)];
+        let mut paths =
+            Vec::from([MANIFEST_NAME, COPY_NAME].map(|name| self.locked.path.join(name)));
         paths.extend(
             self.locked
                 .list_segments()?

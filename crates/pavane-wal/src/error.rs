@@ -77,6 +77,11 @@ impl Error {
         matches!(self, Self::Unreadable { .. })
     }
 
+    /// Returns whether another copy of the data would avoid this error.
+    pub(crate) fn is_damage(&self) -> bool {
+        self.is_corruption() || self.is_unreadable()
+    }
+
     pub(crate) fn from_failed_read(path: &Path, position: u64, cause: io::Error) -> Self {
         let path = path.to_owned();
         match Errno::from_io_error(&cause) {

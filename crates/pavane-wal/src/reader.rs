@@ -164,7 +164,7 @@ impl Reader {
         let mut cached = self.blocks.lock().expect("no thread panics during a read");
         let mut damaged_ranges = Vec::new();
         let blocks = match self.open_segment(&mut cached, location.sequence) {
-            Err(error) if error.is_corruption() || error.is_unreadable() => None,
+            Err(error) if error.is_damage() => None,
             result => Some(result?),
         };
         let (valid_offset, end_offset) = if let Some(blocks) = blocks

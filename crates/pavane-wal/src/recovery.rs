@@ -74,7 +74,7 @@ impl SegmentScan {
         };
         match self.read_batch(offset, copy.end_sector_index.min(sector_count)) {
             Ok(None) => {}
-            Err(error) if error.is_corruption() || error.is_unreadable() => {}
+            Err(error) if error.is_damage() => {}
             result => return result,
         }
         let header = copy.header;

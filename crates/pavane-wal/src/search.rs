@@ -78,7 +78,7 @@ impl BlockReader {
         let end_offset = batch.get_end_offset();
         for (block_index, offset) in (batch.offset..end_offset).step_by(BODY_BYTES).enumerate() {
             match self.read_body(batch, block_index, end_sector_index) {
-                Err(error) if error.is_corruption() || error.is_unreadable() => {
+                Err(error) if error.is_damage() => {
                     damaged_ranges.push(offset..end_offset.min(offset + BODY_BYTES as u64))
                 }
                 result => _ = result?,

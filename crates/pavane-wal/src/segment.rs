@@ -107,7 +107,7 @@ impl Segment {
         };
         let mut segment = Self::from_file(file, path, sequence)?;
         let block = match segment.read_header_block() {
-            Err(error) if error.is_corruption() || error.is_unreadable() => {
+            Err(error) if error.is_damage() => {
                 segment.salt = find_salt(&segment.path, (log_id, sequence)).ok_or(error)?;
                 return Ok(segment);
             }

@@ -49,8 +49,10 @@ fn find_value(cluster: &Cluster, name: &str, number: u64) -> Option<(PathBuf, us
 
 /// A read at offset 0 of the link's target fails with EIO, since no process maps that address.
 fn make_manifest_unreadable(node_path: &Path) {
-    fs::remove_file(node_path.join("manifest")).unwrap();
-    std::os::unix::fs::symlink("/proc/self/mem", node_path.join("manifest")).unwrap();
+    for path in ["manifest", "manifest.copy"].map(|name| node_path.join(name)) {
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+    }
 }
 
 /// Flips a bit at the result of [`find_value`].
@@ -221,6 +223,9 @@ async fn all_replicas_recover_from_the_only_intact_copy_of_each_entry() {
         numbers
             .into_iter()
             .for_each(|number| damage_value(&cluster, name, number));
+    }
+    for name in &names {
+        fs::write(get_node_path(&cluster, name).join("manifest"), "damaged").unwrap();
     }
     // This includes the headers of the segments, and the last batch.
     for path in list_segments(&cluster, &names[2]) {

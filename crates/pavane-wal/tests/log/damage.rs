@@ -173,6 +173,18 @@ fn recovery_replaces_missing_and_damaged_metadata() {
 }
 
 #[test]
+fn manifest_and_its_copy_replace_each_other() {
+    let (directory, expected) = create_log(1);
+    for name in ["manifest", "manifest.copy", "manifest"] {
+        edit_file(&directory.path().join(name), |bytes| bytes[20] ^= 1);
+        assert_eq!(
+            recover_log(directory.path(), false).unwrap().records,
+            expected
+        );
+    }
+}
+
+#[test]
 fn damage_to_both_copies_of_a_record_is_corruption() {
     let (directory, _) = create_log(1);
     edit_file(

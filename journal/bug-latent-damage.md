@@ -45,3 +45,5 @@ Nothing finds damage that nobody reads.
 `majority_with_damaged_logs_supplies_the_commit_that_the_intact_replica_missed` is expected to fail.
 
 **Cost.** The group is without a leader for one recovery each time that the damaged replica leads and reads its damage. Each record of a replica has about 30 more bytes.
+
+[Entry repair](entry-repair.md) has since replaced this fix.

@@ -192,6 +192,9 @@ async fn majority_with_damaged_logs_recovers_after_a_further_restart() {
     }
     cluster.apply_action("kill", &names[1..]);
     cluster.run_pavane(&["up"]);
+    for name in &names[1..] {
+        wait_for_repair(&cluster, name, 1);
+    }
     for number in 1..=4 {
         verify_log_entry(&client, number).await;
     }

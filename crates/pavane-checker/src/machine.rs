@@ -4,6 +4,8 @@
 //! that folds events. Clients are not nodes: a request is a message, and the step that answers it
 //! sends the client's next one. Every method is a pure function.
 
+use std::time::Duration;
+
 use crate::violation::Violation;
 
 /// The number of budgets that can have a limit above zero. They come first in [`Layout::budgets`].
@@ -156,6 +158,44 @@ pub struct ActionInfo {
     pub budgets: BudgetMask,
     /// The gather whose replies the step can read; see [`Outcome::is_partial`].
     pub gather: Option<u64>,
+}
+
+/// When the action of a [`TimerInfo`] happens on a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimerKind {
+    /// A periodic or condition procedure starts at least this often.
+    Periodic(Duration),
+    /// A `Timer`, or one key of a `Timers`, expires.
+    Field,
+    /// A timeout of a frame expires.
+    Timeout {
+        /// A hash of the frame's id.
+        frame: u64,
+    },
+    /// A `sleep` ends.
+    Sleep,
+    /// A frame has had no step and no keepalive for this long.
+    Abandonment(Duration),
+}
+
+/// An action that waits for a deadline.
+#[derive(Clone, Copy, Debug)]
+pub struct TimerInfo {
+    /// An index into [`StateInfo::actions`].
+    pub action: usize,
+    /// Identifies the timer in all states of its node.
+    pub key: u64,
+    /// What sets the deadline.
+    pub kind: TimerKind,
+}
+
+/// The timers of one state of one node.
+#[derive(Clone, Debug, Default)]
+pub struct NodeTimers {
+    /// Those that can fire.
+    pub timers: Vec<TimerInfo>,
+    /// The frames that are inside a loop, as in [`TimerKind::Timeout`].
+    pub loop_frames: Vec<u64>,
 }
 
 /// The latest part of a run at one node.
@@ -381,6 +421,11 @@ pub trait Machine: Send + Sync {
         None
     }
 
+    /// Returns the request that repeats `message`, if that records a refusal which is no progress.
+    fn create_retry(&self, _message: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Hashes the frame that waits for `reply` in `state`. In states with one hash, the same replies
     /// are [`Outcome::is_partial`].
     fn identify_gather(&self, _node: usize, state: &[u8], _reply: &[u8]) -> u128 {
@@ -414,20 +459,21 @@ pub trait Machine: Send + Sync {
         Vec::new()
     }
 
-    /// Returns the longest time that can precede `action`, or `Duration::MAX` if that is unknown.
-    fn get_action_delay(&self, _node: usize, _state: &[u8], _action: usize) -> std::time::Duration {
-        std::time::Duration::MAX
+    /// Lists the actions of `state` that wait for a deadline.
+    fn list_timers(&self, _node: usize, _state: &[u8]) -> NodeTimers {
+        NodeTimers::default()
     }
 
-    /// Returns the shortest duration for which the `recent` steps of `node` set the timer whose expiry is
-    /// `action`, if they change it. It is zero if they may also cancel the timer or leave it unchanged.
-    fn find_timer_duration(
+    /// Lists the key and the shortest duration of each timer of `next_state` that `input` arms in `state`,
+    /// apart from abandonments. The duration is zero if `input` may also cancel the timer or leave it unchanged.
+    fn list_armed_timers(
         &self,
         _node: usize,
-        _recent: &RecentSteps<'_>,
-        _action: usize,
-    ) -> Option<std::time::Duration> {
-        None
+        _state: &[u8],
+        _input: NodeInput<'_>,
+        _next_state: &[u8],
+    ) -> Vec<(u64, Duration)> {
+        Vec::new()
     }
 
     /// Hashes a state or a message without the ids of instances, which never repeat.
@@ -455,7 +501,7 @@ pub trait Machine: Send + Sync {
         Ok(())
     }
 
-    /// Describes a limit of the node that the machine omits although a search may have exceeded it.
+    /// Describes what the machine has omitted or could not verify, so that a search cannot pass.
     fn find_exceeded_limit(
         &self,
         _peak_in_flight: usize,

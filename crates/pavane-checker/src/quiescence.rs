@@ -7,13 +7,14 @@
 
 mod history;
 mod renewals;
+mod retries;
 
 use std::cell::Cell;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::history::{History, list_postponed_steps};
-use self::renewals::is_timer_renewed;
+use self::renewals::find_renewal;
 use crate::machine::{ActionKind, Item, MessageKind, PlacementMask, ViewPropertyKind};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step, StepList};
 use crate::transitions::{Cause, MessageId, Transition, Transitions};
@@ -36,6 +37,8 @@ const CHECKED_TIMER_STEP_COUNT: usize = 8;
 enum End {
     /// No step is enabled.
     Quiescence,
+    /// Only expiries are enabled, and procedures that are not fair keep postponing each.
+    Renewal,
     MandatoryStepLimit,
     OptionalStepLimit,
     TimerStepLimit,
@@ -44,7 +47,7 @@ enum End {
 impl End {
     fn describe_limit(self) -> Option<String> {
         Some(match self {
-            Self::Quiescence => return None,
+            Self::Quiescence | Self::Renewal => return None,
             Self::MandatoryStepLimit => {
                 format!("{MANDATORY_STEP_LIMIT_PER_NODE} consecutive steps for each node")
             }
@@ -140,33 +143,48 @@ fn continue_under_placement(
         ..Semantics::new(transitions)
     };
     let mut state = state.clone();
+    run_fair_schedule(&semantics, &mut state, placement, steps)?;
+    match transitions.get_layout().requires_progress {
+        true => retries::retry_requests(&semantics, state, placement),
+        false => Ok(()),
+    }
+}
+
+/// Advances `state` until nothing waits any more, or else judges what does.
+fn run_fair_schedule(
+    semantics: &Semantics<'_>,
+    state: &mut GlobalState,
+    placement: &Placement,
+    steps: &mut Vec<Step>,
+) -> Result<(), Violation> {
+    let transitions = semantics.transitions;
     let mut list = StepList::default();
     let mut history = History::default();
     let (mut mandatory_count, mut optional_count) = (0, 0);
     let mut was_complete = false;
     let (end, missing) = loop {
-        let missing = find_missing_result(&semantics, &state)?
+        let missing = find_missing_result(semantics, state)?
             .filter(|missing| !(was_complete && matches!(missing, MissingResult::Goal(_))));
-        if missing.is_none() && list_frames(transitions, &state).next().is_none() {
+        if missing.is_none() && list_frames(transitions, state).next().is_none() {
             // A message that was sent beyond the budgets can still start a frame that never ends.
-            if optional_count == 0 || !has_deliverable_message(&semantics, &state) {
+            if optional_count == 0 || !has_deliverable_message(semantics, state) {
                 return Ok(());
             }
             was_complete = true;
         }
         let is_endless = mandatory_count >= MANDATORY_STEP_LIMIT_PER_NODE * state.nodes.len();
-        list_mandatory_steps(transitions, &state, &mut list);
+        list_mandatory_steps(transitions, state, &mut list);
         let is_quiescent = list.steps.is_empty();
         if is_quiescent || is_endless {
-            let overdue = (!is_quiescent).then(|| history.list_overdue_steps(transitions, &state));
-            list_optional_steps(&semantics, &state, overdue.as_deref(), &mut list);
+            let overdue = (!is_quiescent).then(|| history.list_overdue_steps(transitions, state));
+            list_optional_steps(semantics, state, overdue.as_deref(), &mut list);
         }
-        let is_allowed = |transition| placement.allows_transition(transition);
-        (list.steps).retain(|enabled| enabled.transition.is_none_or(is_allowed));
-        let next = match select_step(&semantics, &list, steps.len() as u64) {
-            Some(next) => next,
-            None if is_endless && !is_quiescent => break (End::MandatoryStepLimit, missing),
-            None => break (End::Quiescence, missing),
+        let seed = steps.len() as u64;
+        let next = match select_due_step(semantics, state, placement, &mut list, is_quiescent, seed)
+        {
+            Ok(next) => next,
+            Err(_) if is_endless && !is_quiescent => break (End::MandatoryStepLimit, missing),
+            Err(end) => break (end, missing),
         };
         if next.is_mandatory {
             mandatory_count += 1;
@@ -177,13 +195,81 @@ fn continue_under_placement(
             break (End::OptionalStepLimit, missing);
         }
         steps.push(next.step);
-        history.add_step(&state, next);
-        semantics.apply_step(&mut state, &next)?;
+        history.add_step(state, next);
+        semantics.apply_step(state, &next)?;
     };
     if was_complete && end != End::Quiescence {
         return Ok(());
     }
-    judge_end(&semantics, &state, placement, missing, end, history, steps)
+    judge_end(semantics, state, placement, missing, end, history, steps)
+}
+
+/// Picks one of `list` that a cluster can take next. A quiescent `state` skips each expiry that other steps
+/// keep postponing, unless those are all that `list` has, and postpone one another.
+fn select_due_step<'a>(
+    semantics: &Semantics<'a>,
+    state: &GlobalState,
+    placement: &Placement,
+    list: &mut StepList<'a>,
+    is_quiescent: bool,
+    seed: u64,
+) -> Result<EnabledStep<'a>, End> {
+    let is_allowed = |transition| placement.allows_transition(transition);
+    (list.steps).retain(|enabled| enabled.transition.is_none_or(is_allowed));
+    let (mut skipped, mut renewals) = (Vec::new(), Vec::new());
+    while let Some(next) = select_step(semantics, list, seed) {
+        let renewal = is_quiescent.then(|| find_renewal(semantics, state, placement, next.step));
+        let Some(renewal) = renewal.flatten() else {
+            return Ok(next);
+        };
+        list.steps.retain(|other| {
+            (other.step.node, other.step.input) != (next.step.node, next.step.input)
+        });
+        skipped.push(next);
+        renewals.push(renewal);
+    }
+    let end = if skipped.is_empty() {
+        End::Quiescence
+    } else {
+        End::Renewal
+    };
+    let is_renewal = |enabled: &EnabledStep<'_>| {
+        renewals.contains(&Step {
+            outcome: 0,
+            ..enabled.step
+        })
+    };
+    skipped.into_iter().find(is_renewal).ok_or(end)
+}
+
+/// Applies `enabled` without the invariants and monitors.
+fn apply_unchecked_step(
+    semantics: &Semantics<'_>,
+    state: &mut GlobalState,
+    enabled: &EnabledStep<'_>,
+) -> Result<(), Violation> {
+    let is_dead = |nodes: &[_], message| semantics.is_dead(nodes, message);
+    match semantics.apply_node_step(state, enabled, &mut 0, is_dead) {
+        Err(violation) if violation.kind == ViolationKind::Invariant => {
+            let messages = enabled
+                .transition
+                .iter()
+                .flat_map(|transition| &transition.messages);
+            messages.for_each(|&message| state.insert_message(message));
+            Ok(())
+        }
+        result => result.map(drop),
+    }
+}
+
+fn get_action_kind(transitions: &Transitions, state: &GlobalState, step: Step) -> ActionKind {
+    let Input::Action(index) = step.input else {
+        unreachable!("a timer step is an action");
+    };
+    transitions
+        .get_details(state.nodes[step.node as usize])
+        .actions[index as usize]
+        .kind
 }
 
 fn has_deliverable_message(semantics: &Semantics<'_>, state: &GlobalState) -> bool {
@@ -384,15 +470,7 @@ fn list_due_steps(
     is_busy: bool,
 ) -> Vec<Step> {
     let mut steps = list_timer_steps(transitions, state);
-    let get_kind = |step: &Step| {
-        let Input::Action(index) = step.input else {
-            unreachable!("a timer step is an action");
-        };
-        transitions
-            .get_details(state.nodes[step.node as usize])
-            .actions[index as usize]
-            .kind
-    };
+    let get_kind = |step: &Step| get_action_kind(transitions, state, *step);
     let is_always_due = |step: &Step| {
         matches!(
             get_kind(step),
@@ -486,10 +564,16 @@ fn run_timers<'a>(
                 let is_deferred = timer_count <= CHECKED_TIMER_STEP_COUNT && !is_unlimited(step);
                 (is_deferred, rank_step(transitions, *step, seed))
             });
+            let mut first_renewal = None;
             let is_due = |&step: &Step| {
-                !steps.is_empty() || !is_timer_renewed(semantics, &state, placement, step, seed)
+                let renewal = steps
+                    .is_empty()
+                    .then(|| find_renewal(semantics, &state, placement, step))
+                    .flatten();
+                first_renewal = first_renewal.or(renewal);
+                renewal.is_none()
             };
-            if let Some(step) = timers.into_iter().find(is_due) {
+            if let Some(step) = timers.into_iter().find(is_due).or(first_renewal) {
                 steps = vec![step];
             }
         }
@@ -508,27 +592,14 @@ fn run_timers<'a>(
             break;
         }
         next_state.clone_from(&state);
-        let is_dead = |nodes: &[_], message| semantics.is_dead(nodes, message);
         checked_steps.take_if(|_| is_limited_start(transitions, &state, next.step));
-        let result = match &mut checked_steps {
-            Some(steps) => {
-                steps.push(next.step);
-                let result = semantics.apply_step(&mut next_state, &next);
-                Ok(result.inspect_err(|_| trace.append(steps))?)
-            }
-            None => semantics.apply_node_step(&mut next_state, &next, &mut 0, is_dead),
-        };
-        match result.map_err(|violation| violation.kind) {
-            Ok(_) => {}
-            Err(ViolationKind::Invariant) => {
-                let messages = next
-                    .transition
-                    .iter()
-                    .flat_map(|transition| &transition.messages);
-                messages.for_each(|&message| next_state.insert_message(message));
-            }
+        if let Some(steps) = &mut checked_steps {
+            steps.push(next.step);
+            let result = semantics.apply_step(&mut next_state, &next);
+            result.inspect_err(|_| trace.append(steps))?;
+        } else if apply_unchecked_step(semantics, &mut next_state, &next).is_err() {
             // A step that fails releases nothing.
-            Err(_) => continue,
+            continue;
         }
         history.add_step(&state, next);
         std::mem::swap(&mut state, &mut next_state);

@@ -1,5 +1,6 @@
 //! The canonical encoding (Borsh), and type-erased access to it.
 
+use crate::exposure::{self, hide_exposure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{any::Any, fmt::Debug, io};
 
@@ -38,7 +39,7 @@ impl<T: Data> Value for T {
     }
 
     fn try_encode_value(&self, output: &mut Vec<u8>) -> io::Result<()> {
-        self.serialize(output)
+        hide_exposure(|| self.serialize(output))
     }
 
     fn decode_value(&mut self, input: &mut &[u8]) -> io::Result<()> {
@@ -69,21 +70,14 @@ pub(crate) fn raise_missing_encoding(subject: &str, cause: &str) -> ! {
     )))
 }
 
-/// Appends the encoding of `value` to `output`.
-///
-/// # Panics
-/// If `value` has no encoding, such as a NaN.
+/// Like [`exposure::encode_into`], for bytes that no protocol code reads.
 pub fn encode_into<T: BorshSerialize + ?Sized>(value: &T, output: &mut impl io::Write) {
-    value
-        .serialize(output)
-        .expect("the value has a Borsh encoding");
+    hide_exposure(|| exposure::encode_into(value, output));
 }
 
-/// Returns the encoding of `value`.
+/// Like [`exposure::encode`], for bytes that no protocol code reads.
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut output = Vec::new();
-    encode_into(value, &mut output);
-    output
+    hide_exposure(|| exposure::encode(value))
 }
 
 /// Decodes a value that fills `bytes`.

@@ -79,7 +79,7 @@ pub struct Observations {
     /// What each frame did, in order, if `Node::set_tracing` is on.
     pub activities: Vec<crate::Activity>,
     /// The frame and the slot of each timeout that was armed, under the same condition.
-    pub started_timeouts: Vec<(crate::FrameId, u8)>,
+    pub started_timeouts: Vec<((crate::FrameId, u8), Duration)>,
     /// The procedure's part and the key of each `Timer` that was set, under the same condition.
     pub started_timers: Vec<(crate::PartId, Vec<u8>)>,
 }

@@ -17,6 +17,8 @@ mod codec;
 mod context;
 mod durable;
 mod environment;
+#[doc(hidden)]
+pub mod exposure;
 mod gather;
 mod host;
 mod ignored_fields;

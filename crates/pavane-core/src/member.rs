@@ -1,17 +1,14 @@
 //! Opaque member ids and their renaming inside encoded state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{cell::Cell, fmt, io};
+use std::{fmt, io};
+
+use crate::exposure::expose_id;
 
 /// Precedes every encoded member. It is invalid UTF-8, so no string contains it.
 const MAGIC: [u8; 5] = [0xF9, 0xC1, 0xFE, 0xA7, 0xFB];
 const ENCODED_LENGTH: usize = 8;
 const GROUP_BIT: u32 = 1 << 23;
-
-thread_local! {
-    /// See [`Member::take_exposed_ids`].
-    static EXPOSED_IDS: Cell<u64> = const { Cell::new(0) };
-}
 
 /// One member of a role: a node, or a whole group if the role is replicated.
 ///
@@ -50,22 +47,9 @@ impl Member {
     pub fn from_bits(bits: u32) -> Self {
         Self(bits & (GROUP_BIT * 2 - 1))
     }
-
-    /// Returns and clears the mask of the node indices, modulo 64, whose text or order code on this
-    /// thread has seen. The checker then verifies the symmetry of that code under more permutations.
-    pub fn take_exposed_ids() -> u64 {
-        EXPOSED_IDS.take()
-    }
 }
 
 impl Member {
-    #[inline]
-    pub(crate) fn record_exposure(self) {
-        if let Some(index) = self.get_node_index() {
-            EXPOSED_IDS.set(EXPOSED_IDS.get() | 1 << (index % 64));
-        }
-    }
-
     #[inline]
     fn to_bytes(self) -> [u8; ENCODED_LENGTH] {
         let [_, high, middle, low] = self.0.to_be_bytes();
@@ -80,18 +64,9 @@ impl Member {
     }
 }
 
-/// Appends the `Debug` text of `value` to `text`, which no protocol code reads. It exposes no member.
-pub(crate) fn format_privately(value: &dyn fmt::Debug, mut text: String) -> String {
-    let exposed_ids = EXPOSED_IDS.get();
-    fmt::write(&mut text, format_args!("{value:?}"))
-        .expect("a `Debug` implementation does not fail");
-    EXPOSED_IDS.set(exposed_ids);
-    text
-}
-
 impl fmt::Debug for Member {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.record_exposure();
+        expose_id(*self);
         match self.get_group_index() {
             Some(index) => write!(formatter, "group#{index}"),
             None => write!(formatter, "node#{}", self.0),
@@ -102,6 +77,7 @@ impl fmt::Debug for Member {
 impl BorshSerialize for Member {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        expose_id(*self);
         writer.write_all(&self.to_bytes())
     }
 }

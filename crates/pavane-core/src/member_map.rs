@@ -3,6 +3,7 @@
 //! They are sorted by id, so that their encoding is canonical, and expose no iteration order, so
 //! that a protocol stays symmetric. Closures are `Fn` for the same reason.
 
+use crate::exposure::{are_ties_identical, expose_order, is_join_unordered};
 use crate::{Join, Member, Ordered};
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -38,12 +39,9 @@ impl<V> MemberMap<V> {
             .binary_search_by_key(&member.to_bits(), |entry| entry.0.to_bits())
     }
 
-    /// Records that the caller's result can depend on the order of the entries.
-    fn record_exposure(&self) {
-        if let [first, .., last] = &self.entries[..] {
-            first.0.record_exposure();
-            last.0.record_exposure();
-        }
+    /// Records that the caller's result can depend on the order of the entries, unless `is_independent`.
+    fn record_exposure(&self, is_independent: impl FnOnce() -> bool) {
+        expose_order(self.entries.iter().map(|entry| entry.0), is_independent);
     }
 
     /// Returns the number of entries.
@@ -144,8 +142,10 @@ impl<V> MemberMap<V> {
     }
 
     /// Returns the join of the transformed values, or `None` if the map is empty.
-    pub fn join_values<J: Join>(&self, transform: impl Fn(&V) -> J) -> Option<J> {
-        self.record_exposure();
+    pub fn join_values<J: Join + fmt::Debug>(&self, transform: impl Fn(&V) -> J) -> Option<J> {
+        self.record_exposure(|| {
+            is_join_unordered(self.len(), |index| transform(&self.entries[index].1))
+        });
         self.entries
             .iter()
             .map(|entry| transform(&entry.1))
@@ -155,23 +155,23 @@ impl<V> MemberMap<V> {
     /// Returns the values in their own order, which does not depend on member ids.
     pub fn list_sorted_values(&self) -> Vec<&V>
     where
-        V: Ord,
+        V: Ord + fmt::Debug,
     {
-        self.record_exposure();
         let mut values: Vec<_> = self.entries.iter().map(|entry| &entry.1).collect();
         values.sort();
+        self.record_exposure(|| are_ties_identical(&values));
         values
     }
 
     /// Iterates in index order over a map whose members belong to the ordered family `R`.
     pub fn iter_ordered<R: Ordered>(&self) -> impl Iterator<Item = (Member, &V)> {
-        self.record_exposure();
+        self.record_exposure(|| false);
         self.entries.iter().map(|entry| (entry.0, &entry.1))
     }
 
     /// Like [`Self::iter_ordered`], by value.
     pub fn into_iter_ordered<R: Ordered>(self) -> impl Iterator<Item = (Member, V)> {
-        self.record_exposure();
+        self.record_exposure(|| false);
         self.entries.into_iter()
     }
 }
@@ -285,7 +285,7 @@ impl MemberSet {
 
     /// Iterates in index order over a set whose members belong to the ordered family `R`.
     pub fn iter_ordered<R: Ordered>(&self) -> impl Iterator<Item = Member> {
-        self.0.record_exposure();
+        self.0.record_exposure(|| false);
         self.iter_by_id()
     }
 

@@ -12,6 +12,8 @@ pub struct RecoveryId(u64);
 impl RecoveryId {
     /// Returns an id that depends on all of `parts`.
     pub fn hash_parts(parts: &impl BorshSerialize) -> Self {
+        // The result depends on the ids of the members in `parts`.
+        crate::exposure::encode_into(parts, &mut std::io::sink());
         Self(Recovery::derive_id(parts))
     }
 }

@@ -183,8 +183,8 @@ pub trait TimerSource {
     fn list_keys(&self, limit: usize) -> Vec<Vec<u8>>;
     /// Lists the armed keys whose deadline is after `time`.
     fn list_keys_after(&self, time: Duration) -> Vec<Vec<u8>>;
-    /// Gives each armed key `deadline`, and returns the previous deadline of `key` if it is armed.
-    fn replace_deadlines(&mut self, key: &[u8], deadline: Duration) -> Option<Duration>;
+    /// Gives each armed key any `deadline`, and returns the previous deadline of `key` if it is armed.
+    fn replace_deadlines(&mut self, key: &[u8], deadline: Option<Duration>) -> Option<Duration>;
     /// Disarms a key that `list_keys` returned.
     fn disarm_key(&mut self, key: &[u8]);
 }
@@ -207,10 +207,10 @@ impl<K: Data + Ord + Clone> TimerSource for Timers<K> {
         entries.map(|entry| encode(&entry.1)).collect()
     }
 
-    fn replace_deadlines(&mut self, key: &[u8], deadline: Duration) -> Option<Duration> {
+    fn replace_deadlines(&mut self, key: &[u8], deadline: Option<Duration>) -> Option<Duration> {
         let previous = std::mem::take(self).deadlines;
-        for key in previous.keys() {
-            self.set_deadline(key.clone(), deadline);
+        for (key, &previous_deadline) in &previous {
+            self.set_deadline(key.clone(), deadline.unwrap_or(previous_deadline));
         }
         previous
             .get(&decode(key).expect("list_keys encoded the key"))
@@ -235,7 +235,8 @@ impl TimerSource for Timer {
         self.list_keys((self.deadline > time).into())
     }
 
-    fn replace_deadlines(&mut self, _: &[u8], deadline: Duration) -> Option<Duration> {
+    fn replace_deadlines(&mut self, _: &[u8], deadline: Option<Duration>) -> Option<Duration> {
+        let deadline = deadline.unwrap_or(self.deadline);
         self.is_set
             .then(|| std::mem::replace(&mut self.deadline, deadline))
     }

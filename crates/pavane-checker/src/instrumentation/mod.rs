@@ -24,6 +24,18 @@ pub(crate) use self::statics::has_shared_statics;
 pub use self::statics::watch_statics;
 
 static SCENARIO_ACCESS: OnceLock<&'static str> = OnceLock::new();
+static UNINSPECTED_CODE: OnceLock<String> = OnceLock::new();
+
+/// Makes every search of this process incomplete, for the given `reasons` if there are any.
+pub fn report_uninspected_code(reasons: &[&str]) {
+    if !reasons.is_empty() {
+        _ = UNINSPECTED_CODE.set(reasons.join("\n  "));
+    }
+}
+
+pub(crate) fn get_uninspected_code() -> Option<&'static String> {
+    UNINSPECTED_CODE.get()
+}
 
 /// Calls `list_scenarios`, and records whether its result can differ between runs of this executable.
 pub fn watch_scenarios<R>(list_scenarios: impl FnOnce() -> R) -> R {

@@ -100,7 +100,9 @@ pub(super) fn find_changed_static(mut snapshot: &[u8]) -> Option<&'static str> {
 pub fn watch_statics(local_crates: &[&str], external_crates: &[&str]) {
     match load_statics(local_crates, external_crates) {
         Ok(statics) => drop(WATCHED_STATICS.set(statics)),
-        Err(error) => eprintln!("warning: changes of statics are not detected: {error}"),
+        Err(error) => super::report_uninspected_code(&[&format!(
+            "changes of statics cannot be detected: {error}"
+        )]),
     }
 }
 

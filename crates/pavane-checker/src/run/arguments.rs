@@ -67,7 +67,7 @@ pub struct CheckArguments {
     /// Compares random schedules with the global program, instead of searching
     #[arg(long)]
     pub conformance: bool,
-    /// Also prints the engine, reductions, notes and coverage of each scenario
+    /// Also prints the bounds, assumptions, engine, reductions and coverage of each scenario
     #[arg(long)]
     pub verbose: bool,
     /// Shows no progress
@@ -150,6 +150,16 @@ impl CheckArguments {
     pub(super) fn get_thread_count(&self) -> usize {
         let count_cores = || std::thread::available_parallelism().map_or(1, usize::from);
         self.threads.map_or_else(count_cores, usize::from)
+    }
+
+    /// Returns these arguments with the part of the time limit that remains since `start`.
+    pub(super) fn deduct_time(&self, start: std::time::Instant) -> Self {
+        Self {
+            time_limit: self
+                .time_limit
+                .map(|limit| limit.saturating_sub(start.elapsed())),
+            ..self.clone()
+        }
     }
 
     pub(super) fn get_reductions(&self) -> Reductions {

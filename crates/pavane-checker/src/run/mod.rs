@@ -7,6 +7,7 @@ mod engines;
 mod pages;
 mod race;
 mod report;
+mod setups;
 mod strategy;
 mod supervisor;
 mod vacuity;
@@ -24,7 +25,7 @@ pub use self::command::run_main;
 pub use self::diagnosis::Diagnosis;
 pub use self::engines::check_machine;
 pub use self::pages::SOURCE_PATH_VARIABLE;
-pub use self::report::{BoundReport, CoverageReport, ScenarioReport, Verdict};
+pub use self::report::{BoundReport, CoverageReport, PropertyReport, ScenarioReport, Verdict};
 use self::supervisor::Supervision;
 use crate::conformance::{ConformanceReport, check_conformance};
 use crate::machine::Machine;
@@ -193,12 +194,13 @@ impl Checker {
         let protocol_fingerprint = format!("{:016x}", machine.compute_protocol_fingerprint());
         // The user may edit the files during the search.
         let sources = pages::load_sources(machine.list_sites().iter().map(|site| site.file));
-        let finding = self.search_variants(scenario, &machine, arguments);
+        let finding = self.search_setups(scenario, &machine, arguments);
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
         report.contracts.clone_from(&scenario.contracts);
         report.contracts.extend(machine.list_contracts());
         report.client_count = scenario.clients.len();
+        report.properties = report::list_properties(scenario, report.has_checked_quiescence);
         let save_trace = |suffix: &str, violation, steps, notes: &mut Vec<String>| {
             let trace = Trace {
                 version: trace::FORMAT_VERSION,
@@ -209,6 +211,7 @@ impl Checker {
                 protocol_fingerprint: protocol_fingerprint.clone(),
                 seed: arguments.seed,
                 variant_index: finding.scenario.variant_index,
+                setup_choices: finding.scenario.setup_choices.clone(),
                 allows_deadlock: finding.scenario.allows_deadlock,
                 collection_limit: finding.scenario.limits.collections,
                 model_version: trace::MODEL_VERSION,
@@ -240,12 +243,8 @@ impl Checker {
                 save_trace(".peak", None, finding.peak_steps, &mut report.notes);
         }
         let is_undecided = |violation: &mut Violation| violation.kind == ViolationKind::Undecided;
-        let reason = match report.violation.take_if(is_undecided) {
-            Some(undecided) => Some(undecided.to_string()),
-            None => (machine.find_unstated_group()).filter(|_| report.result == Verdict::Passed),
-        };
-        if reason.is_some() {
-            (report.result, report.incomplete_reason) = (Verdict::Incomplete, reason);
+        if let Some(undecided) = report.violation.take_if(is_undecided) {
+            report.set_incomplete(undecided.to_string());
         }
         report.elapsed_seconds = start.elapsed().as_secs_f64();
         report
@@ -274,8 +273,14 @@ impl Checker {
                 (scenario.limits.collections > Some(0), ".sweep"),
                 (!reductions.symmetry, ".no-symmetry"),
             ];
-            let suffix =
+            let mut suffix =
                 String::from_iter(suffixes.iter().filter(|pair| pair.0).map(|pair| pair.1));
+            if !scenario.setup_choices.is_empty() {
+                suffix += &format!(
+                    ".setup-{:x}",
+                    xxh3_128(&pavane_core::encode(&scenario.setup_choices))
+                );
+            }
             let stem = get_file_stem(scenario, arguments);
             Some(CheckpointOptions {
                 path: directory.join(format!("{}.{stem}{suffix}.checkpoint", self.package)),
@@ -322,6 +327,8 @@ impl Checker {
         })?;
         let mut scenario = crate::system::adapt_scenario_to_trace(scenario, &trace.steps);
         scenario.variant_index = trace.variant_index;
+        scenario.setup_choices.clone_from(&trace.setup_choices);
+        scenario.omits_retries = trace.model_version < 2;
         scenario.allows_deadlock |= trace.allows_deadlock && trace.variant_index > 0;
         scenario.limits.collections = scenario.limits.collections.or(trace.collection_limit);
         if trace.model_version == 0 {
@@ -334,18 +341,12 @@ impl Checker {
             .as_ref()
             .is_some_and(|v| v.kind == ViolationKind::Nondeterminism);
         let supervision = Supervision {
-            progress_label: None,
-            start: Instant::now(),
-            time_limit: None,
-            state_limit: u64::MAX,
-            memory_bytes: usize::MAX,
-            control: Arc::default(),
-            step_timeout: step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
             repeat_count: if is_nondeterministic {
                 REPLAY_REPEAT_COUNT
             } else {
                 0
             },
+            ..Supervision::new(step_timeout)
         };
         let (fingerprint, steps) = (machine.compute_protocol_fingerprint(), trace.steps.clone());
         let result = supervision.run_job(&(machine as Arc<dyn Machine>), move |transitions, _| {

@@ -1,6 +1,6 @@
 //! The result of one scenario, as JSON and as text.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::PathBuf;
 
@@ -8,7 +8,8 @@ use pavane_html::CoveredSite;
 use serde::Serialize;
 
 use super::diagnosis::Diagnosis;
-use crate::machine::Site;
+use crate::machine::{Site, ViewPropertyKind};
+use crate::scenario::Scenario;
 use crate::search::{Engine, Exploration};
 use crate::transitions::Transitions;
 use crate::violation::Violation;
@@ -30,10 +31,83 @@ pub enum Verdict {
 pub struct BoundReport {
     /// What it limits.
     pub name: String,
-    /// The limit.
+    /// The limit, or [`Self::UNLIMITED`].
     pub limit: u16,
     /// The number of states in which it disabled a step.
     pub cutoff_count: u64,
+}
+
+impl BoundReport {
+    /// The [`Self::limit`] of a fault that only other budgets limit.
+    pub const UNLIMITED: u16 = u16::MAX;
+}
+
+impl fmt::Display for BoundReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, limit, .. } = self;
+        match (self.limit, self.cutoff_count) {
+            (Self::UNLIMITED, _) => write!(formatter, "{name} unlimited"),
+            (_, 0) => write!(formatter, "{name} <= {limit}"),
+            (_, count) => write!(
+                formatter,
+                "{name} <= {limit} (cut off in {})",
+                format_count(count, "state")
+            ),
+        }
+    }
+}
+
+/// One property that a search checks.
+#[derive(Clone, Debug, Serialize)]
+pub struct PropertyReport {
+    /// Its class, such as `invariant` or `deadlock freedom`.
+    pub kind: &'static str,
+    /// The name that the scenario gives it.
+    pub name: Option<String>,
+}
+
+/// Lists the properties of `scenario` that its search has checked, grouped by kind.
+pub(super) fn list_properties(
+    scenario: &Scenario,
+    has_checked_quiescence: bool,
+) -> Vec<PropertyReport> {
+    let list_views = |is_selected: fn(ViewPropertyKind) -> bool| {
+        let checks = scenario.view_checks.iter();
+        checks.filter_map(move |check| is_selected(check.kind).then_some(&check.name))
+    };
+    let invariants =
+        (scenario.node_invariants.iter().map(|check| &check.name)).chain(list_views(|kind| {
+            kind.is_pairwise() || kind == ViewPropertyKind::Global
+        }));
+    let (models, monitors): (Vec<_>, Vec<_>) = scenario
+        .monitors
+        .iter()
+        .partition(|monitor| monitor.is_linearizability);
+    let mut properties = vec![("assertions", None)];
+    properties.extend(invariants.map(|name| ("invariant", Some(name))));
+    properties.extend(
+        monitors
+            .iter()
+            .map(|monitor| ("monitor", Some(&monitor.name))),
+    );
+    properties.extend(models.first().map(|_| ("linearizability", None)));
+    properties.extend(
+        scenario
+            .goals
+            .iter()
+            .map(|goal| ("reachability goal", Some(&goal.0))),
+    );
+    if has_checked_quiescence {
+        properties.push(("deadlock freedom", None));
+        properties.extend(scenario.fair_procedures.iter().map(|_| ("progress", None)));
+        let goals = list_views(|kind| kind == ViewPropertyKind::Progress);
+        properties.extend(goals.map(|name| ("progress goal", Some(name))));
+    }
+    let create_report = |(kind, name): (_, Option<&String>)| PropertyReport {
+        kind,
+        name: name.cloned(),
+    };
+    properties.into_iter().map(create_report).collect()
 }
 
 /// The coverage of one kind of site.
@@ -88,6 +162,10 @@ pub struct ScenarioReport {
     pub contracts: Vec<String>,
     /// Whether deadlocks, leaked frames and progress were checked.
     pub has_checked_quiescence: bool,
+    /// The properties that were checked.
+    pub properties: Vec<PropertyReport>,
+    /// The inputs from `context` that the code has read, and of which it got only some values.
+    pub sampled_values: BTreeSet<&'static str>,
     /// Every budget.
     pub bounds: Vec<BoundReport>,
     /// Whether each `sometimes` property was reached.
@@ -159,6 +237,10 @@ impl ScenarioReport {
         } else {
             0.0
         };
+        let has_sampled_renewals = transitions
+            .get_lookahead_counters()
+            .is_truncated
+            .load(std::sync::atomic::Ordering::Relaxed);
         let violation = exploration
             .counterexample
             .as_ref()
@@ -190,6 +272,8 @@ impl ScenarioReport {
             reductions: exploration.reductions.clone(),
             contracts: Vec::new(),
             has_checked_quiescence: exploration.has_checked_quiescence && layout.checks_quiescence,
+            properties: Vec::new(),
+            sampled_values: BTreeSet::from_iter(has_sampled_renewals.then_some("timer renewals")),
             bounds: bounds.collect(),
             sometimes: goals
                 .map(|(i, name)| (name.clone(), transitions.get_reached_goals() >> i & 1 == 1))
@@ -204,10 +288,45 @@ impl ScenarioReport {
         }
     }
 
+    pub(super) fn set_incomplete(&mut self, reason: String) {
+        (self.result, self.violation) = (Verdict::Incomplete, None);
+        self.incomplete_reason = Some(reason);
+    }
+
+    /// Returns what a pass claims: its properties, and the values that it has only sampled.
+    fn format_claims(&self) -> String {
+        let kinds = self
+            .properties
+            .chunk_by(|left, right| left.kind == right.kind);
+        let kinds = kinds.map(|properties| match &properties[0] {
+            PropertyReport { kind, name: None } => (*kind).to_owned(),
+            PropertyReport { kind, .. } => format_count(properties.len() as u64, kind),
+        });
+        let mut text = format!(": {}", Vec::from_iter(kinds).join(", "));
+        if !self.sampled_values.is_empty() {
+            text += &format!(
+                "; sampled: {}",
+                Vec::from_iter(self.sampled_values.iter().copied()).join(", ")
+            );
+        }
+        text
+    }
+
     fn write_headline(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_passed = self.result == Verdict::Passed;
+        let qualifier = if is_passed && !self.contracts.is_empty() {
+            ", compositional"
+        } else {
+            ""
+        };
+        let claims = if is_passed {
+            self.format_claims()
+        } else {
+            String::new()
+        };
         let verdict = match self.result {
-            Verdict::Passed if self.contracts.is_empty() => "passed, complete",
-            Verdict::Passed => "passed, complete, compositional",
+            Verdict::Passed if self.has_checked_quiescence => "passed, complete",
+            Verdict::Passed => "passed, safety only",
             Verdict::Incomplete => "INCOMPLETE",
             Verdict::Violation => "VIOLATION",
         };
@@ -220,7 +339,7 @@ impl ScenarioReport {
         } = self;
         writeln!(
             formatter,
-            "{name}: {verdict} ({:.1} s, {}, {}, {})",
+            "{name}: {verdict}{qualifier} ({:.1} s, {}, {}, {}){claims}",
             self.elapsed_seconds,
             format_count(*node_count as u64, "node"),
             format_count(*client_count as u64, "client"),
@@ -292,7 +411,7 @@ fn format_count(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
-/// The alternate form, `{:#}`, also prints the statistics and coverage of a search that is not incomplete.
+/// The alternate form, `{:#}`, also prints the statistics, bounds and coverage of a search that is not incomplete.
 impl fmt::Display for ScenarioReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_headline(formatter)?;
@@ -300,8 +419,13 @@ impl fmt::Display for ScenarioReport {
         if is_verbose {
             self.write_statistics(formatter)?;
         }
-        if self.trace_path.is_some() {
+        if !is_verbose || self.trace_path.is_some() {
             return Ok(());
+        }
+        for PropertyReport { kind, name } in &self.properties {
+            if let Some(name) = name.as_ref().filter(|_| formatter.alternate()) {
+                writeln!(formatter, "  {kind}: {name}")?;
+            }
         }
         self.contracts
             .iter()
@@ -312,19 +436,8 @@ impl fmt::Display for ScenarioReport {
                 "  not checked: deadlocks, leaked frames and progress"
             )?;
         }
-        let bounds = self.bounds.iter().map(|bound| match is_verbose {
-            true => format!(
-                "{} <= {} (cut off in {})",
-                bound.name,
-                bound.limit,
-                format_count(bound.cutoff_count, "state")
-            ),
-            false => format!("{} <= {}", bound.name, bound.limit),
-        });
+        let bounds = self.bounds.iter().map(BoundReport::to_string);
         writeln!(formatter, "  bounds: {}", Vec::from_iter(bounds).join("; "))?;
-        if !is_verbose {
-            return Ok(());
-        }
         for (name, _) in self
             .sometimes
             .iter()

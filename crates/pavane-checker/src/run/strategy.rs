@@ -13,7 +13,7 @@ use super::supervisor::{
 use super::{CheckArguments, Checker, DEFAULT_STEP_TIMEOUT, Reduction, ScenarioReport, Verdict};
 use super::{check_machine, diagnosis, vacuity};
 use crate::machine::Machine;
-use crate::scenario::Scenario;
+use crate::scenario::{Coverage, Scenario};
 use crate::search::{Engine, Exploration, Progress, SearchOptions, run_on_worker};
 use crate::system::SystemMachine;
 use crate::trace::{self, TraceStep};
@@ -35,12 +35,21 @@ pub(super) struct Finding {
     pub peak_steps: Vec<TraceStep>,
     /// The scenario under which those steps replay, with the changes of its variant or sweep.
     pub scenario: Scenario,
+    pub coverage: Coverage,
     /// Whether the memory limit ended the search, while another one may have used part of it.
     pub has_exceeded_shared_memory: bool,
     /// Whether a limit of time, memory or states, or another engine, stopped the search.
     pub is_interrupted: bool,
     /// The code that refuted symmetry. Only a counterexample is valid then.
     asymmetry: Option<String>,
+}
+
+impl Finding {
+    /// Whether a property has failed, other than by being vacuous: another search may exercise it.
+    pub fn has_violation(&self) -> bool {
+        (self.report.violation.as_ref())
+            .is_some_and(|violation| violation.kind != ViolationKind::Vacuous)
+    }
 }
 
 /// The searches of one scenario.
@@ -217,6 +226,7 @@ impl Strategy<'_> {
             counterexample: None,
             peak_steps: Vec::new(),
             scenario: self.scenario.clone(),
+            coverage: Coverage::default(),
             has_exceeded_shared_memory: reason.starts_with(MEMORY_REASON_PREFIX),
             is_interrupted: true,
             asymmetry: None,
@@ -293,6 +303,10 @@ fn run_search(
         counterexample,
         peak_steps: trace::record_steps(transitions, &exploration.peak_steps),
         scenario: scenario.clone(),
+        coverage: Coverage {
+            goals: transitions.get_reached_goals(),
+            sites: Vec::from_iter(transitions.list_reached_sites()),
+        },
         asymmetry,
     }
 }

@@ -60,6 +60,20 @@ pub(super) fn get_default_memory_bytes() -> usize {
 }
 
 impl Supervision {
+    /// Creates a supervision whose only limit is the timeout of a step.
+    pub(super) fn new(step_timeout: Option<Duration>) -> Self {
+        Self {
+            progress_label: None,
+            start: Instant::now(),
+            time_limit: None,
+            state_limit: u64::MAX,
+            memory_bytes: usize::MAX,
+            step_timeout: step_timeout.unwrap_or(super::DEFAULT_STEP_TIMEOUT),
+            repeat_count: 0,
+            control: Arc::default(),
+        }
+    }
+
     /// Returns the result of `job`. If user code does not return, the job starts again, and that
     /// call then fails at once; the thread that ran it is left behind.
     ///
@@ -140,7 +154,8 @@ impl Supervision {
         if let Some(limit) = time_limit {
             progress.request_stop(format!(
                 "the time limit of {} s was reached",
-                limit.as_secs_f64()
+                // Earlier searches of the scenario have used a part of it.
+                (limit.as_secs_f64() * 10.0).ceil() / 10.0
             ));
         }
         // The margin covers the growth until the workers stop, and the report.

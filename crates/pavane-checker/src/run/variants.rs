@@ -14,7 +14,6 @@ use crate::scenario::Scenario;
 use crate::search::Engine;
 use crate::system::SystemMachine;
 use crate::system::bounds::Bound;
-use crate::violation::ViolationKind;
 
 /// The number of variants for code that reads a nonce. It misses an order of two nonces once in 2^15.
 const NONCE_VARIANT_COUNT: u16 = 15;
@@ -38,12 +37,6 @@ fn count_permutations(machine: &SystemMachine, report: &ScenarioReport) -> u64 {
     })
 }
 
-/// The main search has exercised every property, so a variant need not.
-fn has_violation(finding: &Finding) -> bool {
-    (finding.report.violation.as_ref())
-        .is_some_and(|violation| violation.kind != ViolationKind::Vacuous)
-}
-
 /// Lists the bounds other than budgets, after `variant_count` complete variants.
 fn list_bounds(
     scenario: &Scenario,
@@ -63,11 +56,6 @@ fn list_bounds(
             _ => Some((name, limit)),
         });
     }
-    // The decoupled engine verifies a sample of the calls, and the others each call under one renaming.
-    let renaming_count = u16::from(report.engine != Engine::Decoupled);
-    if variant_count == 0 && count_permutations(machine, report) > u64::from(renaming_count) + 1 {
-        bounds.push(("renamings verified for every call", renaming_count));
-    }
     // Only the continuation takes the steps that a budget has cut off.
     let has_cutoffs = report.bounds.iter().any(|bound| bound.cutoff_count > 0);
     if machine.get_layout().requires_progress || report.has_checked_quiescence && has_cutoffs {
@@ -83,14 +71,16 @@ fn list_bounds(
         limit,
         cutoff_count: 0,
     };
-    let per_node_limits = (scenario.limits.restarts.iter())
-        .filter(|restarts| restarts.is_per_node)
-        .filter_map(|restarts| {
-            let (kind_name, disks) = (&restarts.kind_name, &restarts.disks);
-            let name = format!("restarts of each {kind_name} with disks {disks:?}");
-            Some(create_report((&name, restarts.limit.try_into().ok()?)))
-        });
-    per_node_limits
+    // The other restarts are budgets.
+    let restart_limits = (scenario.limits.restarts.iter()).filter_map(|restarts| {
+        let (kind_name, disks) = (&restarts.kind_name, &restarts.disks);
+        let limit = restarts.limit.try_into().unwrap_or(BoundReport::UNLIMITED);
+        let quantifier = if restarts.is_per_node { "each " } else { "" };
+        let name = format!("restarts of {quantifier}{kind_name} with disks {disks:?}");
+        (restarts.is_per_node || limit == BoundReport::UNLIMITED)
+            .then(|| create_report((&name, limit)))
+    });
+    restart_limits
         .chain(bounds.into_iter().map(create_report))
         .collect()
 }
@@ -139,11 +129,9 @@ impl Checker {
                 allows_deadlock: scenario.allows_deadlock || !finding.report.has_checked_quiescence,
                 ..scenario.clone()
             };
-            let mut arguments = arguments.clone();
+            let mut arguments = arguments.deduct_time(start);
             arguments.disable.push(Reduction::Symmetry);
             arguments.checkpoint = None;
-            arguments.time_limit =
-                (arguments.time_limit).map(|limit| limit.saturating_sub(start.elapsed()));
             if is_sampled {
                 (arguments.engine, arguments.schedules) =
                     (Some(Engine::Random), Some(schedule_count));
@@ -151,7 +139,7 @@ impl Checker {
             let variant_machine = (self.create_machine(&variant, &arguments.volatile_field))
                 .expect("a variant has the nodes and budgets of its scenario");
             let other = self.search_scenario(&variant, &variant_machine, &arguments);
-            if has_violation(&other) || is_required && other.report.result == Verdict::Incomplete {
+            if other.has_violation() || is_required && other.report.result == Verdict::Incomplete {
                 return other;
             } else if is_sampled || other.report.result == Verdict::Incomplete {
                 break;
@@ -161,6 +149,21 @@ impl Checker {
             estimated_cost = other.report.transition_count;
             remaining_budget = remaining_budget.saturating_sub(estimated_cost);
             variant_count += 1;
+        }
+        let names = bounds.list_bounds().filter_map(|bound| match bound {
+            Bound::TimingSamples | Bound::CoupledSamples => Some("durations"),
+            Bound::Nonces => Some("nonces"),
+            Bound::Entries => {
+                (variant_count == 0 && !scenario.has_archived_entries).then_some("archived entries")
+            }
+            Bound::MemberNames => (variant_count == 0).then_some("member names"),
+        });
+        finding.report.sampled_values.extend(names);
+        if let Some(reason) = machine
+            .find_unstated_group()
+            .filter(|_| finding.report.result == Verdict::Passed)
+        {
+            finding.report.set_incomplete(reason);
         }
         let bounds = list_bounds(scenario, machine, &finding.report, variant_count);
         finding.report.bounds.extend(bounds);

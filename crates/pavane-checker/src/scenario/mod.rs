@@ -155,6 +155,13 @@ pub(crate) struct Limits {
     pub losses: Option<usize>,
 }
 
+/// The `sometimes` properties and the sites that a search has reached.
+#[derive(Clone, Default)]
+pub(crate) struct Coverage {
+    pub goals: crate::machine::GoalMask,
+    pub sites: Vec<u64>,
+}
+
 /// Nodes, a workload, budgets and properties.
 #[derive(Clone, Default)]
 #[must_use]
@@ -187,10 +194,18 @@ pub struct Scenario {
     pub(crate) allows_deadlock: bool,
     /// Whether each instance has its own id, as in the traces of earlier format versions.
     pub(crate) counts_all_instances: bool,
+    /// Whether no refused request is kept for a retry, as in the traces of earlier versions.
+    pub(crate) omits_retries: bool,
     pub(crate) has_archived_entries: bool,
     pub(crate) required_variant_count: u16,
     /// The variant that a machine runs, or 0 for the main search.
     pub(crate) variant_index: u16,
+    /// The outcome that a machine takes at each step of the setup that has several.
+    pub(crate) setup_choices: Vec<usize>,
+    /// What the searches from other ends of the setup have reached.
+    pub(crate) earlier_coverage: Coverage,
+    /// The procedures that [`Self::allow_refusals`] names.
+    pub(crate) refusing_procedures: Vec<String>,
     /// The number of states at which an optional search, such as that of a variant, stops.
     pub(crate) state_limit: Option<u64>,
     /// Whether the only frames that must end are the initiators which the collector would end.
@@ -451,7 +466,14 @@ impl Scenario {
         self
     }
 
-    /// Requires an answer to every request once faults stop and `procedures` start fairly.
+    /// Lets any refusal of a request of `procedure` count as progress, so that it is not retried.
+    pub fn allow_refusals(mut self, procedure: &str) -> Self {
+        self.refusing_procedures.push(procedure.to_owned());
+        self
+    }
+
+    /// Requires that every request succeeds once faults stop and `procedures` start fairly. One that is
+    /// refused, other than as `Invalid` or `Expired`, must succeed when it is retried.
     pub fn require_progress(mut self, procedures: &[&str]) -> Self {
         let names = procedures.iter().map(|&name| name.to_owned());
         self.fair_procedures.get_or_insert_default().extend(names);

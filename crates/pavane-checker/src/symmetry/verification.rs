@@ -1,8 +1,10 @@
 //! Verifies during a search that user code commutes with permutations of interchangeable nodes.
 //!
-//! `Member` has no order, but its encoding, its text and the folds of a `MemberMap` have one. Each
-//! call of user code is therefore repeated on renamed arguments, and must give the renamed result.
-//! Otherwise the search stops, and starts again without symmetry (journal/verified-symmetry.md).
+//! `Member` has no order, but its encoding, its text and the folds of a `MemberMap` have one. A call
+//! that *exposes* members in such a way is repeated under every assignment of other ids to them, and must
+//! give the renamed result. Any other call is symmetric by its types, and a sample of those is repeated
+//! as a test of the node. At a difference, or past [`ASSIGNMENT_LIMIT`], the search stops and starts
+//! again without symmetry (journal/verified-symmetry.md).
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
@@ -10,6 +12,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use foldhash::quality::FixedState;
+use pavane_core::exposure::track_exposure;
 use pavane_core::{Member, find_members, rename_members};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -21,6 +24,8 @@ use crate::machine::{
 use crate::search::{Engine, Progress, SearchOptions};
 use crate::transitions::{EncodedState, Transitions};
 
+/// The most assignments under which one call is repeated: all of 6 nodes, or of 2 nodes among 27.
+const ASSIGNMENT_LIMIT: usize = 720;
 /// Random permutations fill the list up to this length, which covers all of four nodes.
 const PERMUTATION_COUNT: usize = 23;
 const SHUFFLE_COUNT: usize = 1_000;
@@ -39,13 +44,22 @@ pub(crate) enum CompletedCall<'a> {
     Predicate(usize, &'a [&'a [u8]], bool),
 }
 
+/// Why a search cannot rely on the symmetry of a call.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Asymmetry {
+    Refuted,
+    TooManyAssignments,
+}
+
 /// Repeats calls under permutations, and stops the search at the first difference.
 pub(crate) struct SymmetryVerifier {
     /// The first one reverses each class, which changes the order of every pair of nodes. The second
     /// one rotates each class, and so has no fixed point.
     permutations: Vec<Vec<usize>>,
-    /// The interchangeable nodes, in the form of [`Member::take_exposed_ids`].
-    symmetric_ids: u64,
+    /// The interchangeable nodes, in the form of [`track_exposure`].
+    pub symmetric_ids: u64,
+    /// Each interchangeable node, with its class.
+    members: Vec<(usize, usize)>,
     /// The number of calls so far, by the hash of their path.
     path_counts: Box<[AtomicU8]>,
     /// One in this many of the remaining calls is verified under the reversal, and under the
@@ -127,6 +141,7 @@ impl SymmetryVerifier {
         (classes.members.len() > 1).then(|| Self {
             permutations: list_permutations(&classes),
             symmetric_ids: nodes.fold(0, |mask, node| mask | 1 << (node % 64)),
+            members: classes.members.clone(),
             path_counts: (0..PATH_COUNTER_COUNT).map(|_| 0.into()).collect(),
             sample_interval,
             progress,
@@ -146,14 +161,30 @@ impl SymmetryVerifier {
         transitions: &Transitions,
         key: u128,
         call: &CompletedCall<'_>,
-    ) -> Option<bool> {
-        let has_seen_ids = Member::take_exposed_ids() & self.symmetric_ids != 0;
+    ) -> Option<Result<(), Asymmetry>> {
+        let exposed_ids = track_exposure(0);
+        if self.asymmetry.get().is_some() {
+            return None;
+        }
+        let test_permutation = |permutation: &[usize]| {
+            let commutes = |machine: &dyn Machine| {
+                Renaming {
+                    machine,
+                    permutation,
+                }
+                .commutes_with(call)
+            };
+            let is_symmetric = transitions.run_guarded(key.rotate_left(64), commutes) == Ok(true);
+            is_symmetric.then_some(()).ok_or(Asymmetry::Refuted)
+        };
+        if exposed_ids != 0 {
+            return Some(self.test_assignments(exposed_ids, test_permutation));
+        }
         let count = &self.path_counts[call.hash_path() as usize % PATH_COUNTER_COUNT];
         let increment = |count| (count < FULL_VERIFICATION_COUNT).then(|| count + 1);
-        let is_new_path = count
+        let is_full = count
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment)
             .is_ok();
-        let is_full = has_seen_ids || is_new_path;
         if !is_full && !(key as u64).is_multiple_of(self.sample_interval) {
             return None;
         }
@@ -170,24 +201,68 @@ impl SymmetryVerifier {
         let permutations = Vec::from_iter(permutations.iter().filter(|permutation| {
             images.insert(nodes.iter().map(|&node| permutation[node]).collect())
         }));
-        let is_symmetric = |permutation: &Vec<usize>| {
-            let commutes = |machine: &dyn Machine| {
-                Renaming {
-                    machine,
-                    permutation,
-                }
-                .commutes_with(call)
-            };
-            transitions.run_guarded(key.rotate_left(64), commutes) == Ok(true)
-        };
-        (self.asymmetry.get().is_none() && !permutations.is_empty())
-            .then(|| permutations.into_iter().all(is_symmetric))
+        (!permutations.is_empty()).then(|| {
+            permutations
+                .into_iter()
+                .try_for_each(|permutation| test_permutation(permutation))
+        })
     }
 
-    /// Stops the search, because `call` is not symmetric.
-    pub fn report_asymmetry(&self, machine: &dyn Machine, call: &CompletedCall<'_>) {
+    /// Lists one permutation for each assignment of distinct nodes of their classes to `exposed_ids`.
+    fn list_assignments(&self, exposed_ids: u64) -> Result<Vec<Vec<usize>>, Asymmetry> {
+        let mut permutations = vec![Vec::from_iter(0..self.permutations[0].len())];
+        let mut unassigned = self.members.clone();
+        let is_exposed = |member: &(usize, usize)| exposed_ids >> (member.0 % 64) & 1 == 1;
+        while let Some(position) = unassigned.iter().position(is_exposed) {
+            let (node, class) = unassigned.remove(position);
+            for index in 0..permutations.len() {
+                for &(other, _) in unassigned.iter().filter(|other| other.1 == class) {
+                    let mut permutation = permutations[index].clone();
+                    permutation.swap(node, other);
+                    permutations.push(permutation);
+                }
+                if permutations.len() > ASSIGNMENT_LIMIT {
+                    return Err(Asymmetry::TooManyAssignments);
+                }
+            }
+        }
+        Ok(permutations)
+    }
+
+    /// Tests every assignment of `exposed_ids`, and of the further nodes that a renamed call exposes.
+    fn test_assignments(
+        &self,
+        exposed_ids: u64,
+        test_permutation: impl Fn(&[usize]) -> Result<(), Asymmetry>,
+    ) -> Result<(), Asymmetry> {
+        let mut all_ids = exposed_ids;
+        for permutation in &self.list_assignments(exposed_ids)?[1..] {
+            test_permutation(permutation)?;
+            let renamed_ids = track_exposure(0);
+            for &(node, _) in &self.members {
+                all_ids |= (renamed_ids >> (permutation[node] % 64) & 1) << (node % 64);
+            }
+        }
+        match all_ids == exposed_ids {
+            true => Ok(()),
+            false => self.test_assignments(all_ids, test_permutation),
+        }
+    }
+
+    /// Stops the search, because `call` may not be symmetric.
+    pub fn report_asymmetry(
+        &self,
+        machine: &dyn Machine,
+        call: &CompletedCall<'_>,
+        asymmetry: Asymmetry,
+    ) {
         let subject = call.describe_code(machine);
-        let cause = format!("{subject} depends on the ids or the order of members");
+        let cause = match asymmetry {
+            Asymmetry::Refuted => format!("{subject} depends on the ids or the order of members"),
+            Asymmetry::TooManyAssignments => format!(
+                "{subject} reads the ids or the order of members, which have over {ASSIGNMENT_LIMIT} renamings"
+            ),
+        };
         self.progress
             .request_stop(self.asymmetry.get_or_init(|| cause));
     }

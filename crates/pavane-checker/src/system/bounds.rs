@@ -1,11 +1,12 @@
-//! The limits of a search that are no budgets. The report prints each one that has applied.
+//! The limits of a search that are no budgets: sampled values, which the report names, and omissions,
+//! which make it incomplete.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use pavane_core::{TimingReads, TimingSample};
 
 use super::SystemMachine;
-use super::join_laws::TRIPLE_VALUE_LIMIT;
 use super::timing::COMBINATION_LIMIT;
 
 /// A limit on the values that user code has been given.
@@ -13,24 +14,18 @@ use super::timing::COMBINATION_LIMIT;
 pub(crate) enum Bound {
     TimingSamples,
     CoupledSamples,
-    HintCombinations,
     Entries,
     Nonces,
     MemberNames,
-    JoinOperands,
-    SetupOutcomes,
 }
 
 impl Bound {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 5] = [
         Self::TimingSamples,
         Self::CoupledSamples,
-        Self::HintCombinations,
         Self::Entries,
         Self::Nonces,
         Self::MemberNames,
-        Self::JoinOperands,
-        Self::SetupOutcomes,
     ];
 
     /// Returns the name, and the limit in a search without variants.
@@ -38,40 +33,51 @@ impl Bound {
         match self {
             Self::TimingSamples => ("timing samples", TimingSample::ALL.len() as u16),
             Self::CoupledSamples => ("independent timing values", 1),
-            Self::HintCombinations => ("hint combinations", COMBINATION_LIMIT as u16),
             Self::Entries => ("archived entries", 0),
-            Self::SetupOutcomes => ("outcomes of a setup step", 1),
             Self::Nonces => ("nonce assignments", 1),
             Self::MemberNames => ("member names per kind", 1),
-            Self::JoinOperands => ("verified join operands", TRIPLE_VALUE_LIMIT as u16),
         }
     }
 }
 
 /// The set of the bounds that have applied to some step.
 #[derive(Default)]
-pub(crate) struct AppliedBounds(AtomicU16);
+pub(crate) struct AppliedBounds {
+    mask: AtomicU16,
+    omission: OnceLock<String>,
+}
 
 impl AppliedBounds {
+    /// Records that the search has skipped something, so that it cannot pass.
+    pub(super) fn record_omission(&self, describe: impl FnOnce() -> String) {
+        self.omission.get_or_init(describe);
+    }
+
+    pub(super) fn get_omission(&self) -> Option<&String> {
+        self.omission.get()
+    }
+
     pub(crate) fn has_bound(&self, bound: Bound) -> bool {
-        self.0.load(Ordering::Relaxed) & 1 << bound as u16 != 0
+        self.mask.load(Ordering::Relaxed) & 1 << bound as u16 != 0
     }
 
     pub(crate) fn record_bound(&self, bound: Bound) {
         // The load keeps the cache line shared between the workers.
         if !self.has_bound(bound) {
-            self.0.fetch_or(1 << bound as u16, Ordering::Relaxed);
+            self.mask.fetch_or(1 << bound as u16, Ordering::Relaxed);
         }
     }
 
     pub(super) fn record_reads(&self, reads: TimingReads) {
+        if reads.combination_count > COMBINATION_LIMIT {
+            self.record_omission(|| format!(
+                "a step or condition reads flags and ranks of `context` that have {} combinations, expected at most {COMBINATION_LIMIT}; read fewer in one step",
+                reads.combination_count
+            ));
+        }
         for (bound, applies) in [
             (Bound::TimingSamples, reads.has_sample),
             (Bound::CoupledSamples, reads.has_coupled_samples),
-            (
-                Bound::HintCombinations,
-                reads.combination_count > COMBINATION_LIMIT,
-            ),
             (Bound::Entries, reads.has_entries),
             (Bound::Nonces, reads.has_nonce),
             (Bound::MemberNames, reads.has_member_name),
@@ -90,6 +96,20 @@ impl AppliedBounds {
 }
 
 impl SystemMachine {
+    /// Adds what user code has read in `other`, which has run the setup of this machine.
+    pub(crate) fn import_reads(&self, other: &Self) {
+        let (bounds, other_bounds) = (&self.applied_bounds, &other.applied_bounds);
+        other_bounds
+            .list_bounds()
+            .for_each(|bound| bounds.record_bound(bound));
+        if let Some(omission) = other_bounds.get_omission() {
+            bounds.record_omission(|| omission.clone());
+        }
+        for (is_read, was_read) in self.group_reads.iter().zip(&other.group_reads) {
+            is_read.fetch_or(was_read.load(Ordering::Relaxed), Ordering::Relaxed);
+        }
+    }
+
     /// Whether the scenario lets a message, request or response be lost.
     pub(crate) fn has_losses(&self) -> bool {
         self.plan.has_losses

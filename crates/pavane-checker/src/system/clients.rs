@@ -8,6 +8,19 @@ use super::timing::visit_timings;
 use crate::machine::NodeInput;
 
 impl SystemMachine {
+    /// Whether progress requires that `request` succeeds in a retry, after a refusal of this `kind`.
+    pub(super) fn needs_retry(&self, request: &ClientRequest, kind: RefusalKind) -> bool {
+        let (scenario, name) = (&self.scenario, self.get_request(request).name);
+        self.plan.layout.requires_progress
+            && !scenario.omits_retries
+            && !matches!(kind, RefusalKind::Invalid | RefusalKind::Expired)
+            && !self
+                .plan
+                .procedures
+                .iter()
+                .any(|(key, rule)| rule.may_refuse && key.1 == name)
+    }
+
     /// Whether the client may give `request` up and send a further one.
     pub(super) fn can_overtake_request(&self, request: &ClientRequest) -> bool {
         let client = self.scenario.clients.get(request.client_index as usize);

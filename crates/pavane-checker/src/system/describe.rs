@@ -124,9 +124,9 @@ impl SystemMachine {
             }
             Item::Message(bytes) => match Envelope::decode_message(bytes) {
                 Envelope::Message { message, .. } => self.describe_message(&message),
-                Envelope::Request(request) | Envelope::RepeatedRequest(request) => {
-                    self.describe_request(&request)
-                }
+                Envelope::Request(request)
+                | Envelope::RepeatedRequest(request)
+                | Envelope::RefusedRequest(request) => self.describe_request(&request),
                 Envelope::LateRequest(request) => {
                     format!("{} (late)", self.describe_request(&request))
                 }

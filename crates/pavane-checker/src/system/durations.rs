@@ -3,79 +3,147 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use pavane_core::{Action, ActionKind};
+use pavane_core::{Action, ActionKind, Node, encode};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::SystemMachine;
-use super::failover::find_deposed_leader;
 use super::steps::NodeAction;
-use crate::machine::{NodeInput, RecentSteps};
+use super::timing::visit_timings;
+use super::{SystemMachine, get_gather_key};
+use crate::machine::{NodeInput, NodeTimers, TimerInfo, TimerKind};
 
 /// Marks a deadline that a step has not set.
 const UNCHANGED_DEADLINE: Duration = Duration::new(u64::MAX, 1);
 
+fn compute_timer_key(action: &Action) -> u64 {
+    let part = action.part.map(|part| part.id);
+    xxh3_64(&encode(&(
+        part,
+        action.frame,
+        action.get_timeout_slot(),
+        action.get_timer_key(),
+    )))
+}
+
+/// Returns the longest period or interval of the procedure that `start` starts.
+fn measure_period(node: &mut Node, start: &Action) -> Option<Duration> {
+    let mut period = None;
+    visit_timings(|timing| {
+        node.set_timing(timing);
+        period = period.max(node.get_start_interval(start));
+        node.get_timing_reads()
+    });
+    node.set_timing(Default::default());
+    period
+}
+
 impl SystemMachine {
-    /// Returns `None` beside a deposed leader, whose steps set other timers.
-    fn find_core_action(&self, index: usize, state: &[u8], action: usize) -> Option<Action> {
-        if find_deposed_leader(state).is_some() {
-            return None;
+    /// Lists the actions of the roles in `state`, each with its index.
+    fn list_core_actions(&self, index: usize, state: &[u8]) -> Vec<(usize, Action)> {
+        let actions = self.read_node(index, state, |header, node| {
+            self.list_actions(index, &header, node)
+        });
+        let select_action = |(position, action)| match action {
+            NodeAction::Core(action) => Some((position, action)),
+            _ => None,
+        };
+        actions
+            .into_iter()
+            .enumerate()
+            .filter_map(select_action)
+            .collect()
+    }
+
+    /// See [`Machine::list_timers`](crate::machine::Machine::list_timers).
+    pub(super) fn inspect_timers(&self, index: usize, state: &[u8]) -> NodeTimers {
+        // The main search has looked for renewals. With independent durations that costs far more.
+        if self.scenario.variant_index > 0 {
+            return NodeTimers::default();
         }
-        self.read_node(index, state, |header, node| {
-            match self
-                .list_actions(index, &header, node)
-                .into_iter()
-                .nth(action)?
-            {
-                NodeAction::Core(action) => Some(action),
-                _ => None,
+        let actions = self.list_core_actions(index, state);
+        self.read_node(index, state, |_, node| {
+            let loops = node
+                .list_frames()
+                .filter(|status| status.frame.is_some_and(|frame| frame.is_in_loop()));
+            let loops = Vec::from_iter(loops.map(|status| get_gather_key(status.id)));
+            let inspect_action = |(position, action): &(usize, Action)| {
+                let kind = match action.kind {
+                    _ if action.get_timer_key().is_some() => TimerKind::Field,
+                    ActionKind::StartOnTimer | ActionKind::StartOnCondition => {
+                        TimerKind::Periodic(measure_period(node, action)?)
+                    }
+                    ActionKind::Timeout => TimerKind::Timeout {
+                        frame: get_gather_key(action.frame?),
+                    },
+                    ActionKind::Sleep => TimerKind::Sleep,
+                    ActionKind::Abandon => TimerKind::Abandonment(node.get_abandon_timeout()),
+                    _ => return None,
+                };
+                Some(TimerInfo {
+                    action: *position,
+                    key: compute_timer_key(action),
+                    kind,
+                })
+            };
+            NodeTimers {
+                timers: actions.iter().filter_map(inspect_action).collect(),
+                loop_frames: loops,
             }
         })
     }
 
-    /// See [`Machine::get_action_delay`](crate::machine::Machine::get_action_delay).
-    pub(super) fn measure_action_delay(
+    /// See [`Machine::list_armed_timers`](crate::machine::Machine::list_armed_timers).
+    pub(super) fn measure_armed_timers(
         &self,
         index: usize,
         state: &[u8],
-        action_index: usize,
-    ) -> Duration {
-        let Some(action) = self.find_core_action(index, state, action_index) else {
-            return Duration::MAX;
-        };
-        if matches!(action.kind, ActionKind::Wake | ActionKind::Receive) {
-            return Duration::ZERO;
+        input: NodeInput<'_>,
+        next_state: &[u8],
+    ) -> Vec<(u64, Duration)> {
+        let actions = self
+            .list_core_actions(index, next_state)
+            .into_iter()
+            .map(|(_, action)| action);
+        let expiries = Vec::from_iter(actions.filter(|action| {
+            action.get_timeout_slot().is_some() || action.get_timer_key().is_some()
+        }));
+        if expiries.is_empty() {
+            return Vec::new();
         }
-        let intervals = RefCell::new(Vec::new());
-        self.list_outcomes(index, state, NodeInput::Action(action_index), |_, node| {
-            let interval = node.get_start_interval(&action);
-            intervals.borrow_mut().extend(interval);
+        // For each outcome, the duration of each expiry that it arms.
+        let rows = RefCell::new(Vec::new());
+        self.list_outcomes(index, state, input, |step, node| {
+            let previous = Vec::from_iter(
+                expiries
+                    .iter()
+                    .map(|expiry| node.replace_timer_deadlines(expiry, Some(UNCHANGED_DEADLINE))),
+            );
+            node.set_tracing(true);
+            step.run_input(node, input);
+            let measure_duration = |(expiry, previous): (&Action, Option<Duration>)| {
+                if let Some(timeout) = expiry.frame.zip(expiry.get_timeout_slot()) {
+                    let mut started = node.get_observations().started_timeouts.iter();
+                    return Some(started.rfind(|entry| entry.0 == timeout)?.1);
+                }
+                let deadline = node.replace_timer_deadlines(expiry, None);
+                (deadline != previous.map(|_| UNCHANGED_DEADLINE))
+                    .then(|| deadline.unwrap_or_default())
+            };
+            rows.borrow_mut().push(Vec::from_iter(
+                expiries.iter().zip(previous).map(measure_duration),
+            ));
         });
-        intervals.take().into_iter().max().unwrap_or(Duration::MAX)
-    }
-
-    /// See [`Machine::find_timer_duration`](crate::machine::Machine::find_timer_duration).
-    pub(super) fn measure_timer_duration(
-        &self,
-        index: usize,
-        recent: &RecentSteps<'_>,
-        action_index: usize,
-    ) -> Option<Duration> {
-        let expiry = self.find_core_action(index, recent.state, action_index)?;
-        let durations = recent.steps.iter().filter_map(|&(state, input)| {
-            let durations = RefCell::new(Vec::new());
-            self.list_outcomes(index, state, input, |step, node| {
-                let previous = node.replace_timer_deadlines(&expiry, UNCHANGED_DEADLINE);
-                step.run_input(node, input);
-                let deadline = node.replace_timer_deadlines(&expiry, Duration::ZERO);
-                let is_changed = deadline != previous.map(|_| UNCHANGED_DEADLINE);
-                (durations.borrow_mut()).push(is_changed.then(|| deadline.unwrap_or_default()));
-            });
-            let durations = durations.take();
-            let shortest = durations
-                .iter()
-                .map(|duration| duration.unwrap_or_default())
-                .min();
-            shortest.filter(|_| durations.iter().any(Option::is_some))
-        });
-        durations.min()
+        let rows = rows.take();
+        let find_shortest = |(column, expiry): (usize, &Action)| {
+            let mut durations = rows.iter().map(|row| row[column]);
+            let shortest = durations.clone().map(Option::unwrap_or_default).min()?;
+            durations
+                .any(|duration| duration.is_some())
+                .then(|| (compute_timer_key(expiry), shortest))
+        };
+        expiries
+            .iter()
+            .enumerate()
+            .filter_map(find_shortest)
+            .collect()
     }
 }

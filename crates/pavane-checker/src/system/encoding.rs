@@ -21,6 +21,9 @@ pub(super) struct ClientRequest {
 }
 
 impl ClientRequest {
+    /// Marks the `request_index` of a retry, which therefore has no successor in its client.
+    pub const RETRY_BIT: u32 = 1 << 31;
+
     pub fn get_token(&self) -> u64 {
         u64::from(self.client_index) << 32 | u64::from(self.request_index)
     }
@@ -94,6 +97,8 @@ pub(super) enum Envelope {
     LateRequest(ClientRequest),
     /// A request that a node has refused, and that its client repeats until one accepts it.
     RepeatedRequest(ClientRequest),
+    /// A request that has ended without progress. No node receives it, but the continuation retries it.
+    RefusedRequest(ClientRequest),
 }
 
 impl Envelope {
@@ -273,7 +278,10 @@ impl SystemMachine {
     fn canonicalize_envelope(&self, mut envelope: Envelope) -> Envelope {
         match &mut envelope {
             Envelope::Message { message, .. } => self.canonicalize_message(message),
-            Envelope::Request(_) | Envelope::LateRequest(_) | Envelope::RepeatedRequest(_) => {}
+            Envelope::Request(_)
+            | Envelope::LateRequest(_)
+            | Envelope::RepeatedRequest(_)
+            | Envelope::RefusedRequest(_) => {}
             Envelope::Restore { node, disk } => {
                 let index = node.get_node_index().expect("a disk belongs to a node");
                 *disk = self.canonicalize_disk(index, disk);

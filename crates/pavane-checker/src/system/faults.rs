@@ -78,6 +78,17 @@ impl Plan {
         Ok(())
     }
 
+    /// Lists the kinds whose nodes can restart, or the others.
+    fn list_kind_names(&self, can_restart: bool) -> Vec<&'static str> {
+        let groups = self
+            .groups
+            .iter()
+            .filter(|group| group.1.disks.is_empty() != can_restart);
+        Vec::from_iter(std::collections::BTreeSet::from_iter(
+            groups.map(|group| group.0.name),
+        ))
+    }
+
     fn resolve_total_restarts(
         &mut self,
         scenario: &Scenario,
@@ -91,7 +102,14 @@ impl Plan {
                 "`limit_restarts({limit})` has no effect, because no `allow_restarts` names a kind"
             ));
         }
-        let mask = budgets.add_budget("restarts of all kinds", limit)?;
+        let kind_names = self.list_kind_names(true);
+        if kind_names.is_empty() {
+            return Ok(());
+        }
+        let mask = budgets.add_budget(
+            format!("restarts of {} in total", kind_names.join(" and ")),
+            limit,
+        )?;
         for (_, rule) in &mut self.groups {
             rule.budgets |= mask;
         }
@@ -176,8 +194,11 @@ impl Plan {
         budgets: &mut BudgetTable,
     ) -> Result<(), String> {
         let has_restarts = self.groups.iter().any(|group| !group.1.disks.is_empty());
+        let stable_kinds = self.list_kind_names(false);
         if !has_restarts {
             budgets.add_budget("restarts", 0)?;
+        } else if !stable_kinds.is_empty() {
+            budgets.add_budget(format!("restarts of {}", stable_kinds.join(" and ")), 0)?;
         }
         let has_cause = has_restarts || has_node_parameter(scenario, "backlog_bytes");
         let default_limit = if has_cause { DEFAULT_LOSS_LIMIT } else { 0 };

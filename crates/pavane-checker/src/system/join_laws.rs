@@ -3,36 +3,100 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::SystemMachine;
-use super::bounds::Bound;
 use super::describe::locate_site;
 use super::encoding::Envelope;
 use crate::transitions::catch_panic;
 use crate::violation::{Violation, ViolationKind};
 
-/// The most replies to one gather whose triples are all tested. The others are tested in pairs.
-pub(super) const TRIPLE_VALUE_LIMIT: usize = 48;
-/// The most joins of replies that are tested as left operands, beside the replies themselves.
-const JOINED_VALUE_LIMIT: usize = 256;
+/// The most calls of the join, and the most comparisons, for one gather. Past either, the search is incomplete.
+const CALL_LIMIT: usize = 1 << 22;
+const COMPARISON_LIMIT: usize = 1 << 31;
 
-/// Lists `replies`, then further values that joining them gives.
-fn list_accumulators(
-    replies: &BTreeSet<Vec<u8>>,
-    join: impl Fn(&[u8], &[u8]) -> Vec<u8>,
-) -> Vec<Vec<u8>> {
-    let (mut values, mut known_values) = (Vec::from_iter(replies.iter().cloned()), replies.clone());
-    let limit = replies.len() + JOINED_VALUE_LIMIT;
-    let mut index = 0;
-    while index < values.len() && values.len() < limit {
-        let joined = Vec::from_iter(replies.iter().map(|reply| join(&values[index], reply)));
-        values.extend(
-            joined
-                .into_iter()
-                .filter(|value| known_values.insert(value.clone())),
-        );
-        index += 1;
+enum LawResult {
+    Verified,
+    /// The name of a law, and the operands on which it fails.
+    Broken(&'static str, Vec<Vec<u8>>),
+    LimitReached,
+}
+
+/// The replies to one gather and their joins, numbered in the order of their discovery.
+struct Operands<F> {
+    values: Vec<Vec<u8>>,
+    indices: foldhash::HashMap<Vec<u8>, usize>,
+    join: F,
+    call_count: usize,
+}
+
+impl<F: Fn(&[u8], &[u8]) -> Vec<u8>> Operands<F> {
+    fn join_operands(&mut self, left: usize, right: usize) -> usize {
+        self.call_count += 1;
+        let joined = (self.join)(&self.values[left], &self.values[right]);
+        *self.indices.entry(joined).or_insert_with_key(|joined| {
+            self.values.push(joined.clone());
+            self.values.len() - 1
+        })
     }
-    values.truncate(limit);
-    values
+
+    fn report_law(&self, law: &'static str, indices: &[usize]) -> LawResult {
+        LawResult::Broken(
+            law,
+            indices
+                .iter()
+                .map(|&index| self.values[index].clone())
+                .collect(),
+        )
+    }
+}
+
+/// Tests the laws on each value that a gather of `replies` can accumulate, with each pair of replies.
+fn test_laws(replies: &BTreeSet<Vec<u8>>, join: impl Fn(&[u8], &[u8]) -> Vec<u8>) -> LawResult {
+    let mut operands = Operands {
+        values: replies.iter().cloned().collect(),
+        indices: replies.iter().cloned().zip(0..).collect(),
+        join,
+        call_count: 0,
+    };
+    let reply_count = replies.len();
+    if reply_count.pow(2) > CALL_LIMIT {
+        return LawResult::LimitReached;
+    }
+    let pairs = (0..reply_count).flat_map(|left| (0..reply_count).map(move |right| (left, right)));
+    let pairs = Vec::from_iter(
+        pairs.map(|(left, right)| (left, right, operands.join_operands(left, right))),
+    );
+    let pair_join_count = operands.values.len();
+    // For each value, its join with each reply.
+    let mut rows = Vec::<Vec<usize>>::new();
+    let mut accumulator = 0;
+    while accumulator < operands.values.len() {
+        if operands.call_count > CALL_LIMIT || accumulator * pairs.len() > COMPARISON_LIMIT {
+            return LawResult::LimitReached;
+        }
+        if operands.join_operands(accumulator, accumulator) != accumulator {
+            return operands.report_law("idempotent", &[accumulator]);
+        }
+        let joins = Vec::from_iter(
+            (0..pair_join_count).map(|other| operands.join_operands(accumulator, other)),
+        );
+        rows.resize(operands.values.len(), Vec::new());
+        for (reply, &joined) in joins[..reply_count].iter().enumerate() {
+            if operands.join_operands(reply, accumulator) != joined {
+                return operands.report_law("commutative", &[accumulator, reply]);
+            }
+            if rows[joined].is_empty() {
+                rows[joined]
+                    .extend((0..reply_count).map(|other| operands.join_operands(joined, other)));
+            }
+        }
+        let differs = |&&(left, right, joined): &&(usize, usize, usize)| {
+            rows[joins[left]][right] != joins[joined]
+        };
+        if let Some(&(left, right, _)) = pairs.iter().find(differs) {
+            return operands.report_law("associative", &[accumulator, left, right]);
+        }
+        accumulator += 1;
+    }
+    LawResult::Verified
 }
 
 /// Tests the laws on the replies that were sent to one instance of a gather, and on their joins.
@@ -64,33 +128,22 @@ pub(super) fn check_join_laws(
         let join_payloads = point.join.expect("only replies with a join were kept");
         let join = |left: &[u8], right: &[u8]| join_payloads(left, right).expect("a reply decodes");
         let describe = |value: &[u8]| (point.codec.describe)(value).unwrap_or_default();
-        let accumulators = catch_panic(|| list_accumulators(&values, join))?;
-        let replies = Vec::from_iter(values.iter().map(Vec::as_slice));
-        let (first, others) = replies.split_at(replies.len().min(TRIPLE_VALUE_LIMIT));
-        if !others.is_empty() || accumulators.len() == replies.len() + JOINED_VALUE_LIMIT {
-            machine.applied_bounds.record_bound(Bound::JoinOperands);
-        }
-        let pairs = first
-            .iter()
-            .flat_map(|&b| first.iter().map(move |&c| (b, c)));
-        let pairs = pairs.chain(others.iter().map(|&b| (b, first[0])));
-        for (a, (b, c)) in accumulators
-            .iter()
-            .flat_map(|a| pairs.clone().map(move |pair| (&a[..], pair)))
-        {
-            let laws = catch_panic(|| {
-                [
-                    ("idempotent", join(a, a) == a),
-                    ("commutative", join(a, b) == join(b, a)),
-                    ("associative", join(&join(a, b), c) == join(a, &join(b, c))),
-                ]
-            })?;
-            if let Some((law, _)) = laws.iter().find(|law| !law.1) {
-                let location = locate_site(part.procedure, point.site);
-                let operands = [a, b, c].map(describe).join(", ");
+        let location = locate_site(part.procedure, point.site);
+        match catch_panic(|| test_laws(&values, join))? {
+            LawResult::Verified => {}
+            LawResult::Broken(law, operands) => {
+                let operands =
+                    Vec::from_iter(operands.iter().map(|value| describe(value))).join(", ");
                 let message =
                     format!("the join at {location} is not {law} on the replies {operands}");
                 return Err(Violation::new(ViolationKind::JoinLaw, message));
+            }
+            LawResult::LimitReached => {
+                machine.applied_bounds.record_omission(|| format!(
+                    "the {} distinct replies to the gather at {location} have too many joins to verify their laws; send fewer distinct values, or gather a map",
+                    values.len()
+                ));
+                break;
             }
         }
     }

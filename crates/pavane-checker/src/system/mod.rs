@@ -22,7 +22,7 @@ mod topology;
 mod waits;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, OnceLock};
 
 use pavane_core::{
     Delivery, FrameId, Message, Parameters, PartInfo, PointInfo, System, decode, encode,
@@ -34,8 +34,9 @@ pub(crate) use self::channels::adapt_scenario_to_trace;
 use self::encoding::{Envelope, Transmission};
 use self::plan::{Plan, get_procedure_key};
 use self::repetition::Repetition;
-pub(crate) use self::setup::compute_setup_refusal_site;
+pub(crate) use self::setup::{compute_setup_refusal_site, start_setup};
 use self::steps::NodeAction;
+pub(crate) use self::timing::advance_choices;
 use crate::machine::*;
 use crate::scenario::{Disk, EncodedRequest, Goal, NodeView, Observation, Scenario, SetupStep};
 use crate::violation::{Violation, ViolationKind};
@@ -51,7 +52,7 @@ pub struct SystemMachine {
     volatile_fields: Vec<String>,
     /// The requests of each client, then those of the setup.
     clients: Vec<Vec<EncodedRequest>>,
-    initial_state: Mutex<Option<InitialState>>,
+    initial_state: OnceLock<InitialState>,
     is_tracing: bool,
     pub(crate) applied_bounds: bounds::AppliedBounds,
     /// For each group, whether the code of a node has read its members or its size.
@@ -94,7 +95,7 @@ impl SystemMachine {
             parameters: Arc::new(scenario.parameters.clone()),
             volatile_fields: volatile_fields.to_vec(),
             clients,
-            initial_state: Mutex::new(None),
+            initial_state: OnceLock::new(),
             is_tracing: false,
             applied_bounds: Default::default(),
         };
@@ -123,6 +124,13 @@ impl SystemMachine {
             is_tracing: true,
             ..self
         }
+    }
+
+    /// Keeps the result of the setup, so that it need not run again.
+    pub(crate) fn store_initial_state(&self, mut state: InitialState) -> &InitialState {
+        state.goals |= self.scenario.earlier_coverage.goals;
+        state.sites.extend(&self.scenario.earlier_coverage.sites);
+        self.initial_state.get_or_init(|| state)
     }
 
     pub(crate) fn list_parts(&self) -> impl Iterator<Item = &'static PartInfo> {
@@ -322,16 +330,13 @@ impl Machine for SystemMachine {
     }
 
     fn create_initial_state(&self) -> Result<InitialState, Violation> {
-        // The lock is not held during the setup, which may never return.
-        let lock = || {
-            self.initial_state
-                .lock()
-                .expect("no thread panics under this lock")
-        };
-        let cached = lock().clone();
-        let state = cached.map_or_else(|| setup::create_initial_state(self), Ok)?;
-        lock().get_or_insert_with(|| state.clone());
-        Ok(state)
+        if let Some(state) = self.initial_state.get() {
+            return Ok(state.clone());
+        }
+        // No other thread waits for this run, which may never return.
+        Ok(self
+            .store_initial_state(setup::create_initial_state(self)?)
+            .clone())
     }
 
     fn inspect_state(&self, index: usize, state: &[u8]) -> StateInfo {
@@ -403,7 +408,7 @@ impl Machine for SystemMachine {
             Envelope::Request(request) | Envelope::RepeatedRequest(request) => {
                 create(MessageKind::Request, list_targets(&request))
             }
-            Envelope::LateRequest(request) => {
+            Envelope::LateRequest(request) | Envelope::RefusedRequest(request) => {
                 create(MessageKind::LateRequest, list_targets(&request))
             }
             Envelope::Restore { node, .. } => create(MessageKind::Restore, list_nodes(node)),
@@ -478,6 +483,13 @@ impl Machine for SystemMachine {
         }
     }
 
+    fn create_retry(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        match Envelope::decode_message(bytes) {
+            Envelope::RefusedRequest(request) => Some(encode(&Envelope::RepeatedRequest(request))),
+            _ => None,
+        }
+    }
+
     fn identify_gather(&self, index: usize, state: &[u8], reply: &[u8]) -> u128 {
         let id = Envelope::decode_message(reply)
             .into_message()
@@ -525,17 +537,18 @@ impl Machine for SystemMachine {
         self.select_postponed_actions(nodes)
     }
 
-    fn get_action_delay(&self, node: usize, state: &[u8], action: usize) -> std::time::Duration {
-        self.measure_action_delay(node, state, action)
+    fn list_timers(&self, node: usize, state: &[u8]) -> NodeTimers {
+        self.inspect_timers(node, state)
     }
 
-    fn find_timer_duration(
+    fn list_armed_timers(
         &self,
         node: usize,
-        recent: &RecentSteps<'_>,
-        action: usize,
-    ) -> Option<std::time::Duration> {
-        self.measure_timer_duration(node, recent, action)
+        state: &[u8],
+        input: NodeInput<'_>,
+        next_state: &[u8],
+    ) -> Vec<(u64, std::time::Duration)> {
+        self.measure_armed_timers(node, state, input, next_state)
     }
 
     fn hash_content(&self, item: Item<'_>) -> u128 {
@@ -581,7 +594,11 @@ impl Machine for SystemMachine {
         peak_in_flight: usize,
         messages: &mut dyn Iterator<Item = &[u8]>,
     ) -> Option<String> {
-        self.find_mailbox_excess(peak_in_flight, messages)
+        let omission =
+            crate::instrumentation::get_uninspected_code().or(self.applied_bounds.get_omission());
+        omission
+            .cloned()
+            .or_else(|| self.find_mailbox_excess(peak_in_flight, messages))
     }
 
     fn list_unbounded_causes(&self) -> Vec<String> {

@@ -11,7 +11,7 @@ use super::steps::{NodeAction, StepBuilder};
 use super::timing::enumerate_outcomes;
 use crate::machine::{NodeInput, Outcome};
 
-fn hash_effect(outcome: &Outcome) -> u128 {
+pub(super) fn hash_effect(outcome: &Outcome) -> u128 {
     xxh3_128(&encode(&(
         &outcome.state,
         &outcome.messages,

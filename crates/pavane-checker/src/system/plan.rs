@@ -24,6 +24,7 @@ pub(super) struct ProcedureRule {
     pub earlier_timers: Vec<ProcedureKey>,
     pub is_fair: bool,
     pub may_wait: bool,
+    pub may_refuse: bool,
     /// Whether a `within` or `scope` can call it, so that an interruption can leave its names waiting.
     pub is_interruptible: bool,
     /// Whether it is declared durable, or is so by a `key` or through a caller.
@@ -420,6 +421,9 @@ impl Plan {
         }
         for name in scenario.fair_procedures.iter().flatten() {
             self.get_rule(name)?.is_fair = true;
+        }
+        for name in &scenario.refusing_procedures {
+            self.get_rule(name)?.may_refuse = true;
         }
         for name in &scenario.waiting_procedures {
             self.get_rule(name)?.may_wait = true;

@@ -1,4 +1,4 @@
-//! Starts the nodes and runs the deterministic prefix of a scenario.
+//! Starts the nodes and runs the setup of a scenario, in one order and with each sequence of outcomes.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -6,9 +6,9 @@ use std::ops::Range;
 use pavane_core::{ActionKind, encode};
 
 use super::SystemMachine;
-use super::bounds::Bound;
 use super::encoding::{ClientRequest, Envelope, StateHeader};
 use super::old_disks::attach_setup_disks;
+use super::outcomes::hash_effect;
 use super::plan::{ProcedureKey, get_procedure_key};
 use super::steps::NodeAction;
 use super::timing::RANKED_PLACEMENT;
@@ -19,7 +19,9 @@ use crate::violation::{Violation, ViolationKind};
 /// The most steps, for each node, before the setup counts as endless.
 const STEP_LIMIT_PER_NODE: usize = 5_000;
 
-struct SetupRun<'a> {
+/// A setup that has run up to the start of a round.
+#[derive(Clone)]
+pub(crate) struct SetupRun<'a> {
     machine: &'a SystemMachine,
     state: InitialState,
     /// The messages in flight, under their first destination.
@@ -31,6 +33,15 @@ struct SetupRun<'a> {
     disks: Vec<Vec<Vec<u8>>>,
     /// For each view property, the view of each node.
     views: Vec<Vec<Option<Vec<u8>>>>,
+    /// The number of steps of the scenario's setup that have started.
+    started_count: usize,
+    /// The nodes that may have a condition to start.
+    unsettled_nodes: BTreeSet<usize>,
+    remaining_steps: usize,
+    /// The outcome to take at each step that has several. Further steps take their first.
+    pub choices: Vec<usize>,
+    /// The number of outcomes of each such step so far.
+    pub option_counts: Vec<usize>,
 }
 
 /// Returns the coverage site of a step that refuses the request at `request_index` of the setup.
@@ -42,7 +53,17 @@ fn create_error(message: String) -> Violation {
     Violation::new(ViolationKind::Setup, message)
 }
 
+/// Runs the setup with the choices of its scenario.
 pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialState, Violation> {
+    let mut run = start_setup(machine)?;
+    while !run.has_ended() {
+        run.run_round()?;
+    }
+    Ok(run.into_initial_state())
+}
+
+/// Starts the nodes.
+pub(crate) fn start_setup(machine: &SystemMachine) -> Result<SetupRun<'_>, Violation> {
     let (scenario, plan) = (&machine.scenario, &machine.plan);
     let node_count = plan.layout.nodes.len();
     let monitors = scenario
@@ -62,6 +83,11 @@ pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialSta
         excluded: Vec::new(),
         disks: vec![Vec::new(); node_count],
         views: vec![vec![None; node_count]; scenario.view_checks.len()],
+        started_count: 0,
+        unsettled_nodes: BTreeSet::new(),
+        remaining_steps: STEP_LIMIT_PER_NODE * node_count,
+        choices: scenario.setup_choices.clone(),
+        option_counts: Vec::new(),
     };
     for node in 0..node_count {
         let outcomes = machine.start_node(node);
@@ -81,32 +107,7 @@ pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialSta
                 .push(plan.find_procedure(name).map_err(create_error)?);
         }
     }
-    let mut request_count = 0;
-    for step in &scenario.setup {
-        run.settle_nodes()?;
-        match step {
-            SetupStep::Start(name, target) => {
-                let nodes = plan.list_target_nodes(target).map_err(create_error)?;
-                run.start_procedure(name, &nodes)?;
-            }
-            SetupStep::Request(_) => {
-                run.send_request(request_count)?;
-                request_count += 1;
-            }
-            SetupStep::Settle | SetupStep::Exclude(_) => {}
-        }
-        run.settle_nodes()?;
-    }
-    let mut state = run.state;
-    for (node, disks) in state.nodes.iter_mut().zip(run.disks) {
-        *node = attach_setup_disks(node, disks);
-    }
-    state.messages.extend(run.inboxes.into_iter().flatten());
-    let clients = 0..scenario.clients.len();
-    state
-        .messages
-        .extend(clients.filter_map(|client| encode_request(machine, client, 0)));
-    Ok(state)
+    Ok(run)
 }
 
 fn encode_request(
@@ -124,7 +125,70 @@ fn encode_request(
 }
 
 impl SetupRun<'_> {
-    /// Takes the first outcome that a node without faults has.
+    fn is_settled(&self) -> bool {
+        self.active_nodes.is_empty() && self.unsettled_nodes.is_empty()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        let step_count = self.machine.scenario.setup.len();
+        step_count == 0 || self.started_count == step_count && self.is_settled()
+    }
+
+    /// Hashes everything on which the rest of the setup and the search depend.
+    pub fn compute_fingerprint(&self) -> u128 {
+        let InitialState {
+            nodes,
+            observer,
+            goals,
+            ..
+        } = &self.state;
+        let position = (
+            self.started_count,
+            &self.active_nodes,
+            &self.unsettled_nodes,
+        );
+        xxhash_rust::xxh3::xxh3_128(&encode(&(
+            nodes,
+            observer,
+            goals,
+            &self.inboxes,
+            &self.disks,
+            position,
+        )))
+    }
+
+    pub fn into_initial_state(self) -> InitialState {
+        let mut state = self.state;
+        for (node, disks) in state.nodes.iter_mut().zip(self.disks) {
+            *node = attach_setup_disks(node, disks);
+        }
+        state.messages.extend(self.inboxes.into_iter().flatten());
+        let clients = 0..self.machine.scenario.clients.len();
+        (state.messages)
+            .extend(clients.filter_map(|client| encode_request(self.machine, client, 0)));
+        state
+    }
+
+    fn start_next_step(&mut self) -> Result<(), Violation> {
+        let (earlier, later) = self.machine.scenario.setup.split_at(self.started_count);
+        self.started_count += 1;
+        self.remaining_steps = STEP_LIMIT_PER_NODE * self.inboxes.len();
+        match &later[0] {
+            SetupStep::Start(name, target) => {
+                let nodes = self.machine.plan.list_target_nodes(target);
+                self.start_procedure(name, &nodes.map_err(create_error)?)
+            }
+            SetupStep::Request(_) => {
+                let requests = earlier
+                    .iter()
+                    .filter(|step| matches!(step, SetupStep::Request(_)));
+                self.send_request(requests.count())
+            }
+            SetupStep::Settle | SetupStep::Exclude(_) => Ok(()),
+        }
+    }
+
+    /// Takes the chosen outcome among those that a node without faults has.
     fn apply_outcomes(&mut self, node: usize, mut outcomes: Vec<Outcome>) -> Result<(), Violation> {
         let in_setup = |violation: Violation| {
             let name = &self.machine.plan.layout.nodes[node].name;
@@ -133,15 +197,21 @@ impl SetupRun<'_> {
                 format!("{} (at {name}, before the search)", violation.message),
             )
         };
-        let mut indices = (0..outcomes.len())
-            .filter(|&index| outcomes[index].excluded_placements & RANKED_PLACEMENT == 0);
-        let index = indices.next();
-        if indices.next().is_some() {
-            self.machine
-                .applied_bounds
-                .record_bound(Bound::SetupOutcomes);
+        outcomes.retain(|outcome| outcome.excluded_placements & RANKED_PLACEMENT == 0);
+        if outcomes.len() > 1 {
+            let mut effects = BTreeSet::new();
+            outcomes.retain(|outcome| effects.insert(hash_effect(outcome)));
         }
-        let outcome = outcomes.swap_remove(index.unwrap_or(0));
+        let mut index = 0;
+        if outcomes.len() > 1 {
+            // The choices of a trace may be those of other code.
+            index = self
+                .choices
+                .get(self.option_counts.len())
+                .map_or(0, |choice| choice % outcomes.len());
+            self.option_counts.push(outcomes.len());
+        }
+        let outcome = outcomes.swap_remove(index);
         outcome.violation.map(in_setup).map_or(Ok(()), Err)?;
         (self.machine).record_setup_disk(node, &outcome.state, &mut self.disks[node]);
         self.state.nodes[node] = outcome.state;
@@ -265,45 +335,47 @@ impl SetupRun<'_> {
         })
     }
 
-    /// Runs rounds of one step for each node. Conditions start only when nothing else is left, so
-    /// that a follower does not start to catch up on an entry that is already on its way.
-    fn settle_nodes(&mut self) -> Result<(), Violation> {
-        let mut unsettled_nodes = BTreeSet::new();
-        let mut remaining_steps = STEP_LIMIT_PER_NODE * self.inboxes.len();
-        loop {
-            let nodes = std::mem::take(&mut self.active_nodes);
-            unsettled_nodes.extend(&nodes);
-            for &node in &nodes {
-                let is_internal = |kind, _| matches!(kind, ActionKind::Wake | ActionKind::Receive);
-                if let Some(action) = self.find_action(node, false, is_internal) {
-                    self.run_input(node, NodeInput::Action(action))?;
-                } else if let Some(message) = self.take_message(node) {
-                    self.run_input(node, NodeInput::Message(&message))?;
-                }
-            }
-            if nodes.is_empty() {
-                let Some(node) = unsettled_nodes.pop_first() else {
-                    return Ok(());
-                };
-                let is_condition = |kind, key: Option<ProcedureKey>| {
-                    matches!(kind, ActionKind::StartOnCondition | ActionKind::Sleep)
-                        && !key.is_some_and(|key| self.excluded.contains(&key))
-                };
-                if let Some(action) = self.find_action(node, false, is_condition) {
-                    if remaining_steps < STEP_LIMIT_PER_NODE / 10 {
-                        let cause =
-                            self.machine
-                                .describe_action(node, &self.state.nodes[node], action);
-                        return Err(create_error(format!(
-                            "it never ends; `Setup::exclude` can prevent: {cause}"
-                        )));
-                    }
-                    self.run_input(node, NodeInput::Action(action))?;
-                }
-            }
-            let remaining = remaining_steps.checked_sub(nodes.len());
-            remaining_steps = remaining.ok_or_else(|| create_error("it never ends".to_owned()))?;
+    /// Runs one step for each node. Conditions start only when nothing else is left, so that a
+    /// follower does not start to catch up on an entry that is already on its way.
+    pub fn run_round(&mut self) -> Result<(), Violation> {
+        if self.active_nodes.is_empty() {
+            return match self.unsettled_nodes.pop_first() {
+                Some(node) => self.start_condition(node),
+                None => self.start_next_step(),
+            };
         }
+        let nodes = std::mem::take(&mut self.active_nodes);
+        self.unsettled_nodes.extend(&nodes);
+        for &node in &nodes {
+            let is_internal = |kind, _| matches!(kind, ActionKind::Wake | ActionKind::Receive);
+            if let Some(action) = self.find_action(node, false, is_internal) {
+                self.run_input(node, NodeInput::Action(action))?;
+            } else if let Some(message) = self.take_message(node) {
+                self.run_input(node, NodeInput::Message(&message))?;
+            }
+        }
+        let remaining = self.remaining_steps.checked_sub(nodes.len());
+        self.remaining_steps = remaining.ok_or_else(|| create_error("it never ends".to_owned()))?;
+        Ok(())
+    }
+
+    fn start_condition(&mut self, node: usize) -> Result<(), Violation> {
+        let is_condition = |kind, key: Option<ProcedureKey>| {
+            matches!(kind, ActionKind::StartOnCondition | ActionKind::Sleep)
+                && !key.is_some_and(|key| self.excluded.contains(&key))
+        };
+        let Some(action) = self.find_action(node, false, is_condition) else {
+            return Ok(());
+        };
+        if self.remaining_steps < STEP_LIMIT_PER_NODE / 10 {
+            let cause = self
+                .machine
+                .describe_action(node, &self.state.nodes[node], action);
+            return Err(create_error(format!(
+                "it never ends; `Setup::exclude` can prevent: {cause}"
+            )));
+        }
+        self.run_input(node, NodeInput::Action(action))
     }
 
     fn start_procedure(&mut self, name: &str, nodes: &[usize]) -> Result<(), Violation> {

@@ -1,5 +1,6 @@
 //! Runs one step of a real node, once for each sequence of choices.
 
+use pavane_core::exposure::hide_exposure;
 use pavane_core::{
     Action, ActionKind, Delivery, FrameId, Member, Message, Node, Output,
     Readiness as CoreReadiness, Recovery, RecoveryId, Refusal, RefusalKind, Rejection, Timing,
@@ -106,7 +107,8 @@ impl SystemMachine {
     }
 
     pub(super) fn get_request(&self, request: &ClientRequest) -> &EncodedRequest {
-        &self.clients[request.client_index as usize][request.request_index as usize]
+        &self.clients[request.client_index as usize]
+            [(request.request_index & !ClientRequest::RETRY_BIT) as usize]
     }
 
     /// Returns the state of a node that starts with an empty disk, with the outputs of its start.
@@ -301,6 +303,7 @@ impl SystemMachine {
                     false => Readiness::Later,
                 }
             }
+            Envelope::RefusedRequest(_) => Readiness::Later,
             Envelope::Restore { .. } if is_replaced => Readiness::Never,
             Envelope::Restore { .. } => {
                 match (restart_count as usize) < self.plan.get_group(index).1.per_node_limit {
@@ -461,6 +464,7 @@ impl StepBuilder<'_> {
                 self.header.pending_requests.sort();
             }
             Envelope::LateRequest(request) => self.machine.send_request(node, &request),
+            Envelope::RefusedRequest(_) => unreachable!("a refused request is never ready"),
             Envelope::Restore { disk, .. } => self.restart_node(node, Disk::Old, Some(&disk)),
         }
     }
@@ -607,9 +611,9 @@ impl StepBuilder<'_> {
     /// Reports the end of `request` and releases the next one of its client.
     fn end_request(&mut self, request: &ClientRequest, result: Result<Vec<u8>, Refusal>) {
         let machine = self.machine;
-        self.outcome
-            .notes
-            .push(machine.describe_response(request, &result));
+        self.outcome.notes.push(hide_exposure(|| {
+            machine.describe_response(request, &result)
+        }));
         let (client_index, request_index) = (request.client_index, request.request_index + 1);
         let client = machine.scenario.clients.get(client_index as usize);
         match &result {
@@ -618,6 +622,13 @@ impl StepBuilder<'_> {
                 self.outcome
                     .sites
                     .push(compute_setup_refusal_site(request.request_index));
+            }
+            Err(refusal) if client.is_some() && machine.needs_retry(request, refusal.kind) => {
+                let mut retry = request.clone();
+                retry.request_index |= ClientRequest::RETRY_BIT;
+                self.outcome
+                    .messages
+                    .push(encode(&Envelope::RefusedRequest(retry)));
             }
             Err(_) => {}
         }

@@ -8,8 +8,10 @@ use super::steps::NodeAction;
 use crate::machine::{ALL_PLACEMENTS, Outcome, PlacementMask};
 use crate::violation::{Violation, ViolationKind};
 
-/// The greatest number of combinations of flags and ranks with which one step runs.
-pub(super) const COMBINATION_LIMIT: u64 = 256;
+/// The greatest number of combinations of flags and ranks with which one step runs. A step with more
+/// makes the search incomplete, and runs with only [`SAMPLED_COMBINATION_COUNT`] of them.
+pub(super) const COMBINATION_LIMIT: u64 = 1 << 17;
+const SAMPLED_COMBINATION_COUNT: u64 = 256;
 
 /// Calls `run` with each timing that can change its result, the default first. It returns its reads.
 pub(super) fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
@@ -17,15 +19,15 @@ pub(super) fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
     for sample in TimingSample::ALL {
         // A combination can lead to a further read, which raises the count.
         for index in 0..COMBINATION_LIMIT {
-            let is_truncated =
-                index + 1 == COMBINATION_LIMIT && reads.combination_count > COMBINATION_LIMIT;
+            let is_truncated = index + 1 >= SAMPLED_COMBINATION_COUNT
+                && reads.combination_count > COMBINATION_LIMIT;
             let combination = if is_truncated { u64::MAX } else { index };
             reads.merge_reads(run(Timing {
                 sample,
                 combination,
                 is_fault_free: false,
             }));
-            if index + 1 >= reads.combination_count {
+            if is_truncated || index + 1 >= reads.combination_count {
                 break;
             }
         }
@@ -69,12 +71,21 @@ fn enumerate_choices(
             );
         }
         outcomes.extend(outcome);
-        let Some(last) = (0..choices.len()).rfind(|&i| choices[i] + 1 < option_counts[i]) else {
+        if !advance_choices(&mut choices, &option_counts) {
             return outcomes;
-        };
-        choices.truncate(last + 1);
-        choices[last] += 1;
+        }
     }
+}
+
+/// Replaces `choices`, with which a run has met `option_counts`, by the next sequence if there is one.
+pub(crate) fn advance_choices(choices: &mut Vec<usize>, option_counts: &[usize]) -> bool {
+    choices.resize(option_counts.len(), 0);
+    let Some(last) = (0..choices.len()).rfind(|&i| choices[i] + 1 < option_counts[i]) else {
+        return false;
+    };
+    choices.truncate(last + 1);
+    choices[last] += 1;
+    true
 }
 
 /// Returns the distinct outcomes of `run` under all timings.

@@ -69,7 +69,9 @@ impl SystemMachine {
                         .iter()
                         .map(|activity| activity.name.frame),
                 );
-                waits.timeouts.extend(&observations.started_timeouts);
+                waits
+                    .timeouts
+                    .extend(observations.started_timeouts.iter().map(|entry| entry.0));
                 waits
                     .timers
                     .extend(observations.started_timers.iter().cloned());

@@ -19,7 +19,7 @@ use crate::violation::Violation;
 /// The version of the trace format. Earlier versions hashed messages or states differently.
 pub const FORMAT_VERSION: u32 = 4;
 /// The value of [`Trace::model_version`] in new traces.
-pub const MODEL_VERSION: u16 = 1;
+pub const MODEL_VERSION: u16 = 2;
 
 /// The content of a trace file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +41,9 @@ pub struct Trace {
     /// The variant of the scenario that the steps belong to, or 0 for its main search.
     #[serde(default)]
     pub variant_index: u16,
+    /// The outcome of each step of the setup that has several. Further steps take their first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub setup_choices: Vec<usize>,
     /// Whether that search had no check of deadlocks, and so no budget of losses.
     #[serde(default)]
     pub allows_deadlock: bool,
@@ -48,6 +51,7 @@ pub struct Trace {
     #[serde(default)]
     pub collection_limit: Option<usize>,
     /// 0 up to version 0.3.0, in which every instance has its own id and no duplicate is a default.
+    /// 1 up to version 0.5.0, in which no refused request is retried.
     #[serde(default)]
     pub model_version: u16,
     /// The violation, or `None` for the witness of the peak number of messages in flight.

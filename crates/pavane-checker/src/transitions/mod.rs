@@ -6,12 +6,13 @@
 mod guard;
 mod memo;
 mod records;
+mod timers;
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
-use pavane_core::Member;
+use pavane_core::exposure::track_exposure;
 use smallvec::SmallVec;
 
 pub(crate) use self::guard::format_location;
@@ -51,6 +52,7 @@ pub struct Transitions {
     observations: Memo<(ObserverId, EventId), ObserverTransition>,
     view_results: Memo<ViewKey, Result<bool, Violation>>,
     pair_results: Memo<(u32, ViewId, ViewId), bool>,
+    timer_tables: timers::TimerTables,
     reached_goals: AtomicU64,
     /// The sites that other layers over the same machine reached.
     imported_sites: Mutex<HashSet<u64>>,
@@ -95,6 +97,7 @@ impl Transitions {
             observations: Memo::new(cache_bits - 2),
             view_results: Memo::new(cache_bits - 2),
             pair_results: Memo::new(cache_bits - 2),
+            timer_tables: timers::TimerTables::new(),
             reached_goals: AtomicU64::new(0),
             imported_sites: Mutex::default(),
             state_bytes: AtomicUsize::new(0),
@@ -130,7 +133,11 @@ impl Transitions {
         call: impl FnOnce(&dyn Machine) -> R,
     ) -> Result<R, Violation> {
         let _guard = self.call_lock.as_ref().map(|lock| lock.lock());
-        Member::take_exposed_ids();
+        track_exposure(
+            self.symmetry_verifier
+                .get()
+                .map_or(0, |verifier| verifier.symmetric_ids),
+        );
         self.watchdog.run_call(key, || call(&*self.machine))
     }
 
@@ -138,9 +145,9 @@ impl Transitions {
     /// relies on that. `key` is that of the call.
     fn verify_symmetry(&self, key: u128, call: CompletedCall<'_>) {
         if let Some(verifier) = self.symmetry_verifier.get()
-            && verifier.test_call(self, key, &call) == Some(false)
+            && let Some(Err(asymmetry)) = verifier.test_call(self, key, &call)
         {
-            verifier.report_asymmetry(&*self.machine, &call);
+            verifier.report_asymmetry(&*self.machine, &call, asymmetry);
         }
     }
 
@@ -347,16 +354,16 @@ impl Transitions {
             let call = CompletedCall::Step(record, input, &outcomes);
             let has_passed = outcomes.iter().all(|outcome| outcome.violation.is_none());
             let verifier = self.symmetry_verifier.get().filter(|_| has_passed);
-            let is_symmetric = verifier.and_then(|verifier| verifier.test_call(self, key, &call));
+            let symmetry = verifier.and_then(|verifier| verifier.test_call(self, key, &call));
             // An equal result on renamed members counts as one repetition.
-            let first_repetition = usize::from(is_symmetric == Some(true));
+            let first_repetition = usize::from(symmetry == Some(Ok(())));
             if is_repeated && (first_repetition..self.repeat_count).any(differs) {
                 let message = "two runs of this step gave different results; local code must \
                                depend only on its role, its variables and `context`";
                 return Err(Violation::new(ViolationKind::Nondeterminism, message));
             }
-            if let (Some(verifier), Some(false)) = (verifier, is_symmetric) {
-                verifier.report_asymmetry(&*self.machine, &call);
+            if let (Some(verifier), Some(Err(asymmetry))) = (verifier, symmetry) {
+                verifier.report_asymmetry(&*self.machine, &call, asymmetry);
             }
             // A request that no procedure has started was not accepted.
             if let Cause::Message(message) = cause

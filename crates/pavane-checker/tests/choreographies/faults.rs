@@ -130,7 +130,7 @@ fn one_budget_bounds_the_restarts_of_all_kinds() {
     };
     for engine in [Engine::Stateful, Engine::Dpor, Engine::Decoupled] {
         let report = assert_passes(describe_system(), create_scenario(1).set_engine(engine));
-        assert!(report.to_string().contains("restarts of all kinds <= 1"));
+        assert!(format!("{report:#}").contains("restarts of coordinator and shard in total <= 1"));
         let scenario = create_scenario(2).set_engine(engine);
         assert_fails(describe_system(), scenario, ViolationKind::Monitor);
     }
@@ -153,7 +153,7 @@ fn a_disk_that_is_not_intact_takes_a_durable_message_again() {
     for scenario in [Disk::Old, Disk::Empty].map(create_scenario) {
         assert_fails(describe_system(), scenario.clone(), ViolationKind::Monitor);
         let report = assert_passes(describe_system(), scenario.allow_duplicates(0));
-        assert!(report.to_string().contains("duplicates <= 0"));
+        assert!(format!("{report:#}").contains("duplicates <= 0"));
     }
 }
 

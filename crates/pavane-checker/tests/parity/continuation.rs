@@ -137,7 +137,7 @@ fn a_limit_of_the_continuation_is_no_verdict() {
         let (report, _) = check_with(describe_system(), long, |_| {});
         assert_eq!(report.result, Verdict::Incomplete, "{report}");
         assert!(report.violation.is_none() && report.trace_path.is_some());
-        assert!(report.to_string().contains(expected), "{report}");
+        assert!(format!("{report:#}").contains(expected), "{report}");
     }
 }
 
@@ -146,7 +146,7 @@ fn a_pass_that_needs_a_continuation_prints_its_bound() {
     let scenario = create_scenario(scan_after_timeouts::Request { row_count: 0 });
     let report = assert_passes(describe_system(), scenario);
     assert!(
-        report.to_string().contains("fair schedules per state <= 1"),
+        format!("{report:#}").contains("fair schedules per state <= 1"),
         "{report}"
     );
 }

@@ -39,9 +39,9 @@ fn code_that_reads_its_group_passes_only_with_stated_groups() {
             |_| {},
         );
         assert_eq!(report.result, Verdict::Incomplete, "{report}");
-        assert!(report.to_string().contains("add_groups"), "{report}");
+        assert!(format!("{report:#}").contains("add_groups"), "{report}");
         let report = assert_passes(describe_system(), scenario.add_groups(nodes::peer(), 1, 3));
-        assert!(report.to_string().contains("`replicas = 3`"), "{report}");
+        assert!(format!("{report:#}").contains("`replicas = 3`"), "{report}");
     }
     assert_fails(
         describe_system(),

@@ -38,6 +38,6 @@ fn a_keyed_callee_gets_the_budgets_of_durable_messages() {
     });
     assert_eq!(report.result, Verdict::Passed, "{report}");
     for bound in ["duplicates <= 1", "collections <= 0"] {
-        assert!(report.to_string().contains(bound), "{report}");
+        assert!(format!("{report:#}").contains(bound), "{report}");
     }
 }

@@ -1,5 +1,6 @@
 //! Programs that fail on a cluster through a behaviour of the node itself, and so must fail the check.
 
+mod approximations;
 mod clients;
 mod collector;
 mod continuation;
@@ -21,6 +22,7 @@ mod renamings;
 mod renewed_waits;
 mod reports;
 mod request_names;
+mod retries;
 mod role_copies;
 mod setup;
 mod setup_hints;
@@ -56,4 +58,16 @@ fn assert_all_engines_fail(system: System, scenario: &Scenario, expected: Violat
         let kind = report.violation.as_ref().map(|violation| violation.kind);
         assert_eq!(kind, Some(expected), "{engine:?}: {report}{text}");
     }
+}
+
+#[track_caller]
+fn assert_incomplete(system: System, scenario: Scenario, expected_reason: &str) {
+    let (report, _) = support::check_with(system, scenario, |_| {});
+    let reason = report.incomplete_reason.as_deref().unwrap_or_default();
+    assert_eq!(
+        report.result,
+        pavane::checker::run::Verdict::Incomplete,
+        "{report}"
+    );
+    assert!(reason.contains(expected_reason), "{report}");
 }

@@ -4,6 +4,7 @@ use pavane::checker::prelude::*;
 use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
 
+use crate::assert_incomplete;
 use crate::support::{assert_fails, assert_passes};
 
 const DELAY: Duration = Duration::from_millis(20);
@@ -18,13 +19,17 @@ pub enum Renewal {
     BeforeSleep,
     Shortened,
     Alternating,
+    EveryTenthPeriod,
+    Counting,
+    Countdown,
+    ByTimer,
 }
 
 choreography! {
     protocol Polling;
 
-    role Front { expired_key: Option<u8>, timers: Timers<u8>, renewal: Option<Renewal>, is_odd: bool }
-    role Back { is_ready: bool }
+    role Front { expired_key: Option<u8>, timers: Timers<u8>, renewal: Option<Renewal>, is_odd: bool, period_count: u32 }
+    role Back { is_ready: bool, is_ticking: bool, has_ticked: bool }
 
     node front { Front }
     node back { Back }
@@ -87,18 +92,28 @@ choreography! {
     }
 
     on request await_renewed_timer(renewal: Renewal) at front: Front {
-        front.{ self.renewal = Some(renewal); }
+        front.{
+            if renewal == Renewal::ByTimer {
+                self.timers.set(2, DELAY, context);
+            }
+            self.renewal = Some(renewal);
+        }
         wait front.(self.expired_key.is_some());
     }
 
-    on timer renew_timer at front: Front every (DELAY) when (self.renewal.is_some()) {
+    on timer renew_timer at front: Front every (DELAY) when (self.renewal.is_some() && self.renewal != Some(Renewal::ByTimer)) {
         if front.(self.renewal == Some(Renewal::AfterRoundTrip)) {
             let back: Back = front.(context.get_single_member::<Back>());
             back.(()) -> front._: ();
         }
         front.{
-            self.timers.set(0, 100 * DELAY, context);
+            if self.renewal != Some(Renewal::EveryTenthPeriod) || self.period_count == 9 {
+                self.timers.set(0, 100 * DELAY, context);
+            }
             match self.renewal {
+                Some(Renewal::EveryTenthPeriod) => self.period_count = (self.period_count + 1) % 10,
+                Some(Renewal::Countdown) if self.period_count == 200 => self.renewal = None,
+                Some(Renewal::Counting | Renewal::Countdown) => self.period_count += 1,
                 Some(Renewal::Short) => self.timers.set(0, DELAY / 2, context),
                 Some(Renewal::Once) => self.renewal = None,
                 Some(Renewal::Alternating) => self.is_odd = !self.is_odd,
@@ -113,7 +128,38 @@ choreography! {
     }
 
     on timer expire(key: u8) at front: Front from self.timers {
-        front.{ self.expired_key = Some(key); }
+        front.{
+            if key == 2 {
+                self.timers.set(0, 100 * DELAY, context);
+                self.timers.set(2, DELAY, context);
+            } else {
+                self.expired_key = Some(key);
+            }
+        }
+    }
+
+    on request fetch_after_ticks() at front: Front {
+        let back: Back = front.(context.get_single_member::<Back>());
+        back.{ self.is_ticking = true; }
+        while back.(!self.is_ready) {
+            wait back.(self.has_ticked);
+            back.{ self.has_ticked = false; }
+        }
+        back.(()) -> front._: ();
+    }
+
+    on request await_silence(delay_count: u32) at back: Back {
+        back.{ self.is_ticking = true; }
+        while back.(self.is_ticking) {
+            wait back.(self.has_ticked) timeout (delay_count * DELAY) else {
+                back.{ self.is_ticking = false; }
+            }
+            back.{ self.has_ticked = false; }
+        }
+    }
+
+    on timer tick at back: Back every (2 * DELAY) when (self.is_ticking) {
+        back.{ self.has_ticked = true; }
     }
 }
 
@@ -184,7 +230,7 @@ fn create_renewal_scenario(renewal: Renewal) -> Scenario {
 
 #[test]
 fn a_timer_that_a_periodic_procedure_sets_never_expires() {
-    for renewal in [Renewal::Local, Renewal::AfterRoundTrip] {
+    for renewal in [Renewal::Local, Renewal::AfterRoundTrip, Renewal::ByTimer] {
         assert_fails(
             describe_system(),
             create_renewal_scenario(renewal),
@@ -200,18 +246,49 @@ fn a_timer_that_is_renewed_too_rarely_expires() {
         Renewal::Once,
         Renewal::BeforeSleep,
         Renewal::Shortened,
+        Renewal::Countdown,
     ] {
         assert_passes(describe_system(), create_renewal_scenario(renewal));
     }
 }
 
-/// An open bug: the state repeats only after two periods.
 #[test]
-#[should_panic(expected = "polling: passed")]
 fn a_timer_that_is_renewed_beside_a_changing_field_never_expires() {
+    for renewal in [Renewal::Alternating, Renewal::EveryTenthPeriod] {
+        assert_fails(
+            describe_system(),
+            create_renewal_scenario(renewal),
+            ViolationKind::Deadlock,
+        );
+    }
+    assert_incomplete(
+        describe_system(),
+        create_renewal_scenario(Renewal::Counting),
+        "never answered",
+    );
+}
+
+#[test]
+fn a_renewed_timer_never_expires_although_it_is_fair() {
+    let scenario = create_renewal_scenario(Renewal::Local).require_progress(&["expire"]);
     assert_fails(
         describe_system(),
-        create_renewal_scenario(Renewal::Alternating),
-        ViolationKind::Deadlock,
+        scenario.require_progress(&["renew_timer"]),
+        ViolationKind::Progress,
     );
+    let scenario =
+        create_renewal_scenario(Renewal::Short).require_progress(&["expire", "renew_timer"]);
+    assert_passes(describe_system(), scenario);
+}
+
+#[test]
+fn a_periodic_procedure_postpones_an_abandonment_and_a_longer_timeout() {
+    let await_silence =
+        |delay_count| create_scenario("back", await_silence::Request { delay_count });
+    let fetch = create_scenario("front", fetch_after_ticks::Request {})
+        .allow_waiting_frames("fetch_after_ticks");
+    for scenario in [fetch, await_silence(3)] {
+        assert_fails(describe_system(), scenario, ViolationKind::Deadlock);
+    }
+    assert_passes(describe_system(), await_silence(1));
 }

@@ -84,11 +84,52 @@ fn the_violation_of_a_variant_without_deadlocks_replays() {
 #[test]
 fn the_report_has_the_limit_of_restarts_per_node() {
     let scenario = create_scenario().allow_restarts_per_node("worker", 2, &[Disk::Intact]);
-    let text = assert_passes(describe_system(), scenario).to_string();
+    let text = format!("{:#}", assert_passes(describe_system(), scenario));
     assert!(
         text.contains("restarts of each worker with disks [Intact] <= 2"),
         "{text}"
     );
+}
+
+#[test]
+fn the_bounds_name_the_kinds_that_restart_and_their_disks() {
+    let scenario = create_scenario()
+        .allow_restarts("front", UNLIMITED, &[Disk::Intact])
+        .limit_restarts(2);
+    let text = format!("{:#}", assert_passes(describe_system(), scenario));
+    for expected in [
+        "restarts of front in total <= 2",
+        "restarts of front with disks [Intact] unlimited",
+        "restarts of back and worker <= 0",
+    ] {
+        assert!(text.contains(expected), "{text}");
+    }
+}
+
+#[test]
+fn a_pass_is_one_line_with_the_properties_that_were_checked() {
+    let scenario = create_scenario().add_node_invariant("any node", |_| true);
+    for (scenario, verdict, properties) in [
+        (scenario.clone(), "complete", ", deadlock freedom"),
+        (
+            scenario.clone().require_progress(&[]),
+            "complete",
+            ", deadlock freedom, progress",
+        ),
+        (scenario.clone().allow_deadlock(), "safety only", ""),
+        (scenario.set_engine(Engine::Decoupled), "safety only", ""),
+    ] {
+        let text = assert_passes(describe_system(), scenario).to_string();
+        assert!(
+            text.starts_with(&format!("reports: passed, {verdict} (")),
+            "{text}"
+        );
+        assert!(
+            text.ends_with(&format!("): assertions, 1 invariant{properties}\n")),
+            "{text}"
+        );
+        assert_eq!(text.lines().count(), 1, "{text}");
+    }
 }
 
 #[test]

@@ -4,8 +4,8 @@ use pavane::checker::prelude::*;
 use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
 
-use crate::assert_all_engines_fail;
 use crate::support::{assert_fails, assert_passes};
+use crate::{assert_all_engines_fail, assert_incomplete};
 
 choreography! {
     protocol Banks;
@@ -74,25 +74,49 @@ fn create_fee_scenario(option_count: usize) -> Scenario {
 }
 
 #[test]
-fn a_choice_in_the_setup_is_printed_as_a_bound() {
-    for option_count in [1, 2] {
-        let report =
-            assert_passes(describe_system(), create_fee_scenario(option_count)).to_string();
-        assert_eq!(
-            report.contains("outcomes of a setup step <= 1"),
-            option_count > 1,
-            "{report}"
-        );
-    }
-}
-
-/// An open bug: a search has one initial state.
-#[test]
-#[should_panic(expected = "fee: passed")]
 fn each_option_of_a_choice_in_the_setup_is_explored() {
+    assert_passes(describe_system(), create_fee_scenario(1));
     assert_fails(
         describe_system(),
         create_fee_scenario(2),
         ViolationKind::Invariant,
     );
+}
+
+/// The setup chooses `fee_count` fees of 0, 1 or 2.
+fn create_fees(fee_count: usize) -> Scenario {
+    let scenario = Scenario::new("fees").add_nodes(nodes::bank(), 1);
+    let step = Setup::request("bank", choose_fee::Request { option_count: 3 });
+    (0..fee_count).fold(scenario, |scenario, _| scenario.add_setup(step.clone()))
+}
+
+fn has_balance(node: &NodeView<'_>, expected: i64) -> bool {
+    node.get_role::<Bank>()
+        .is_some_and(|bank| bank.balance == expected)
+}
+
+#[test]
+fn the_search_begins_at_each_end_of_the_setup() {
+    let scenario = create_fees(2)
+        .add_request("bank", withdraw::Request {})
+        .add_node_invariant("limited debt", |node| !has_balance(node, -5));
+    assert_fails(describe_system(), scenario, ViolationKind::Invariant);
+}
+
+#[test]
+fn any_end_of_the_setup_can_reach_a_goal() {
+    let scenario = create_fees(1)
+        .expect_node("no fee", |node| has_balance(node, 0))
+        .expect_node("small fee", |node| has_balance(node, -1));
+    assert_passes(describe_system(), scenario.clone());
+    let scenario = scenario.expect_node("large fee", |node| has_balance(node, -3));
+    assert_fails(describe_system(), scenario, ViolationKind::Vacuous);
+}
+
+#[test]
+fn a_setup_with_too_many_choices_is_incomplete() {
+    assert_passes(describe_system(), create_fees(12));
+    let step = Setup::request("bank", choose_fee::Request { option_count: 100 });
+    let scenario = create_fees(0).add_setup(step.clone()).add_setup(step);
+    assert_incomplete(describe_system(), scenario, "sequences of outcomes");
 }

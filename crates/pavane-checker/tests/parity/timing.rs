@@ -163,6 +163,6 @@ fn a_panic_of_a_gauge_is_a_violation() {
 #[test]
 fn the_report_prints_the_bounds_on_what_a_step_read() {
     let scenario = create_nodes().add_request("peer", pause::Request { is_random: true });
-    let text = assert_passes(describe_system(), scenario).to_string();
+    let text = format!("{:#}", assert_passes(describe_system(), scenario));
     assert!(text.contains("timing samples <= 3"), "{text}");
 }

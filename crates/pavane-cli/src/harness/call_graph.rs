@@ -10,10 +10,49 @@ pub(super) struct Symbol {
     pub name: String,
     /// The indices of the symbols that it calls, or whose address it takes.
     pub references: Vec<usize>,
+    /// Whether one of the modules has its body.
+    pub is_defined: bool,
+    /// Whether it converts a pointer to an integer that is no discriminant or difference of pointers.
+    pub reads_address: bool,
 }
 
 pub(super) struct CallGraph {
     pub symbols: Vec<Symbol>,
+}
+
+/// Returns the type arguments at the start of `code`, and the code after them.
+pub(super) fn split_type_arguments(code: &str) -> Option<(Vec<&str>, &str)> {
+    let code = code.trim_start_matches(':').strip_prefix('<')?;
+    let (mut depth, mut start, mut arguments) = (0, 0, Vec::new());
+    for (offset, character) in code.char_indices() {
+        match character {
+            '>' if code[..offset].ends_with('-') => {}
+            ',' | '>' if depth == 0 => {
+                arguments.push(code[start..offset].trim_start());
+                start = offset + 1;
+                if character == '>' {
+                    return Some((arguments, &code[start..]));
+                }
+            }
+            '<' | '(' | '[' => depth += 1,
+            '>' | ')' | ']' => depth -= 1,
+            _ => {}
+        }
+    }
+    None
+}
+
+/// Removes what precedes the first path in the name of a symbol.
+pub(super) fn trim_to_path(name: &str) -> &str {
+    name.trim_start_matches(['<', '&'])
+        .trim_start_matches("mut ")
+}
+
+pub(super) fn get_crate_name(symbol_name: &str) -> &str {
+    trim_to_path(symbol_name)
+        .split("::")
+        .next()
+        .unwrap_or_default()
 }
 
 fn list_symbol_names(line: &str) -> impl Iterator<Item = &str> {
@@ -22,13 +61,29 @@ fn list_symbol_names(line: &str) -> impl Iterator<Item = &str> {
     references.filter_map(move |text| text.trim_start_matches('"').split(is_delimiter).next())
 }
 
+/// Returns whether `line` converts a pointer to an integer, other than in rustc's own code for a niche,
+/// a distance or an assertion of alignment. That uses the result at once, in one of `next_lines`.
+fn is_address_read<'a>(line: &str, next_lines: impl Iterator<Item = &'a str>) -> bool {
+    let Some((register, _)) = line.trim_start().split_once(" = ptrtoint ") else {
+        return false;
+    };
+    let has_register = |line: &&str| line.split([' ', ',']).any(|word| word == register);
+    let mut uses = next_lines.take(2).filter(has_register);
+    !uses.any(|line| {
+        ["= icmp ", "= sub ", "= and "]
+            .iter()
+            .any(|operation| line.contains(operation))
+    })
+}
+
 impl CallGraph {
     /// Links `modules`, the IR of one crate each.
     pub fn parse_modules(modules: &[String]) -> Self {
         let (mut symbols, mut indices) = (Vec::<Symbol>::new(), HashMap::new());
         for (module_index, module) in modules.iter().enumerate() {
             let mut definition = None;
-            for line in module.lines() {
+            let mut lines = module.lines();
+            while let Some(line) = lines.next() {
                 if line.starts_with("define ") || line.starts_with('@') {
                     definition = None;
                 } else if !line.starts_with(' ') {
@@ -41,13 +96,21 @@ impl CallGraph {
                         symbols.push(Symbol {
                             name: format!("{:#}", rustc_demangle::demangle(name)),
                             references: Vec::new(),
+                            is_defined: false,
+                            reads_address: false,
                         });
                         symbols.len() - 1
                     });
                     match definition {
-                        None => definition = Some(index),
+                        None => {
+                            definition = Some(index);
+                            symbols[index].is_defined = true;
+                        }
                         Some(caller) => symbols[caller].references.push(index),
                     }
+                }
+                if let Some(index) = definition {
+                    symbols[index].reads_address |= is_address_read(line, lines.clone());
                 }
             }
         }
@@ -74,6 +137,15 @@ impl CallGraph {
             }
         }
         reachable
+    }
+
+    /// Lists the indices of the symbols of `crate_names`.
+    pub fn select_crate_symbols(&self, crate_names: &[String]) -> Vec<usize> {
+        self.select_symbols(|name| {
+            crate_names
+                .iter()
+                .any(|other| other == get_crate_name(name))
+        })
     }
 
     /// Lists the indices of the symbols whose name satisfies `predicate`.

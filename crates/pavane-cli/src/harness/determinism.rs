@@ -32,19 +32,24 @@ const DEFECTS: [(&str, &[&str]); 4] = [
 ];
 
 /// The checker decodes these before each step, which resets their capacity and their layout.
-const COLLECTION_TYPES: [&str; 8] = [
+const COLLECTION_TYPES: [&str; 9] = [
     "BinaryHeap",
     "BytesMut",
     "HashMap",
     "HashSet",
+    "HashTable",
     "SmallVec",
     "String",
     "Vec",
     "VecDeque",
 ];
 /// The methods of those types whose results depend on earlier allocations.
-const ALLOCATION_METHODS: [&str; 4] = [
+const ALLOCATION_METHODS: [&str; 8] = [
     "capacity",
+    "allocation_size",
+    "num_buckets",
+    "spilled",
+    "try_reclaim",
     "spare_capacity_mut",
     "as_slices",
     "as_mut_slices",
@@ -122,22 +127,25 @@ fn find_last_name(code: &str) -> Option<&str> {
     list_identifiers(path).last()
 }
 
-fn uses_method(code: &str, types: &[&str], methods: &[&str]) -> bool {
-    code.match_indices("::").any(|(offset, _)| {
-        let method = list_identifiers(&code[offset + 2..]).next();
-        method.is_some_and(|method| methods.contains(&method))
-            && find_last_name(&code[..offset]).is_some_and(|name| types.contains(&name))
-    })
+/// Describes how the result of `method` of the type `type_name` can change when its value is decoded.
+pub(super) fn find_method_defect(type_name: &str, method: &str) -> Option<&'static str> {
+    if SHARED_TYPES.contains(&type_name) && SHARING_METHODS.contains(&method) {
+        return Some("depends on whether an `Arc`, `Rc` or `Bytes` is shared");
+    }
+    (COLLECTION_TYPES.contains(&type_name) && ALLOCATION_METHODS.contains(&method))
+        .then_some("reads the capacity or the layout of a collection")
 }
 
 fn find_defect(line: &str) -> Option<&'static str> {
     // The rest of the line is in a string literal.
     let code = line.split('"').next()?;
-    if uses_method(code, &SHARED_TYPES, &SHARING_METHODS) {
-        return Some("depends on whether an `Arc`, `Rc` or `Bytes` is shared");
-    }
-    if uses_method(code, &COLLECTION_TYPES, &ALLOCATION_METHODS) {
-        return Some("reads the capacity or the layout of a collection");
+    let method_defect = code.match_indices("::").find_map(|(offset, _)| {
+        let method = list_identifiers(&code[offset + 2..]).next()?;
+        let is_listed = SHARING_METHODS.contains(&method) || ALLOCATION_METHODS.contains(&method);
+        find_method_defect(is_listed.then(|| find_last_name(&code[..offset]))??, method)
+    });
+    if method_defect.is_some() {
+        return method_defect;
     }
     // A method of the user may be named `addr` too.
     let is_match = |fragment: &&str| {

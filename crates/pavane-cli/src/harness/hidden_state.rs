@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use syn::visit::{self, Visit};
 use syn::{Attribute, Field, Item, Type};
 
-use super::manifest::load_manifest;
+use super::manifest::{list_declared_names, load_manifest};
 use crate::files::read_text;
 use crate::workspace::list_library_sources;
 
@@ -23,6 +23,10 @@ fn has_argument(attributes: &[Attribute], name: &str, argument: &str) -> bool {
     lists
         .filter(|list| list.path.is_ident(name))
         .any(|list| (list.tokens.clone().into_iter()).any(|token| token.to_string() == argument))
+}
+
+fn is_data_attribute(attribute: &Attribute) -> bool {
+    (attribute.path().segments.last()).is_some_and(|segment| segment.ident == "data")
 }
 
 /// Returns whether the type of `field` has one of `type_names`.
@@ -50,7 +54,7 @@ struct Definition {
 
 /// The types of one crate.
 #[derive(Default)]
-struct Types {
+pub(super) struct Types {
     /// The file that is being visited.
     path: PathBuf,
     definitions: Vec<Definition>,
@@ -101,6 +105,36 @@ impl Visit<'_> for Types {
 }
 
 impl Types {
+    pub fn load_crate(directory: &Path) -> Result<Self> {
+        let mut types = Self::default();
+        for path in list_library_sources(directory)? {
+            // rustc has accepted every module, so a file that does not parse is not one.
+            if let Ok(file) = syn::parse_file(&read_text(&path)?) {
+                types.path = path;
+                types.visit_file(&file);
+            }
+        }
+        Ok(types)
+    }
+
+    /// Returns whether the source derives the decoding of every field of the type `name`.
+    pub fn has_derived_encoding(&self, name: &str) -> bool {
+        // An attribute of a library is often inside `cfg_attr`.
+        let has_word = |attributes: &[Attribute], word: &str| {
+            let mut lists = attributes
+                .iter()
+                .filter_map(|attribute| attribute.meta.require_list().ok());
+            lists.any(|list| list.path.is_ident(word) || list.tokens.to_string().contains(word))
+        };
+        !self.codec_implementers.contains(name)
+            && self.definitions.iter().any(|definition| {
+                definition.name == name
+                    && (has_word(&definition.attributes, "BorshDeserialize")
+                        || definition.attributes.iter().any(is_data_attribute))
+                    && !(definition.fields.iter()).any(|field| has_word(&field.attrs, "borsh"))
+            })
+    }
+
     /// Lists the types whose `Debug` text is hand-written, wholly or for a field at any depth.
     fn list_opaque_types(&self) -> BTreeSet<String> {
         let mut names = self.debug_implementers.clone();
@@ -114,24 +148,28 @@ impl Types {
     }
 }
 
-fn is_declared_complete(manifest: &toml::Table, type_name: &str) -> bool {
-    let keys = ["metadata", "pavane", METADATA_KEY].iter();
-    let list = keys.fold(manifest.get("package"), |value, key| value?.get(key));
-    let names = list.and_then(toml::Value::as_array);
-    names.is_some_and(|names| names.contains(&type_name.into()))
-}
-
-/// Fails at the first such type of the crate in `directory`.
-pub fn check_hidden_state(directory: &Path) -> Result<()> {
-    let mut types = Types::default();
-    for path in list_library_sources(directory)? {
-        // rustc has accepted every module, so a file that does not parse is not one.
-        if let Ok(file) = syn::parse_file(&read_text(&path)?) {
-            types.path = path;
-            types.visit_file(&file);
-        }
-    }
-    let (opaque_types, manifest) = (types.list_opaque_types(), load_manifest(directory)?);
+/// Fails at the first such type of the crate in `directory`, whose fields may have types of `libraries`.
+pub(super) fn check_hidden_state<'a>(
+    directory: &Path,
+    libraries: impl IntoIterator<Item = &'a Types>,
+) -> Result<()> {
+    let mut types = Types::load_crate(directory)?;
+    // The comparison of `Debug` texts ignores the order of a `HashTable`.
+    let foreign_names = libraries
+        .into_iter()
+        .flat_map(Types::list_opaque_types)
+        .chain(["HashTable".to_owned()]);
+    let is_foreign = |name: &String| {
+        types
+            .definitions
+            .iter()
+            .all(|definition| definition.name != *name)
+    };
+    types
+        .debug_implementers
+        .extend(foreign_names.filter(is_foreign));
+    let opaque_types = types.list_opaque_types();
+    let declared_names = list_declared_names(&load_manifest(directory)?, METADATA_KEY)?;
     for definition in &types.definitions {
         let (name, path) = (&definition.name, definition.path.display());
         let is_opaque = |field: &&Field| {
@@ -147,7 +185,7 @@ pub fn check_hidden_state(directory: &Path) -> Result<()> {
             let has_own_codec = types.codec_implementers.contains(name)
                 || has_option("serialize_with")
                 || has_option("deserialize_with");
-            if has_own_codec && !is_declared_complete(&manifest, name) {
+            if has_own_codec && !declared_names.contains(name) {
                 bail!(
                     "`{name}` in {path} has a hand-written encoding, and it or a field has a hand-written `Debug`, so the checker would lose state that both omit; derive one of them, or, if a decoded value always behaves like the original, add `{METADATA_KEY} = [\"{name}\"]` under `[package.metadata.pavane]` in its Cargo.toml"
                 );
@@ -199,7 +237,7 @@ mod tests {
             ] {
                 crate::files::update_file(&directory.path().join(path), text).unwrap();
             }
-            let result = check_hidden_state(directory.path());
+            let result = check_hidden_state(directory.path(), []);
             assert_eq!(result.is_ok(), is_accepted, "{source}: {result:?}");
         }
     }

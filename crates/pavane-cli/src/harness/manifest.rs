@@ -15,6 +15,14 @@ pub fn load_manifest(directory: &Path) -> Result<Table> {
     parse_toml(&read_text(&path)?, &path)
 }
 
+/// Returns the list at `key` in `[package.metadata.pavane]`.
+pub fn list_declared_names(manifest: &Table, key: &str) -> Result<Vec<String>> {
+    let keys = ["metadata", "pavane", key].into_iter();
+    let list = keys.fold(manifest.get("package"), |value, key| value?.get(key));
+    list.map_or(Ok(Vec::new()), |list| list.clone().try_into())
+        .with_context(|| format!("expected a list of strings at `package.metadata.pavane.{key}`"))
+}
+
 /// Returns the directory that a path dependency names.
 pub fn get_dependency_path(dependency: &Value) -> Option<&Path> {
     Some(Path::new(dependency.get("path")?.as_str()?))

@@ -5,8 +5,11 @@
 
 mod build_id;
 mod call_graph;
+mod dependency_graph;
 mod determinism;
 mod hidden_state;
+mod inspection;
+mod libraries;
 mod manifest;
 mod overlay;
 mod programs;
@@ -42,7 +45,8 @@ const INSPECTED_UNIT_COUNT: usize = 255;
 /// The same for the build of the user's crates from which the wrapper emits a call graph.
 const CALL_GRAPH_UNIT_COUNT: usize = 254;
 /// The flags of rustc for one file of LLVM IR, whose symbols have their type arguments.
-const CALL_GRAPH_FLAGS: &str = "--emit=llvm-ir -Ccodegen-units=1 -Csymbol-mangling-version=v0";
+const CALL_GRAPH_FLAGS: &str =
+    "--emit=llvm-ir -Copt-level=0 -Ccodegen-units=1 -Csymbol-mangling-version=v0";
 
 /// The errors of rustc at positions in the source, in a build of generated mutants.
 #[derive(Debug)]
@@ -66,8 +70,8 @@ struct Artifacts {
     build_scripts: Vec<cargo_metadata::BuildScript>,
     /// The path of each executable, by the name of its source.
     executables: BTreeMap<String, PathBuf>,
-    /// The crate name and the path of each library.
-    libraries: Vec<(String, PathBuf)>,
+    /// Each library, with the path of its archive.
+    libraries: Vec<(cargo_metadata::Artifact, PathBuf)>,
 }
 
 /// A generated crate, locked against other invocations until it is dropped.
@@ -190,7 +194,8 @@ impl<'a> Harness<'a> {
     /// Returns a script that makes `file!()` relative to the user's workspace, so that a trace is
     /// the same on every machine. `RUSTFLAGS` would do that too, but would rebuild all dependencies.
     /// It also emits the MIR of the crates that have `INSPECTED_UNIT_COUNT`, and the LLVM IR of those
-    /// that have `CALL_GRAPH_UNIT_COUNT`.
+    /// that have `CALL_GRAPH_UNIT_COUNT`. The former are incremental under any configuration of cargo,
+    /// since rustc otherwise inlines the standard library into their MIR.
     fn create_wrapper(&self, copies: &Copies) -> String {
         let quote = |text: String| format!("'{}'", text.replace('\'', r"'\''"));
         let root = &self.package.workspace_root;
@@ -207,8 +212,11 @@ impl<'a> Harness<'a> {
                 ))
             });
         let prefixes = prefixes.collect::<Vec<_>>().join(" ");
+        let incremental_path = self.directory.join("incremental");
+        let incremental_flag = quote(format!("-Cincremental={}", incremental_path.display()));
         format!(
-            "#!/bin/sh\ncase \" $* \" in *\" codegen-units={INSPECTED_UNIT_COUNT} \"*) set -- \"$@\" --emit=mir;; esac\n\
+            "#!/bin/sh\ncase \" $* \" in *\" codegen-units={INSPECTED_UNIT_COUNT} \"*) set -- \"$@\" --emit=mir\n\
+             case \" $* \" in *\" incremental=\"*) ;; *) set -- \"$@\" {incremental_flag};; esac;; esac\n\
              case \" $* \" in *\" codegen-units={CALL_GRAPH_UNIT_COUNT} \"*) set -- \"$@\" {CALL_GRAPH_FLAGS};; esac\n\
              case \"$CARGO_MANIFEST_DIR\" in */mutant-sources/*) set -- \"$@\" --cap-lints=warn;; esac\n\
              exec ${{PAVANE_INNER_WRAPPER:+\"$PAVANE_INNER_WRAPPER\"}} \"$@\" {prefixes}\n"
@@ -265,9 +273,7 @@ impl<'a> Harness<'a> {
                         .iter()
                         .find(|path| path.extension() == Some("rlib"))
                     {
-                        artifacts
-                            .libraries
-                            .push((artifact.target.name.clone(), path.into()));
+                        artifacts.libraries.push((artifact.clone(), path.into()));
                     }
                     let name = artifact
                         .target
@@ -316,8 +322,7 @@ impl<'a> Harness<'a> {
                 "PAVANE_INNER_WRAPPER",
                 std::env::var_os("RUSTC_WRAPPER").unwrap_or_default(),
             )
-            // It would override the checker's `incremental`, without which rustc inlines the standard
-            // library into the MIR.
+            // It would override the checker's `incremental`, and so rebuild its crates.
             .env_remove("CARGO_INCREMENTAL")
             .stdout(Stdio::piped());
         if std::io::stderr().is_terminal() {

@@ -7,11 +7,8 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::determinism::check_determinism;
-use super::hidden_state::check_hidden_state;
-use super::table_order::{check_table_order, has_custom_table};
-use super::{Artifacts, CALL_GRAPH_UNIT_COUNT, Harness, INSPECTED_UNIT_COUNT, Overlay};
-use crate::files::{copy_executable, read_text};
+use super::{Artifacts, Harness, INSPECTED_UNIT_COUNT, Overlay};
+use crate::files::copy_executable;
 use crate::legacy_build::CRATE_LIST_PREFIX;
 use crate::project::Projection;
 use crate::workspace::ProtocolPackage;
@@ -39,7 +36,7 @@ pub struct Description {
 }
 
 impl Harness<'_> {
-    fn build_program(
+    pub(super) fn build_program(
         &self,
         name: &str,
         source: String,
@@ -55,24 +52,6 @@ impl Harness<'_> {
     /// optimize for its tests. Other profiles share the checker's build with `pavane check`.
     fn list_node_arguments() -> [String; 1] {
         ["--config=profile.dev.package.pavane-checker.opt-level=0".to_owned()]
-    }
-
-    /// Builds the user's crates without optimization, and returns their LLVM IR. The checker's
-    /// `profile_argument` lets that build share all other crates with it.
-    fn emit_llvm_modules(&self, profile_argument: &str) -> Result<Vec<String>> {
-        let (mut arguments, mut crate_names) = (vec![profile_argument.to_owned()], Vec::new());
-        for is_local in [true, false] {
-            crate_names.extend(self.user_crates.list_crate_names(is_local));
-            for name in self.user_crates.list_packages(is_local) {
-                let prefix = format!("--config=profile.{}.package.{name}", self.package.profile);
-                arguments.push(format!("{prefix}.opt-level=0"));
-                arguments.push(format!("{prefix}.debug=false"));
-                arguments.push(format!("{prefix}.codegen-units={CALL_GRAPH_UNIT_COUNT}"));
-            }
-        }
-        let artifacts = self.build_program("empty", "fn main() {}".to_owned(), &arguments)?;
-        let modules = read_emitted_files(&artifacts, &crate_names, "ll")?;
-        Ok(modules.into_iter().map(|(_, text)| text).collect())
     }
 
     fn describe_system(&self) -> Result<(Description, Artifacts)> {
@@ -94,23 +73,6 @@ impl Harness<'_> {
             artifacts,
         ))
     }
-}
-
-/// Returns the name of each library among `crate_names`, and its file of rustc with `extension`.
-fn read_emitted_files<'a>(
-    artifacts: &'a Artifacts,
-    crate_names: &[String],
-    extension: &str,
-) -> Result<Vec<(&'a str, String)>> {
-    let libraries = artifacts.libraries.iter();
-    libraries
-        .filter(|(name, _)| crate_names.contains(name))
-        .map(|(name, path)| {
-            let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-            let file_name = format!("{}.{extension}", stem.strip_prefix("lib").unwrap_or(&stem));
-            Ok((name.as_str(), read_text(&path.with_file_name(file_name))?))
-        })
-        .collect()
 }
 
 /// Builds the protocol crate and returns what it declares.
@@ -184,16 +146,18 @@ pub fn build_checker(
             harness.name
         ),
     ];
-    for name in harness.user_crates.list_packages(true) {
-        let prefix = format!("--config=profile.{profile}.package.{name}");
+    for id in harness.user_crates.list_packages(true) {
         // An edit then optimizes only the code that it changed (journal/harness-crate.md).
-        cargo_arguments.push(format!("{prefix}.incremental=true"));
-        cargo_arguments.push(format!("{prefix}.codegen-units={INSPECTED_UNIT_COUNT}"));
+        cargo_arguments.push(id.format_setting(profile, "incremental=true"));
+        cargo_arguments
+            .push(id.format_setting(profile, &format!("codegen-units={INSPECTED_UNIT_COUNT}")));
     }
+    let uninspected_code = harness.inspect_libraries(&unwind_argument)?;
     let [local_crates, external_crates] =
         [true, false].map(|is_local| harness.user_crates.list_crate_names(is_local));
     let call = format!(
         "pavane::checker::instrumentation::watch_statics(&{local_crates:?}, &{external_crates:?});\n    \
+         pavane::checker::instrumentation::report_uninspected_code(&{uninspected_code:?});\n    \
          let scenarios = pavane::checker::instrumentation::watch_scenarios(protocol::list_scenarios); // A protocol crate exports this function.\n    \
          pavane::checker::run_main({:?}, protocol::describe_system(), scenarios)",
         package.name
@@ -210,17 +174,7 @@ pub fn build_checker(
         format_main(&call) + INSTRUMENTATION,
         &cargo_arguments,
     )?;
-    let mut may_have_table = harness.has_external_encodings()?;
-    for (crate_name, mir) in read_emitted_files(&artifacts, &local_crates, "mir")? {
-        check_determinism(crate_name, &mir)?;
-        may_have_table |= has_custom_table(&mir);
-    }
-    if may_have_table {
-        check_table_order(&harness.emit_llvm_modules(&unwind_argument)?, &local_crates)?;
-    }
-    for directory in harness.user_crates.list_directories() {
-        check_hidden_state(directory)?;
-    }
+    harness.inspect_local_crates(&artifacts, &unwind_argument)?;
     copy_executable(&artifacts.executables["check"], output_path)?;
     Ok(())
 }

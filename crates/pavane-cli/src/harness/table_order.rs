@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 
-use super::call_graph::{CallGraph, Symbol};
+use super::call_graph::{CallGraph, Symbol, get_crate_name, split_type_arguments, trim_to_path};
 
 /// The methods of a table that visit its entries in order.
 const ITERATING_METHODS: [&str; 15] = [
@@ -50,28 +50,6 @@ const TABLE_TYPES: [(&str, usize); 4] = [
 ];
 const DEFAULT_HASHER: &str = "std::hash::random::RandomState";
 
-/// Returns the type arguments at the start of `code`, and the code after them.
-fn split_type_arguments(code: &str) -> Option<(Vec<&str>, &str)> {
-    let code = code.trim_start_matches(':').strip_prefix('<')?;
-    let (mut depth, mut start, mut arguments) = (0, 0, Vec::new());
-    for (offset, character) in code.char_indices() {
-        match character {
-            '>' if code[..offset].ends_with('-') => {}
-            ',' | '>' if depth == 0 => {
-                arguments.push(code[start..offset].trim_start());
-                start = offset + 1;
-                if character == '>' {
-                    return Some((arguments, &code[start..]));
-                }
-            }
-            '<' | '(' | '[' => depth += 1,
-            '>' | ')' | ']' => depth -= 1,
-            _ => {}
-        }
-    }
-    None
-}
-
 /// Returns whether `mir`, which omits default type arguments, has a table with a custom hasher.
 pub(super) fn has_custom_table(mir: &str) -> bool {
     [("HashMap", 3), ("HashSet", 2)]
@@ -103,24 +81,11 @@ fn list_tables(symbol: &Symbol) -> impl Iterator<Item = &str> {
     matches.filter_map(|(offset, _)| Some(split_table(&symbol.name[offset..])?.0))
 }
 
-/// Removes what precedes the first path in the name of a symbol.
-fn trim_to_path(name: &str) -> &str {
-    name.trim_start_matches(['<', '&'])
-        .trim_start_matches("mut ")
-}
-
 /// Returns the table with a custom hasher of which `symbol` is a method, and the method's name.
 fn parse_table_method(symbol: &Symbol) -> Option<(&str, &str)> {
     let (table, _) = split_table(trim_to_path(&symbol.name))?;
     let (_, suffix) = split_type_arguments(&symbol.name)?;
     Some((table, suffix.split("::").nth(1)?))
-}
-
-fn get_crate_name(symbol_name: &str) -> &str {
-    trim_to_path(symbol_name)
-        .split("::")
-        .next()
-        .unwrap_or_default()
 }
 
 /// Returns whether `symbol` is one of the [`UNORDERED_METHODS`]. Unlike Borsh, serde does not sort.
@@ -134,7 +99,9 @@ fn hides_order(symbol: &Symbol) -> bool {
 /// Lists the functions through which the symbol at `index` obtains a `Debug` text. Pavane formats every
 /// field, so neither its functions nor the implementations of `Debug` have any.
 fn list_formatters(graph: &CallGraph, index: usize) -> Vec<usize> {
-    let Symbol { name, references } = &graph.symbols[index];
+    let Symbol {
+        name, references, ..
+    } = &graph.symbols[index];
     let is_pavane = ["pavane_core", "pavane_checker"].contains(&get_crate_name(name));
     if is_pavane || name.contains(" as core::fmt::Debug>::fmt") {
         return Vec::new();
@@ -155,10 +122,7 @@ fn list_formatters(graph: &CallGraph, index: usize) -> Vec<usize> {
 /// Returns the function of `local_crates` that is nearest to a use of the order of a table.
 fn find_order_dependence<'a>(graph: &'a CallGraph, local_crates: &[String]) -> Option<&'a str> {
     let symbols = &graph.symbols;
-    let local_symbols = graph.select_symbols(|name| {
-        let crate_name = get_crate_name(name);
-        local_crates.iter().any(|local| local == crate_name)
-    });
+    let local_symbols = graph.select_crate_symbols(local_crates);
     // A library's table that no decoding creates has the same history as in a node.
     let decoders = graph.select_symbols(|name| name.contains(" as borsh::de::BorshDeserialize>::"));
     let decoding = graph.find_reachable(decoders, |_| false).into_keys();
@@ -189,10 +153,9 @@ fn find_order_dependence<'a>(graph: &'a CallGraph, local_crates: &[String]) -> O
     Some(&symbols[root].name)
 }
 
-/// Fails if a function of `local_crates` depends on the order of a table. `modules` has the LLVM IR
-/// of these crates and of their dependencies.
-pub(super) fn check_table_order(modules: &[String], local_crates: &[String]) -> Result<()> {
-    if let Some(name) = find_order_dependence(&CallGraph::parse_modules(modules), local_crates) {
+/// Fails if a function of `local_crates` depends on the order of a table.
+pub(super) fn check_table_order(graph: &CallGraph, local_crates: &[String]) -> Result<()> {
+    if let Some(name) = find_order_dependence(graph, local_crates) {
         let crate_name = get_crate_name(name);
         let function = name.replace(&format!("{crate_name}::"), "");
         bail!(
@@ -207,6 +170,7 @@ pub(super) fn check_table_order(modules: &[String], local_crates: &[String]) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::harness::libraries::{Library, list_uninspected_code};
 
     const PRELUDE: &str = "use std::collections::{HashMap, HashSet};
         type Hasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
@@ -228,6 +192,15 @@ mod tests {
         impl Pool {
             pub fn has_id(&self, id: u16) -> bool { self.0.contains(&id) }
             pub fn find_id(&self) -> Option<&u16> { self.0.iter().next() }
+        }
+        pub fn is_full(ids: &Vec<u8>) -> bool { ids.len() == ids.capacity() }
+        pub fn get_address(ids: &[u8]) -> usize { ids.as_ptr().addr() }
+        pub fn cast_address(ids: &[u8]) -> usize { ids.as_ptr() as usize % 7 }
+        pub fn allocate_byte() -> *mut u8 { unsafe { std::alloc::alloc(std::alloc::Layout::new::<u8>()) } }
+        pub fn sum_ids(ids: &[u8]) -> Box<String> {
+            let mut sums = vec![0, 1];
+            for id in ids { sums.push(sums.last().unwrap() + id); }
+            Box::new(format!(\"{sums:?}\"))
         }
         pub struct Buckets(Vec<usize>);
         impl de::BorshDeserialize for Buckets { fn deserialize_reader() -> Self { Self(vec![1, 2]) } }
@@ -311,8 +284,8 @@ mod tests {
         std::fs::read_to_string(directory.path().join(format!("{name}.ll"))).unwrap()
     }
 
-    /// Returns a function that tells whether a statement of a local crate is rejected.
-    fn create_classifier() -> impl Fn(&str) -> bool {
+    /// Returns a function that builds the call graph of a statement of a local crate.
+    fn create_graph_builder() -> impl Fn(&str) -> CallGraph {
         let directory = tempfile::tempdir().unwrap();
         let library = compile_crate(&directory, "borsh", LIBRARY_SOURCE);
         move |statement| {
@@ -322,25 +295,49 @@ mod tests {
                     pool: &borsh::Pool, buckets: &borsh::Buckets, default_map: &HashMap<u8, (u8, u8)>) {{ {statement}; }}"
             );
             let modules = [library.clone(), compile_crate(&directory, "local", &source)];
-            check_table_order(&modules, &["local".to_owned()]).is_err()
+            CallGraph::parse_modules(&modules)
         }
     }
 
     #[test]
     fn only_a_use_of_the_order_of_a_table_with_a_custom_hasher_is_rejected() {
-        let is_rejected = create_classifier();
+        let build_graph = create_graph_builder();
+        let is_rejected = |statement: &str| {
+            check_table_order(&build_graph(statement), &["local".to_owned()]).is_err()
+        };
         let is_wrong = |(statement, expected): &&(&str, bool)| is_rejected(statement) != *expected;
         let wrong_cases = Vec::from_iter(CASES.iter().filter(is_wrong));
         assert!(wrong_cases.is_empty(), "{wrong_cases:#?}");
     }
 
-    /// An open bug: only the types `HashMap` and `HashSet` count as tables.
     #[test]
-    #[should_panic(expected = "the order of the library's own table is accepted")]
     fn the_order_of_a_table_that_a_library_implements_is_rejected() {
-        assert!(
-            create_classifier()("buckets.find_id()"),
-            "the order of the library's own table is accepted"
-        );
+        let build_graph = create_graph_builder();
+        let libraries = [Library {
+            package_name: "buckets".to_owned(),
+            crate_name: "borsh".to_owned(),
+            types: Default::default(),
+        }];
+        for (statement, expected) in [
+            ("buckets.find_id()", Some("reads the capacity")),
+            ("borsh::is_full(&vec![1])", Some("reads the capacity")),
+            ("borsh::get_address(&[1])", Some("reads a memory address")),
+            ("borsh::cast_address(&[1])", Some("reads a memory address")),
+            ("borsh::allocate_byte()", Some("manages its own memory")),
+            (
+                "<borsh::Buckets as borsh::de::BorshDeserialize>::deserialize_reader()",
+                Some("may omit state"),
+            ),
+            ("borsh::sum_ids(&[1])", None),
+            ("borsh::get_first([1])", None),
+        ] {
+            let text =
+                list_uninspected_code(&build_graph(statement), &["local".to_owned()], &libraries)
+                    .concat();
+            assert!(
+                expected.map_or(text.is_empty(), |cause| text.contains(cause)),
+                "{statement}: {text}"
+            );
+        }
     }
 }

@@ -43,7 +43,17 @@ impl Ids {
     pub fn has_id(&self, id: u32) -> bool { self.0.contains(&id) }
     pub fn find_id(&self) -> Option<&u32> { self.0.iter().next() }
 }
+
+pub fn is_full(ids: &Vec<u32>) -> bool { ids.len() == ids.capacity() }
 ";
+
+fn write_files(project: &Project, files: &[(&str, &str)]) {
+    for (path, text) in files {
+        let path = project.directory.join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    }
+}
 
 fn assert_verdicts(project: &Project, source: &str, lookup: &str, iterations: &[&str]) {
     let check_expression = |expression, exit_code| {
@@ -86,17 +96,16 @@ fn the_order_is_rejected_inside_a_crate_that_is_not_local() {
                       source = 'git+file:///id-set#0000000000000000000000000000000000000000'\n";
     project.run_pavane("project", 0);
     let lock_file = fs::read_to_string(project.directory.join("Cargo.lock")).unwrap() + lock_entry;
-    for (path, text) in [
-        ("vendor/id-set/Cargo.toml", manifest),
-        ("vendor/id-set/.cargo-checksum.json", r#"{"files":{}}"#),
-        ("vendor/id-set/src/lib.rs", LIBRARY_SOURCE),
-        (".cargo/config.toml", configuration),
-        ("Cargo.lock", &lock_file),
-    ] {
-        let path = project.directory.join(path);
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, text).unwrap();
-    }
+    write_files(
+        &project,
+        &[
+            ("vendor/id-set/Cargo.toml", manifest),
+            ("vendor/id-set/.cargo-checksum.json", r#"{"files":{}}"#),
+            ("vendor/id-set/src/lib.rs", LIBRARY_SOURCE),
+            (".cargo/config.toml", configuration),
+            ("Cargo.lock", &lock_file),
+        ],
+    );
     project.replace_text(
         "Cargo.toml",
         "[dependencies]",
@@ -108,6 +117,47 @@ fn the_order_is_rejected_inside_a_crate_that_is_not_local() {
     assert_verdicts(
         &project,
         &source,
+        "self.pool.0.has_id(1)",
+        &["self.pool.0.find_id() == Some(&1)"],
+    );
+    let source = source.replace("EXPRESSION", "id_set::is_full(&vec![1])");
+    fs::write(project.directory.join("src/lib.rs"), source).unwrap();
+    assert_contains(
+        &project.run_pavane("check --threads 2", 3).stdout,
+        "`id_set::is_full` of the package `id-set`, which reads the capacity",
+    );
+    project.replace_text(
+        "Cargo.toml",
+        "[dependencies]",
+        "[package.metadata.pavane]\ndeterministic-crates = ['id-set']\n[dependencies]",
+    );
+    project.run_pavane("check --threads 2", 0);
+}
+
+#[test]
+fn a_namesake_of_a_dependency_is_inspected_without_incremental_builds() {
+    let project = Project::create("namesake-table");
+    let manifest = "package = { name = 'similar', version = '1.0.0', edition = '2024' }\n\
+                    dependencies.borsh = { version = '1', features = ['derive'] }";
+    let (library_source, _) = LIBRARY_SOURCE.split_once("pub fn is_full").unwrap();
+    write_files(
+        &project,
+        &[
+            ("similar/Cargo.toml", manifest),
+            ("similar/src/lib.rs", library_source),
+            (".cargo/config.toml", "build.incremental = false"),
+        ],
+    );
+    project.replace_text(
+        "Cargo.toml",
+        "[dependencies]",
+        "[dependencies]\nsimilar.path = 'similar'",
+    );
+    assert_verdicts(
+        &project,
+        &SOURCE
+            .replace("type Ids =", "use similar::Ids; //")
+            .replace("yield server;", ""),
         "self.pool.0.has_id(1)",
         &["self.pool.0.find_id() == Some(&1)"],
     );

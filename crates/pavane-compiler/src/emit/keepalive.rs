@@ -83,16 +83,15 @@ impl PartEmitter<'_> {
     pub(super) fn emit_keepalive_methods(&self) -> TokenStream {
         let (mut loop_states, mut calling_states, mut arms) = (Vec::new(), Vec::new(), Vec::new());
         let calls = self.list_shared_calls();
-        for &state in self
-            .part
-            .states
-            .iter()
-            .filter(|_| self.procedure.can_be_volatile())
-        {
+        for &state in &self.part.states {
             let (path, repeating_loop) = (
                 self.emit_variant_path(state),
                 self.find_repeating_loop(state),
             );
+            loop_states.extend(repeating_loop.map(|_| path.clone()));
+            if !self.procedure.can_be_volatile() {
+                continue;
+            }
             let is_skipped = |name| {
                 repeating_loop.is_none_or(|id| {
                     !self.graph.is_participant(name, id) || self.graph.get_counter(id, name) != id
@@ -113,7 +112,6 @@ impl PartEmitter<'_> {
                     .then(|| code!(#path { #(#idents,)* .. } => { #(#statements)* })),
             );
             calling_states.extend(self.has_later_calls(state, &calls).then(|| path.clone()));
-            loop_states.extend(repeating_loop.map(|_| path));
         }
         let is_in_loop = (!loop_states.is_empty()).then(|| {
             code!(

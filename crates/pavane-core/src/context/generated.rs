@@ -134,7 +134,9 @@ impl Context<'_> {
     pub fn start_timeout(&mut self, slot: u8, duration: Duration) {
         if self.environment.is_tracing {
             let observations = &mut self.environment.observations;
-            observations.started_timeouts.push((self.frame, slot));
+            observations
+                .started_timeouts
+                .push(((self.frame, slot), duration));
         }
         self.services
             .effects

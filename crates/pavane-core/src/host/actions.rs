@@ -273,7 +273,7 @@ impl Host {
     pub fn replace_timer_deadlines(
         &mut self,
         expiry: &Action,
-        deadline: Duration,
+        deadline: Option<Duration>,
     ) -> Option<Duration> {
         let Target::Trigger { index, key } = &expiry.target else {
             return None;

@@ -3,7 +3,7 @@
 use super::entry::Entry;
 use crate::PartInfo;
 use crate::codec::{is_same_text, raise_missing_encoding};
-use crate::member::format_privately;
+use crate::exposure::format_privately;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{fmt::Debug, io};
 

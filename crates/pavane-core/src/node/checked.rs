@@ -47,16 +47,22 @@ impl Node {
             .collect()
     }
 
-    /// Gives `deadline` to each armed key of the timer field of `expiry`, which may be an action of another
+    /// Gives any `deadline` to each armed key of the timer field of `expiry`, which may be an action of another
     /// state. Returns the previous deadline of its own key, if that is armed. The time of a checked node is 0.
     pub fn replace_timer_deadlines(
         &mut self,
         expiry: &Action,
-        deadline: Duration,
+        deadline: Option<Duration>,
     ) -> Option<Duration> {
         self.get_host(expiry.host_index)
             .0
             .replace_timer_deadlines(expiry, deadline)
+    }
+
+    /// Returns the `abandon_timeout` that the node has on a cluster.
+    pub fn get_abandon_timeout(&self) -> Duration {
+        let parameters = &self.environment.config.parameters;
+        crate::settings::Settings::new(parameters, crate::Mode::Production).abandon_timeout
     }
 
     /// Returns the period or interval of the periodic or condition procedure that `action` starts.

@@ -7,7 +7,7 @@
 
 use crate::codec::{is_same_text, raise_missing_encoding};
 use crate::durable::Binding;
-use crate::member::format_privately;
+use crate::exposure::format_privately;
 use crate::{Durable, Field, PHASE_COUNT, UndoMethod, Value};
 use std::{fmt, io};
 use xxhash_rust::xxh3::xxh3_128;

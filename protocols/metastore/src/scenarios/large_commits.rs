@@ -22,7 +22,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_timeouts(1)
             .limit_starts("expire_reservation", 1)
             .allow_restarts("gateway", 1, INTACT)
-            .require_progress(&["expire_reservation"])
+            .require_progress(&["expire_reservation", "expire_part", "pull"])
             .add_progress_goal("no commit and no reservation remains", is_idle, |views| {
                 !views.contains(&false)
             }),

@@ -117,15 +117,11 @@ fn a_search_too_large_for_variants_prints_its_approximations() {
         let scenario = create_peers(node_count)
             .add_request("peer", compare_durations::Request { case_index: 4 });
         let report = assert_passes(describe_system(), scenario);
-        [
-            "nonce assignments",
-            "independent timing values",
-            "renamings verified for every call",
-        ]
-        .map(|name| Some(report.bounds.iter().find(|bound| bound.name == name)?.limit))
+        ["nonce assignments", "independent timing values"]
+            .map(|name| Some(report.bounds.iter().find(|bound| bound.name == name)?.limit))
     };
-    assert_eq!(list_bounds(3), [Some(16), None, None]);
-    assert_eq!(list_bounds(9), [Some(1); 3]);
+    assert_eq!(list_bounds(3), [Some(16), None]);
+    assert_eq!(list_bounds(9), [Some(1); 2]);
 }
 
 #[test]
@@ -144,7 +140,7 @@ fn a_role_without_its_log_reads_each_number_of_archived_entries() {
         create_scenario(3).allow_archived_entries(),
     );
     assert!(
-        report.to_string().contains("steps per archived entry <= 1"),
+        format!("{report:#}").contains("steps per archived entry <= 1"),
         "{report}"
     );
 }

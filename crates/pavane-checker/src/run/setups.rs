@@ -1,0 +1,150 @@
+//! Searches from each state in which the setup of a scenario can end.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use pavane_core::encode;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::strategy::Finding;
+use super::supervisor::Supervision;
+use super::{CheckArguments, Checker, ScenarioReport, Verdict};
+use crate::machine::InitialState;
+use crate::scenario::Scenario;
+use crate::search::{Engine, Progress};
+use crate::system::{SystemMachine, advance_choices, start_setup};
+use crate::transitions::Transitions;
+
+/// The most outcomes of steps in a setup, beside the first of each. With more, the result is incomplete.
+const BRANCH_LIMIT: usize = 4_096;
+
+/// The choices of a run, with its end unless it fails.
+type SetupEnd = (Vec<usize>, Option<InitialState>);
+
+/// Lists the distinct ends of the setup, or only a run that fails. Returns `None` at a limit.
+fn list_setup_ends(
+    machine: &SystemMachine,
+    transitions: &Transitions,
+    progress: &Progress,
+) -> Option<Vec<SetupEnd>> {
+    let Ok(Ok(first_run)) = transitions.run_guarded(0, |_| start_setup(machine)) else {
+        return Some(vec![SetupEnd::default()]);
+    };
+    // Each run, with the fingerprints along it.
+    let mut pending = vec![(first_run, Vec::new())];
+    let (mut ends, mut fingerprints, mut branch_count) = (Vec::new(), BTreeSet::new(), 0);
+    while let Some((run, path)) = pending.pop() {
+        if run.has_ended() {
+            ends.push((run.choices.clone(), Some(run.into_initial_state())));
+            continue;
+        }
+        let mut round_choices = Vec::new();
+        loop {
+            let mut next = run.clone();
+            next.choices.extend(&round_choices);
+            let key = xxh3_128(&encode(&(path.len(), &next.choices)));
+            if transitions.run_guarded(key, |_| next.run_round()) != Ok(Ok(())) {
+                return Some(vec![(next.choices, None)]);
+            }
+            next.choices.resize(next.option_counts.len(), 0);
+            let has_branch =
+                advance_choices(&mut round_choices, &next.option_counts[run.choices.len()..]);
+            // A run that repeats its own state continues, and fails as endless.
+            let fingerprint = next.compute_fingerprint();
+            if fingerprints.insert(fingerprint) || path.contains(&fingerprint) {
+                pending.push((next, [&path[..], &[fingerprint]].concat()));
+            }
+            branch_count += usize::from(has_branch);
+            if branch_count > BRANCH_LIMIT || progress.get_stop_reason().is_some() {
+                return None;
+            } else if !has_branch {
+                break;
+            }
+        }
+    }
+    Some(ends)
+}
+
+fn add_counts(report: &mut ScenarioReport, earlier: &ScenarioReport) {
+    report.state_count += earlier.state_count;
+    report.transition_count += earlier.transition_count;
+    report.depth = report.depth.max(earlier.depth);
+    report.collision_probability += earlier.collision_probability;
+    for bound in &earlier.bounds {
+        match report
+            .bounds
+            .iter_mut()
+            .find(|other| other.name == bound.name)
+        {
+            Some(other) => other.cutoff_count += bound.cutoff_count,
+            None => report.bounds.push(bound.clone()),
+        }
+    }
+    report.sampled_values.extend(&earlier.sampled_values);
+}
+
+impl Checker {
+    /// Returns the first violation or incomplete result after any end of the setup, or else a pass.
+    pub(super) fn search_setups(
+        &self,
+        scenario: &Scenario,
+        setup_machine: &Arc<SystemMachine>,
+        arguments: &CheckArguments,
+    ) -> Finding {
+        // Random schedules never pass.
+        if scenario.setup.is_empty() || arguments.engine.or(scenario.engine) == Some(Engine::Random)
+        {
+            return self.search_variants(scenario, setup_machine, arguments);
+        }
+        let start = Instant::now();
+        let search_end = |(setup_choices, state): SetupEnd, earlier_coverage| {
+            let scenario = Scenario {
+                setup_choices,
+                earlier_coverage,
+                ..scenario.clone()
+            };
+            let machine = (self.create_machine(&scenario, &arguments.volatile_field))
+                .expect("the choices of its setup do not invalidate a scenario");
+            state
+                .into_iter()
+                .for_each(|state| _ = machine.store_initial_state(state));
+            machine.import_reads(setup_machine);
+            self.search_variants(&scenario, &machine, &arguments.deduct_time(start))
+        };
+        let supervision = Supervision {
+            time_limit: arguments.time_limit,
+            memory_bytes: arguments
+                .memory
+                .unwrap_or_else(super::supervisor::get_default_memory_bytes),
+            ..Supervision::new(arguments.step_timeout)
+        };
+        let machine = setup_machine.clone();
+        let ends = supervision.run_job(&(machine.clone() as _), move |transitions, progress| {
+            list_setup_ends(&machine, transitions, &progress)
+        });
+        let ends = ends.ok().flatten();
+        let is_truncated = ends.is_none();
+        let mut ends = ends.into_iter().flatten();
+        let mut finding = search_end(ends.next().unwrap_or_default(), Default::default());
+        let is_final = |finding: &Finding| {
+            finding.has_violation() || finding.report.result == Verdict::Incomplete
+        };
+        while let Some(choices) = ends.next().filter(|_| !is_final(&finding)) {
+            let earlier = finding.report;
+            finding = search_end(choices, finding.coverage);
+            add_counts(&mut finding.report, &earlier);
+            // One end that exercises the properties is enough.
+            if earlier.result == Verdict::Passed && !is_final(&finding) {
+                (finding.report.result, finding.report.violation) = (Verdict::Passed, None);
+            }
+        }
+        if is_truncated && !is_final(&finding) {
+            finding.report.set_incomplete(format!(
+                "the choices and durations in the setup have more sequences of outcomes than {BRANCH_LIMIT}, or than \
+                 the limits of time and memory allow; make fewer choices there, or let a client send that request"
+            ));
+        }
+        finding
+    }
+}

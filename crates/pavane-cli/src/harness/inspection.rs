@@ -1,0 +1,112 @@
+//! Runs the static checks of user code on what rustc emits for it.
+
+use anyhow::{Context, Result};
+
+use super::call_graph::CallGraph;
+use super::dependency_graph::PackageId;
+use super::determinism::check_determinism;
+use super::hidden_state::{Types, check_hidden_state};
+use super::libraries::{Library, list_declared_libraries, list_uninspected_code};
+use super::table_order::{check_table_order, has_custom_table};
+use super::{Artifacts, CALL_GRAPH_UNIT_COUNT, Harness};
+use crate::files::read_text;
+
+impl Artifacts {
+    fn find_library(
+        &self,
+        id: &PackageId,
+    ) -> Result<&(cargo_metadata::Artifact, std::path::PathBuf)> {
+        let mut libraries = self.libraries.iter();
+        (libraries.find(|(artifact, _)| id.has_artifact(artifact)))
+            .with_context(|| format!("cargo did not report the library of package `{}`", id.name))
+    }
+
+    /// Returns the crate name of the package `id`, and its file of rustc with `extension`.
+    fn read_emitted_file(&self, id: &PackageId, extension: &str) -> Result<(&str, String)> {
+        let (artifact, path) = self.find_library(id)?;
+        let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+        let file_name = format!("{}.{extension}", stem.strip_prefix("lib").unwrap_or(&stem));
+        Ok((
+            &artifact.target.name,
+            read_text(&path.with_file_name(file_name))?,
+        ))
+    }
+}
+
+impl Harness<'_> {
+    /// Builds the user's crates without optimization, and rejects a use of the order of a hash table. The
+    /// checker's `profile_argument` lets that build share all other crates with it.
+    fn check_call_graph(&self, profile_argument: &str) -> Result<(CallGraph, Artifacts)> {
+        let (packages, profile) = (&self.user_crates.packages, &self.package.profile);
+        let unit_setting = format!("codegen-units={CALL_GRAPH_UNIT_COUNT}");
+        let mut arguments = vec![profile_argument.to_owned()];
+        for setting in ["opt-level=0", "debug=false", &unit_setting] {
+            arguments.extend(
+                packages
+                    .iter()
+                    .map(|id| id.format_setting(profile, setting)),
+            );
+        }
+        let artifacts = self.build_program("empty", "fn main() {}".to_owned(), &arguments)?;
+        let read_module = |id| Ok(artifacts.read_emitted_file(id, "ll")?.1);
+        let modules = packages
+            .iter()
+            .map(read_module)
+            .collect::<Result<Vec<_>>>()?;
+        let graph = CallGraph::parse_modules(&modules);
+        check_table_order(&graph, &self.user_crates.list_crate_names(true))?;
+        Ok((graph, artifacts))
+    }
+
+    /// Describes each library that the protocol reaches, and that is neither inspected nor declared.
+    pub(super) fn inspect_libraries(&self, profile_argument: &str) -> Result<Vec<String>> {
+        let crates = &self.user_crates;
+        if crates.libraries.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (graph, artifacts) = self.check_call_graph(profile_argument)?;
+        let declared_names = list_declared_libraries(crates.list_directories())?;
+        let mut libraries = Vec::new();
+        for id in (crates.libraries.iter()).filter(|id| !declared_names.contains(&id.name)) {
+            let (artifact, _) = artifacts.find_library(id)?;
+            let directory = artifact.manifest_path.with_file_name("");
+            libraries.push(Library {
+                package_name: id.name.clone(),
+                crate_name: artifact.target.name.clone(),
+                types: Types::load_crate(directory.as_std_path())?,
+            });
+        }
+        for directory in crates.list_directories() {
+            check_hidden_state(directory, libraries.iter().map(|library| &library.types))?;
+        }
+        Ok(list_uninspected_code(
+            &graph,
+            &crates.list_crate_names(true),
+            &libraries,
+        ))
+    }
+
+    /// Rejects nondeterminism and hidden state in the local crates, whose MIR is among `artifacts`.
+    pub(super) fn inspect_local_crates(
+        &self,
+        artifacts: &Artifacts,
+        profile_argument: &str,
+    ) -> Result<()> {
+        let (crates, mut has_table) = (&self.user_crates, false);
+        for id in crates.list_packages(true) {
+            let (crate_name, mir) = artifacts.read_emitted_file(id, "mir")?;
+            check_determinism(crate_name, &mir)?;
+            has_table |= has_custom_table(&mir);
+        }
+        // Otherwise `inspect_libraries` has done the rest.
+        if crates.libraries.is_empty() {
+            if has_table {
+                self.check_call_graph(profile_argument)?;
+            }
+            for directory in crates.list_directories() {
+                check_hidden_state(directory, [])?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! Finds the code of libraries, the dependencies that are not local, on which a pass cannot rely.
+//!
+//! The checker decodes every value before each step. That is faithful for a library whose reachable
+//! functions read no address, capacity or layout, and whose encodings are derived. Any other library
+//! may be correct too, but only a declaration can say so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use super::call_graph::{CallGraph, Symbol, get_crate_name, split_type_arguments, trim_to_path};
+use super::determinism::find_method_defect;
+use super::hidden_state::Types;
+use super::manifest::{list_declared_names, load_manifest};
+
+/// The key in `[package.metadata.pavane]` that lists the libraries whose results depend only on encoded values.
+const METADATA_KEY: &str = "deterministic-crates";
+/// Dependencies of Pavane whose hidden state only the methods reveal that the checks of local code reject.
+const KNOWN_LIBRARIES: [&str; 12] = [
+    "borsh",
+    "bytes",
+    "foldhash",
+    "hashbrown",
+    "memchr",
+    "serde",
+    "serde_core",
+    "serde_json",
+    "smallvec",
+    "thiserror",
+    "tracing",
+    "xxhash-rust",
+];
+/// The prefixes of symbols that a library must not call, and what a call shows.
+const DEFECTS: [(&str, &[&str]); 4] = [
+    (
+        "manages its own memory",
+        &[
+            "alloc::alloc::alloc",
+            "alloc::alloc::realloc",
+            "__rustc::__rust_alloc",
+            "__rustc::__rust_realloc",
+        ],
+    ),
+    (
+        "uses a `HashTable`",
+        &["<hashbrown::table::", "<hashbrown::raw::"],
+    ),
+    (
+        "reads the identity of its thread",
+        &["std::thread::current::"],
+    ),
+    (
+        "reads the environment or the arguments of the process",
+        &["std::env::args", "std::env::vars"],
+    ),
+];
+
+pub(super) struct Library {
+    pub package_name: String,
+    pub crate_name: String,
+    pub types: Types,
+}
+
+/// Returns whether the package `name` needs no inspection, if it is the one that Pavane links.
+pub(super) fn is_known_library(name: &str) -> bool {
+    KNOWN_LIBRARIES.contains(&name) || name.split('-').next() == Some("pavane")
+}
+
+/// Lists the package names that the manifests in `directories` declare under [`METADATA_KEY`].
+pub(super) fn list_declared_libraries<'a>(
+    directories: impl Iterator<Item = &'a PathBuf>,
+) -> Result<BTreeSet<String>> {
+    let mut names = BTreeSet::new();
+    for directory in directories {
+        names.extend(list_declared_names(
+            &load_manifest(directory)?,
+            METADATA_KEY,
+        )?);
+    }
+    Ok(names)
+}
+
+/// Returns the name of the type whose method `symbol` is, without its path, and that of the method.
+fn parse_method(symbol: &Symbol) -> Option<(&str, &str)> {
+    let (_, suffix) = split_type_arguments(&symbol.name)?;
+    let type_path = trim_to_path(&symbol.name).split(['<', '>', ' ']).next()?;
+    Some((type_path.rsplit("::").next()?, suffix.split("::").nth(1)?))
+}
+
+/// Returns the crate of the type or function of `symbol`, then that of its trait.
+fn list_owner_crates(symbol: &Symbol) -> impl Iterator<Item = &str> {
+    let qualified_type = split_type_arguments(&symbol.name).map(|(arguments, _)| arguments[0]);
+    let trait_path = qualified_type.and_then(|text| Some(text.rsplit_once(" as ")?.1));
+    [&*symbol.name]
+        .into_iter()
+        .chain(trait_path)
+        .map(get_crate_name)
+}
+
+fn find_defect(graph: &CallGraph, symbol: &Symbol, library: &Library) -> Option<&'static str> {
+    if !symbol.is_defined {
+        return Some("is compiled with Pavane, without a call graph");
+    }
+    if symbol.reads_address {
+        return Some("reads a memory address");
+    }
+    if let Some((type_name, "deserialize_reader")) = parse_method(symbol)
+        && get_crate_name(&symbol.name) == library.crate_name
+        && !library.types.has_derived_encoding(type_name)
+    {
+        return Some("decodes a type whose encoding may omit state");
+    }
+    let mut callees = symbol.references.iter().map(|&index| &graph.symbols[index]);
+    callees.find_map(|callee| {
+        let is_match = |prefix: &&str| callee.name.starts_with(prefix);
+        match DEFECTS
+            .iter()
+            .find(|(_, prefixes)| prefixes.iter().any(is_match))
+        {
+            Some((defect, _)) => Some(*defect),
+            None => {
+                parse_method(callee).and_then(|(name, method)| find_method_defect(name, method))
+            }
+        }
+    })
+}
+
+/// Lists the functions through which the checker reaches all steps and scenarios. Code that only a host
+/// program calls is then not reachable.
+fn list_roots(graph: &CallGraph, local_crates: &[String]) -> Vec<usize> {
+    let local_symbols = graph.select_crate_symbols(local_crates);
+    let entry_points = ["::describe_system", "::list_scenarios"].map(|suffix| {
+        let indices = local_symbols.iter().copied();
+        Vec::from_iter(indices.filter(|&index| graph.symbols[index].name.ends_with(suffix)))
+    });
+    match entry_points.iter().any(Vec::is_empty) {
+        true => local_symbols,
+        false => entry_points.concat(),
+    }
+}
+
+/// Describes one defect of each of `libraries` in the code that `local_crates` reach.
+pub(super) fn list_uninspected_code(
+    graph: &CallGraph,
+    local_crates: &[String],
+    libraries: &[Library],
+) -> Vec<String> {
+    let mut descriptions = BTreeMap::new();
+    for index in graph
+        .find_reachable(list_roots(graph, local_crates), |_| false)
+        .into_keys()
+    {
+        let symbol = &graph.symbols[index];
+        let find_library = |name| libraries.iter().find(|library| library.crate_name == name);
+        if let Some(library) = list_owner_crates(symbol).find_map(find_library)
+            && let Some(defect) = find_defect(graph, symbol, library)
+        {
+            let (function, name) = (&symbol.name, &library.package_name);
+            descriptions.entry(name).or_insert_with(|| format!(
+                "the protocol reaches `{function}` of the package `{name}`, which {defect}; if the results \
+                 of that package depend only on encoded values, add `{METADATA_KEY} = [\"{name}\"]` under \
+                 `[package.metadata.pavane]` in Cargo.toml"
+            ));
+        }
+    }
+    descriptions.into_values().collect()
+}

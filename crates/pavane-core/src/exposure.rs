@@ -1,0 +1,162 @@
+//! Records the members whose id or position local code has seen.
+//!
+//! Code that only compares members for equality commutes with every renaming of them. The checker's
+//! symmetry relies on that, and must verify any call that has *exposed* a member in another way.
+
+use std::cell::Cell;
+use std::{fmt, io};
+
+use borsh::BorshSerialize;
+
+use crate::{Join, Member};
+
+/// The most subsets of a map's values whose joins are compared.
+const SUBSET_LIMIT: usize = 1 << 14;
+
+/// Masks of node indices, modulo 64.
+#[derive(Clone, Copy, Default)]
+struct Exposure {
+    tracked_ids: u64,
+    exposed_ids: u64,
+}
+
+thread_local! {
+    static EXPOSURE: Cell<Exposure> = const { Cell::new(Exposure { tracked_ids: 0, exposed_ids: 0 }) };
+}
+
+/// Returns the mask of the node indices, modulo 64, that code on this thread has exposed since the last
+/// call. From now on it records those in `tracked_ids`.
+pub fn track_exposure(tracked_ids: u64) -> u64 {
+    let exposure = Exposure {
+        tracked_ids,
+        exposed_ids: 0,
+    };
+    EXPOSURE.replace(exposure).exposed_ids
+}
+
+/// Runs `function`, whose result no protocol code reads, without recording an exposure.
+#[inline]
+pub fn hide_exposure<R>(function: impl FnOnce() -> R) -> R {
+    struct Guard(Exposure);
+
+    impl Drop for Guard {
+        #[inline]
+        fn drop(&mut self) {
+            EXPOSURE.set(self.0);
+        }
+    }
+
+    let _guard = Guard(EXPOSURE.take());
+    function()
+}
+
+#[inline]
+fn get_id_bit(member: Member) -> u64 {
+    member.get_node_index().map_or(0, |index| 1 << (index % 64))
+}
+
+/// Records that the caller's result can depend on the id of `member`.
+#[inline]
+pub(crate) fn expose_id(member: Member) {
+    let mut exposure = EXPOSURE.get();
+    if exposure.tracked_ids != 0 {
+        exposure.exposed_ids |= get_id_bit(member) & exposure.tracked_ids;
+        EXPOSURE.set(exposure);
+    }
+}
+
+/// Records that the caller's result can depend on the order of `members`, unless `is_independent`.
+#[inline]
+pub(crate) fn expose_order(
+    members: impl ExactSizeIterator<Item = Member> + Clone,
+    is_independent: impl FnOnce() -> bool,
+) {
+    let tracked_ids = EXPOSURE.get().tracked_ids;
+    if tracked_ids != 0
+        && members.len() > 1
+        && members
+            .clone()
+            .any(|member| get_id_bit(member) & tracked_ids != 0)
+        && !is_independent()
+    {
+        members.for_each(expose_id);
+    }
+}
+
+/// Appends the `Debug` text of `value` to `text`, which no protocol code reads. It exposes no member.
+pub(crate) fn format_privately(value: &dyn fmt::Debug, mut text: String) -> String {
+    hide_exposure(|| fmt::write(&mut text, format_args!("{value:?}")))
+        .expect("a `Debug` implementation does not fail");
+    text
+}
+
+/// Returns whether the elements of `sorted_values` that compare as equal have one text.
+pub(crate) fn are_ties_identical<V: Ord + fmt::Debug>(sorted_values: &[V]) -> bool {
+    (sorted_values.chunk_by(|left, right| left.cmp(right).is_eq()))
+        .filter(|ties| ties.len() > 1)
+        .all(|ties| {
+            let mut texts = ties
+                .iter()
+                .map(|value| format_privately(value, String::new()));
+            let first_text = texts.next();
+            texts.all(|text| Some(text) == first_text)
+        })
+}
+
+/// Returns whether every order of the operands `0..operand_count` has the same join. By induction that
+/// holds if, for each subset, the choice of its last operand does not matter.
+pub(crate) fn is_join_unordered<J: Join + fmt::Debug>(
+    operand_count: usize,
+    create_operand: impl Fn(usize) -> J,
+) -> bool {
+    let format_value = |value: &dyn fmt::Debug| format_privately(value, String::new());
+    let mut operands = Vec::from_iter(
+        (0..operand_count).map(|index| (format_value(&create_operand(index)), index)),
+    );
+    operands.sort_unstable();
+    let classes = Vec::from_iter(operands.chunk_by(|left, right| left.0 == right.0));
+    let subset_count = (classes.iter()).fold(1_usize, |count, class| {
+        count.saturating_mul(class.len() + 1)
+    });
+    // A subset is a number whose digits count the operands that it takes from each class of equal ones.
+    let has_one_join = |mut subset: usize| {
+        let mut indices = Vec::new();
+        for class in &classes {
+            indices.extend(std::iter::repeat_n(class[0].1, subset % (class.len() + 1)));
+            subset /= class.len() + 1;
+        }
+        let join_with_last = |last: usize| {
+            let order = indices[..last]
+                .iter()
+                .chain(&indices[last + 1..])
+                .chain([&indices[last]]);
+            format_value(&order.map(|&index| create_operand(index)).reduce(J::join))
+        };
+        let positions =
+            (0..indices.len()).filter(|&last| indices.get(last + 1) != Some(&indices[last]));
+        indices.first() == indices.last() || {
+            let mut texts = positions.map(join_with_last);
+            let first_text = texts.next();
+            texts.all(|text| Some(text) == first_text)
+        }
+    };
+    subset_count <= SUBSET_LIMIT && (0..subset_count).all(has_one_join)
+}
+
+/// Appends the encoding of `value` to `output`.
+///
+/// # Panics
+/// If `value` has no encoding, such as a NaN.
+#[inline]
+pub fn encode_into<T: BorshSerialize + ?Sized>(value: &T, output: &mut impl io::Write) {
+    value
+        .serialize(output)
+        .expect("the value has a Borsh encoding");
+}
+
+/// Returns the encoding of `value`.
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut output = Vec::new();
+    encode_into(value, &mut output);
+    output
+}

@@ -39,6 +39,9 @@ fn second_spelling_of_a_name_or_domain_is_refused() {
             ("zone-a1\u{200b}", "U+200B"),
             ("zone-a1\u{a0}", "U+00A0"),
             ("zone\u{2013}a1", "U+2013"),
+            ("zone-a1\u{3164}", "U+3164"),
+            ("zone-a\u{ff11}", "U+FF11"),
+            (&"a".repeat(256), "longer than 255 bytes"),
             ("Zone-A1", "another spelling of \"zone-a1\""),
             ("zone_a1", "another spelling"),
             ("zone a-01", "another spelling"),
@@ -54,6 +57,13 @@ fn second_spelling_of_a_name_or_domain_is_refused() {
             parse_machines(key, values).unwrap();
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "a Cyrillic letter makes another domain")]
+fn homoglyph_of_another_script_is_refused() {
+    let result = parse_machines("domain", ["zone-a", "zone-\u{430}"]);
+    assert!(result.is_err(), "a Cyrillic letter makes another domain");
 }
 
 #[test]

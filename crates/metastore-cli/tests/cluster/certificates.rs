@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::PathBuf;
 
 use pavane::runtime::client::{ClientConfig, query_status};
 use pavane::runtime::config::ClusterDirectory;
@@ -111,10 +112,8 @@ fn each_machine_and_client_has_its_own_key_and_only_the_operator_issues() {
     machines.verify_keys();
 }
 
-#[test]
-fn renewal_separates_shared_keys_and_takes_the_authority_key_from_the_machines() {
-    let machines = Machines::start("tls = true\n");
-    // Release 0.5.0 stored the key in every directory.
+/// Moves the authority's key to every directory, where release 0.5.0 stored it. Returns its previous path.
+fn distribute_authority_key(machines: &Machines) -> PathBuf {
     let key = fs::read_dir(machines.get_path("authorities"))
         .unwrap()
         .next();
@@ -123,6 +122,13 @@ fn renewal_separates_shared_keys_and_takes_the_authority_key_from_the_machines()
         copy_path(&key_path, &machines.get_path(name).join("tls/ca.key"));
     }
     fs::remove_file(&key_path).unwrap();
+    key_path
+}
+
+#[test]
+fn renewal_separates_shared_keys_and_takes_the_authority_key_from_the_machines() {
+    let machines = Machines::start("tls = true\n");
+    let key_path = distribute_authority_key(&machines);
     machines.run_pavane(OPERATOR, "certificates renew");
     read_distinct_keys(&machines);
     assert!(key_path.exists());
@@ -310,4 +316,58 @@ fn machine_behind_nat_probes_the_port_on_which_its_node_listens() {
         .arg("--executables")
         .arg(&*crate::support::EXECUTABLE_DIRECTORY);
     assert_failure(command.output().unwrap(), "the port is in use");
+}
+
+/// Copies the output of `issue-machine` to the directory of the machine called `name`.
+fn install_machine_files(machines: &Machines, name: &str) {
+    let output_directory = machines.get_path(&format!("issued-{name}"));
+    let arguments = format!(
+        "certificates issue-machine {name} {}",
+        output_directory.display()
+    );
+    machines.run_pavane(OPERATOR, &arguments);
+    copy_path(&output_directory, &machines.get_path(name));
+}
+
+#[test]
+fn machine_with_its_own_certificate_keeps_no_authority_key() {
+    let machines = Machines::start("tls = true\n");
+    let key_path = distribute_authority_key(&machines);
+    machines.run_pavane("m1", "down");
+    install_machine_files(&machines, "m1");
+    machines.run_pavane("m1", "up --machine m1");
+    assert!(key_path.exists());
+    let has_key = |name| machines.get_path(name).join("tls/ca.key").exists();
+    assert_eq!([OPERATOR, "m1", "m2"].map(has_key), [false, false, true]);
+}
+
+#[test]
+fn action_that_reached_only_the_first_node_can_be_repeated() {
+    let machines = Machines::start("tls = true\n");
+    // A directory at this path fails the write of the operator's files, which follows that of the first node.
+    let temporary_path = machines.get_path("operator/tls/pending.json.tmp");
+    for action in ["add-authority", "renew", "remove-old-authorities"] {
+        let arguments = format!("certificates {action}");
+        fs::create_dir(&temporary_path).unwrap();
+        machines.expect_refusal(OPERATOR, &arguments, "pending.json");
+        fs::remove_dir(&temporary_path).unwrap();
+        machines.run_pavane(OPERATOR, &arguments);
+    }
+    let expected = fs::read_to_string(machines.get_path("operator/tls/ca.pem")).unwrap();
+    assert_eq!(expected.matches("BEGIN CERTIFICATE").count(), 1);
+    assert_eq!(read_authorities(&machines), [expected.as_str(); 3]);
+    machines.verify_keys();
+}
+
+#[test]
+fn lost_certificates_get_no_new_authority_while_nodes_run() {
+    let machines = Machines::start("tls = true\n");
+    let directory = machines.get_path("operator/tls");
+    fs::remove_dir_all(&directory).unwrap();
+    machines.expect_refusal(
+        OPERATOR,
+        "certificates renew --skip-unreachable",
+        "would refuse a new authority",
+    );
+    assert!(!directory.exists());
 }

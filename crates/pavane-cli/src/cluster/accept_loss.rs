@@ -6,6 +6,7 @@ use std::fs::File;
 use anyhow::{Result, bail, ensure};
 use pavane_runtime::config::NodeEntry;
 
+use super::certificates::is_on_this_machine;
 use super::status::StatusClient;
 use super::{Cluster, DirectoryArgument, signal, summarize_items};
 use crate::files::lock_directory;
@@ -51,7 +52,7 @@ pub fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
         let has_run_here =
             path.exists() || !path.is_symlink() && directory.has_hosted_node(manifest, node)?;
         // A translated address is not local.
-        let is_hosted = node.is_local()
+        let is_hosted = is_on_this_machine(cluster, node)
             || has_run_here && node.generation == 0
             || directory.has_current_directory(node, manifest.cluster_id);
         nodes.extend(is_hosted.then_some(node));

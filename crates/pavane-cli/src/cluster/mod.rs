@@ -328,9 +328,7 @@ impl Cluster {
         for node in &nodes {
             // The old process of a moved node may still run here.
             ensure!(
-                node.is_local()
-                    || self.find_process(node)?.is_some()
-                    || certificates::is_issued_to(self, node.get_host()),
+                certificates::is_on_this_machine(self, node) || self.find_process(node)?.is_some(),
                 "node `{}` has the address {}; run this command on that host",
                 node.name,
                 node.address

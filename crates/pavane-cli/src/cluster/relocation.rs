@@ -8,6 +8,7 @@ use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{BuildDescription, ControlRequest, Placement};
 
 use super::builds::Build;
+use super::certificates::is_on_this_machine;
 use super::majority::{
     MaintenanceLocks, get_majority, run_with_maintenance_locks, verify_majorities,
 };
@@ -326,7 +327,7 @@ impl MoveArguments {
         Ok((cluster, Vec::from_iter(names), goal))
     }
 
-    fn start_successors(
+    pub(super) fn start_successors(
         &self,
         cluster: &Cluster,
         names: &[String],
@@ -344,7 +345,7 @@ impl MoveArguments {
         }
         let (local, remote): (Vec<_>, Vec<_>) = nodes
             .into_iter()
-            .partition(|node| !self.no_start && node.is_local());
+            .partition(|node| !self.no_start && is_on_this_machine(cluster, node));
         if !remote.is_empty() {
             print_line(
                 "Run `pavane cluster up` on the new machine, with bin/ and the output of `pavane cluster certificates issue-machine` (without TLS, cluster.json)",

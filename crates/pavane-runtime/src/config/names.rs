@@ -32,14 +32,22 @@ pub fn get_listen_address(address: &str) -> io::Result<SocketAddr> {
 
 /// Verifies the name of a machine, failure domain or client. The error is a predicate, such as "is empty".
 pub fn validate_name(name: &str) -> Result<(), String> {
-    let is_allowed = |c: &char| c.is_alphanumeric() || c.is_ascii_punctuation() || *c == ' ';
+    const MAX_NAME_BYTES: usize = 255;
+
+    let is_allowed = |c: &char| match c {
+        // The invisible letters, and the fullwidth forms of ASCII.
+        '\u{115f}' | '\u{1160}' | '\u{3164}' | '\u{ffa0}' | '\u{ff01}'..='\u{ff5e}' => false,
+        _ => c.is_alphanumeric() || c.is_ascii_punctuation() || *c == ' ',
+    };
     if let Some(character) = name.chars().find(|c| !is_allowed(c)) {
         Err(format!(
-            "has the character U+{:04X}; expected letters, digits, spaces and ASCII punctuation",
+            "has the character U+{:04X}; expected visible letters and digits that are not fullwidth, spaces and ASCII punctuation",
             u32::from(character)
         ))
     } else if name.is_empty() {
         Err("is empty".to_owned())
+    } else if name.len() > MAX_NAME_BYTES {
+        Err(format!("is longer than {MAX_NAME_BYTES} bytes"))
     } else if name != name.trim() {
         Err("starts or ends with a space".to_owned())
     } else {

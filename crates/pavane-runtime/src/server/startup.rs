@@ -40,7 +40,7 @@ impl Server {
         let (server_tls, client_tls) = (deployment.certificates.as_ref())
             .map(|files| {
                 files
-                    .verify_start(entry.get_host())
+                    .prepare_start(&directory.get_tls_directory(), entry.get_host())
                     .and_then(|()| files.create_node_configs())
             })
             .transpose()

@@ -391,8 +391,19 @@ impl Certificates {
         self.is_for_one_machine() && self.covers_host(host)
     }
 
+    /// Calls [`Self::verify_start`], and deletes a machine's copy of the authority's key from `directory`.
+    pub(crate) fn prepare_start(&self, directory: &Path, host: &str) -> Result<(), String> {
+        self.verify_start(host)?;
+        if self.is_for_one_machine()
+            && let Err(error) = self.remove_legacy_key(directory, false)
+        {
+            tracing::warn!(%error, "cannot delete this machine's copy of the authority's key");
+        }
+        Ok(())
+    }
+
     /// Verifies that a node with `host` can start with these files.
-    pub(crate) fn verify_start(&self, host: &str) -> Result<(), String> {
+    pub(super) fn verify_start(&self, host: &str) -> Result<(), String> {
         match self.get_expiry_time() {
             Some(time) if time < SystemTime::now() => Err(format!(
                 "node.pem expired at {}; replace it with `pavane cluster certificates renew` or `issue-machine`",

@@ -8,6 +8,7 @@ mod certificates;
 mod history;
 mod issuer;
 mod keys;
+mod proposal;
 #[cfg(test)]
 mod tests;
 

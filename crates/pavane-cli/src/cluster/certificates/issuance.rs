@@ -47,6 +47,10 @@ impl IssueArguments {
             "{} is not empty",
             self.output_directory.display()
         );
+        if let Subject::Machine(..) = subject {
+            // The nodes delete their copies when they start with the new files.
+            (certificates.remove_legacy_key(&directory, true)).map_err(Error::msg)?;
+        }
         let credentials = issuer.create_credentials(subject).map_err(Error::msg)?;
         let output = ClusterDirectory::new(&self.output_directory);
         (credentials.with_files(&certificates.select_common_files()))

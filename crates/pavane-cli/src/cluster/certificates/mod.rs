@@ -2,11 +2,14 @@
 
 mod issuance;
 mod rotation;
+#[cfg(test)]
+mod tests;
 
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
+use pavane_runtime::config::NodeEntry;
 use pavane_runtime::tls::{Certificates, DEFAULT_LIFETIME_DAYS, EXPIRY_GAUGE};
 
 use super::status::NodeReport;
@@ -97,10 +100,11 @@ impl CertificateArguments {
     }
 }
 
-/// Returns whether the directory has the certificate of the machine with `host`. Behind NAT, nothing else shows that.
-pub fn is_issued_to(cluster: &Cluster, host: &str) -> bool {
+/// Returns whether `node` is placed on this machine. Behind NAT, only the directory's certificate shows that.
+pub fn is_on_this_machine(cluster: &Cluster, node: &NodeEntry) -> bool {
     Certificates::load(&cluster.directory.get_tls_directory())
-        .is_ok_and(|files| files.is_issued_to(host))
+        .is_ok_and(|files| files.is_issued_to(node.get_host()))
+        || node.is_local()
 }
 
 /// Returns a warning if the certificate of one of `reports` expires soon.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use pavane_runtime::config::NodeEntry;
 use pavane_runtime::control::{ControlClient, ControlRequest, NodeDescription};
 use pavane_runtime::tls::{
@@ -42,6 +42,23 @@ fn create_operator_client(cluster: &Cluster, local: &Certificates) -> Result<Con
         .map_err(Error::msg)
 }
 
+/// Creates `tls/` with a new authority, unless a node still runs with the previous one.
+fn replace_lost_certificates(cluster: &Cluster) -> Result<()> {
+    let directory = cluster.directory.get_tls_directory();
+    generate_certificates(&directory, &cluster.manifest.list_hosts())?;
+    let nodes = Vec::from_iter(&cluster.manifest.nodes);
+    let reports = StatusClient::new(cluster)?.query_nodes(&nodes)?;
+    if let Some(report) = reports.iter().find(|report| report.is_active()) {
+        std::fs::remove_dir_all(&directory)?;
+        bail!(
+            "{} is missing, and the running node `{}` would refuse a new authority; put that directory back, or first run `pavane cluster down` on every machine",
+            directory.display(),
+            report.name
+        );
+    }
+    Ok(())
+}
+
 impl<'a> Rotation<'a> {
     pub fn begin(
         cluster: &'a mut Cluster,
@@ -50,7 +67,7 @@ impl<'a> Rotation<'a> {
     ) -> Result<Self> {
         let directory = cluster.directory.get_tls_directory();
         if matches!(action, Action::Renew(_)) && skip_unreachable && !directory.exists() {
-            generate_certificates(&directory, &cluster.manifest.list_hosts())?;
+            replace_lost_certificates(cluster)?;
         }
         let survey = Survey::run(cluster)?;
         let silent_names: Vec<_> = (survey.reports.iter())
@@ -81,6 +98,9 @@ impl<'a> Rotation<'a> {
         let descriptions = self.send_requests(&self.nodes, "describe its certificates", |_| {
             ControlRequest::Describe
         })?;
+        if !is_external {
+            self.adopt_published_proposal(&descriptions)?;
+        }
         let local_history = self.local.get_history();
         for (node, description) in self.nodes.iter().zip(descriptions) {
             let history = (description.certificate_history)
@@ -96,6 +116,23 @@ impl<'a> Rotation<'a> {
                 node.get_host()
             );
             self.predecessors.push(history);
+        }
+        Ok(())
+    }
+
+    /// Gives this directory the version that an interrupted command has installed on a node.
+    fn adopt_published_proposal(&mut self, descriptions: &[NodeDescription]) -> Result<()> {
+        let directory = self.cluster.directory.get_tls_directory();
+        let Some(proposal) = Certificates::load_proposal(&directory) else {
+            return Ok(());
+        };
+        let proposed_history = proposal.get_history();
+        let is_published = (descriptions.iter())
+            .filter_map(|description| description.certificate_history.as_ref())
+            .any(|history| history.extends(&proposed_history));
+        if is_published && proposed_history.extends(&self.local.get_history()) {
+            proposal.save(&directory)?;
+            self.local = self.local.with_files(&proposal);
         }
         Ok(())
     }
@@ -198,13 +235,15 @@ impl<'a> Rotation<'a> {
         };
         // The first node decides between concurrent commands. Once it has a version, a repetition must start from that.
         let (first_nodes, other_nodes) = self.nodes.split_at(self.nodes.len().min(1));
-        install_updates(first_nodes)?;
         let directory = self.cluster.directory.get_tls_directory();
+        (common_files.save_proposal(&directory)).map_err(Error::msg)?;
+        install_updates(first_nodes)?;
         ensure!(
             history.can_replace(&Certificates::load(&directory)?.get_history()),
             "another command has changed the certificates in the meantime"
         );
         (common_files.with_files(local_files).save_update(&directory)).map_err(Error::msg)?;
+        Certificates::remove_proposal(&directory).map_err(Error::msg)?;
         install_updates(other_nodes)?;
         self.predecessors = vec![history];
         Ok(())

@@ -109,6 +109,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     roles: &[],
     region_sites: &[],
     region_callees: &[],
+    spawned_procedures: &[],
     has_returns: false,
     is_recurring: false,
     is_never_shed: false,

@@ -252,8 +252,7 @@ pub(crate) fn get_input_hashes() -> &'static [u8] {
 mod tests {
     use super::*;
 
-    #[test]
-    fn record_has_path_dependencies_included_files_variables_and_versions() {
+    fn record_workspace() -> BTreeSet<BuildInput> {
         let temporary = tempfile::tempdir().unwrap();
         let root = temporary.path().canonicalize().unwrap();
         for (path, text) in [
@@ -276,11 +275,24 @@ mod tests {
             fs::create_dir_all(root.join(path).parent().unwrap()).unwrap();
             fs::write(root.join(path), text).unwrap();
         }
+        record_inputs(&root.join("store"))
+    }
+
+    #[test]
+    fn record_has_path_dependencies_included_files_variables_and_versions() {
         let expected = BTreeSet::from([
             describe_file("codes", Path::new("../table"), b"1"),
             describe_variable("codes", "UNSET_MODE", None),
             describe_version("hash", "1.0.0", "git+mirror#abc"),
         ]);
-        assert!(record_inputs(&root.join("store")).is_superset(&expected));
+        assert!(record_workspace().is_superset(&expected));
+    }
+
+    /// An open bug. An embedded node takes the installed id although its host enables another feature.
+    #[test]
+    #[should_panic(expected = "the features are not compared")]
+    fn embedded_node_compares_the_features_of_a_dependency() {
+        let is_recorded = (record_workspace().iter()).any(|input| input.0 == "features of codes");
+        assert!(is_recorded, "the features are not compared");
     }
 }

@@ -205,6 +205,8 @@ pub struct ProcedureInfo {
     pub has_several_names: bool,
     /// Each procedure that it calls, as `Protocol::procedure`, and whether that call has a `key`.
     pub callees: &'static [(&'static str, bool)],
+    /// Each procedure that it spawns, as `Protocol::procedure`.
+    pub spawned_procedures: &'static [&'static str],
     /// The role of each name.
     pub roles: &'static [RoleId],
     /// The sites inside a `within` or `scope`, at which its interruption may leave other names waiting.

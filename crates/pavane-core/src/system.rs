@@ -172,6 +172,24 @@ impl System {
         }
     }
 
+    /// Lists the procedures that are durable, or can start a durable instance through calls and spawns.
+    pub fn list_durable_origins(&self) -> Vec<&'static crate::ProcedureInfo> {
+        let protocols = self.list_protocols().into_iter();
+        let mut others =
+            Vec::from_iter(protocols.flat_map(|protocol| protocol.procedures).copied());
+        let (mut origins, mut names) = (Vec::new(), BTreeSet::new());
+        while let Some(index) = others.iter().position(|procedure| {
+            procedure.is_durable
+                || (procedure.callees.iter())
+                    .any(|&(name, is_keyed)| is_keyed || names.contains(name))
+                || (procedure.spawned_procedures.iter()).any(|&name| names.contains(name))
+        }) {
+            names.insert(others[index].format_name());
+            origins.push(others.swap_remove(index));
+        }
+        origins
+    }
+
     /// Returns the kind `name`.
     ///
     /// # Errors

@@ -37,7 +37,7 @@ pub enum ControlRequest {
     /// Writes these files to the node's `tls/`, and uses them for new connections. A certificate
     /// without a key is for the prepared one.
     InstallCertificates(Certificates),
-    /// Refuses new client requests, so that the durable instances can end.
+    /// Refuses new client requests, and pauses the timers and conditions that can start durable instances.
     PauseRequests {
         /// The time until the node accepts requests again.
         ttl: Duration,

@@ -28,8 +28,8 @@ pub(super) const BUILD_SCRIPT_SOURCE: &str = r#"fn main() {
 
 /// The files and variables that rustc has read for one crate.
 #[derive(Debug, Default, PartialEq)]
-struct DependencyInfo {
-    paths: Vec<PathBuf>,
+pub(super) struct DependencyInfo {
+    pub paths: Vec<PathBuf>,
     variables: Vec<(String, Option<String>)>,
 }
 
@@ -56,7 +56,7 @@ impl DependencyInfo {
         info
     }
 
-    fn load_for_library(library: &Artifact) -> Result<Self> {
+    pub fn load_for_library(library: &Artifact) -> Result<Self> {
         let path =
             (library.filenames.first()).context("cargo reported a library without a file")?;
         let stem = path.file_stem().unwrap_or_default();
@@ -114,7 +114,7 @@ struct PackageInputs<'a> {
     scripts: Vec<&'a BuildScript>,
     /// The directories that differ between two checkouts.
     local_prefixes: Vec<String>,
-    inputs: &'a mut BTreeSet<BuildInput>,
+    inputs: BTreeSet<BuildInput>,
 }
 
 impl PackageInputs<'_> {
@@ -184,6 +184,34 @@ impl PackageInputs<'_> {
         }
         Ok(())
     }
+}
+
+/// Describes which package uses which, and under what name. The inputs distinguish two versions of one.
+fn describe_graph(
+    metadata: &Metadata,
+    inputs_by_package: &BTreeMap<&PackageId, BTreeSet<BuildInput>>,
+) -> BuildInput {
+    let hashes = BTreeMap::from_iter(inputs_by_package.iter().map(|(&id, inputs)| {
+        // Two local versions of a package may differ only in their dependencies.
+        let has_namesake = (inputs_by_package.keys())
+            .any(|&other| other != id && metadata[other].name == metadata[id].name);
+        let version = has_namesake.then(|| metadata[id].version.to_string());
+        (id, BuildIdentity::compute_id(&(inputs, version)))
+    }));
+    let nodes = metadata.resolve.iter().flat_map(|resolve| &resolve.nodes);
+    let edges = nodes.flat_map(|node| node.deps.iter().map(|edge| (&node.id, edge)));
+    let lines = edges.filter_map(|(id, edge)| {
+        Some(format!(
+            "{} {} {}\n",
+            hashes.get(id)?,
+            edge.name,
+            hashes.get(&edge.pkg)?
+        ))
+    });
+    describe_text(
+        "dependency graph".to_owned(),
+        &String::from_iter(BTreeSet::from_iter(lines)),
+    )
 }
 
 /// Lists the `--cfg` options in the flags that [`BUILD_SCRIPT_SOURCE`] has reported.
@@ -257,7 +285,7 @@ impl Harness<'_> {
         let options = Vec::from_iter(list_global_options(&artifacts.build_scripts));
         let mut inputs =
             BTreeSet::from([describe_text("cfg options".to_owned(), &options.join("\n"))]);
-        let mut declared_pairs = Vec::new();
+        let (mut declared_pairs, mut inputs_by_package) = (Vec::new(), BTreeMap::new());
         for (package, is_used_by_pavane) in list_packages(metadata)? {
             let (name, directory) = (
                 package.name.as_str(),
@@ -285,7 +313,7 @@ impl Harness<'_> {
                 directory: directory.to_owned(),
                 scripts: scripts.clone(),
                 local_prefixes,
-                inputs: &mut inputs,
+                inputs: BTreeSet::new(),
             };
             let units = artifacts
                 .units
@@ -312,7 +340,11 @@ impl Harness<'_> {
                         .try_for_each(|script| collector.add_script(script))?;
                 }
             }
+            inputs_by_package.insert(&package.id, collector.inputs);
         }
+        inputs_by_package.retain(|_, inputs| !inputs.is_empty());
+        inputs.insert(describe_graph(metadata, &inputs_by_package));
+        inputs.extend(inputs_by_package.into_values().flatten());
         Ok(BuildRecord::new(inputs, &declared_pairs))
     }
 }

@@ -13,6 +13,7 @@ mod libraries;
 mod manifest;
 mod overlay;
 mod programs;
+mod stale_libraries;
 mod table_order;
 mod user_crates;
 

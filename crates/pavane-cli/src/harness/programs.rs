@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+use super::stale_libraries::invalidate_stale_libraries;
 use super::{Artifacts, Harness, INSPECTED_UNIT_COUNT, Overlay};
 use crate::files::copy_executable;
 use crate::legacy_build::CRATE_LIST_PREFIX;
@@ -88,7 +89,11 @@ pub fn build_nodes(
     output_directory: &Path,
 ) -> Result<(BTreeMap<String, PathBuf>, String)> {
     let harness = Harness::generate(package, &Overlay::new())?;
-    let (Description { kinds, .. }, artifacts) = harness.describe_system()?;
+    let (mut description, mut artifacts) = harness.describe_system()?;
+    if invalidate_stale_libraries(&artifacts)? {
+        (description, artifacts) = harness.describe_system()?;
+    }
+    let kinds = description.kinds;
     let metadata = harness.load_metadata()?;
     let record = harness.identify_build(&metadata, &artifacts)?;
     let record_json = serde_json::to_string(&record)?;

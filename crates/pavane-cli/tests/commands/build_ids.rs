@@ -30,6 +30,9 @@ choreography! {
         server.{ self.outcome.set(Some(code == COMMIT_CODE)); }
     }
 
+    durable procedure audit() at server: Server { sleep server.(Duration::from_millis(500)); }
+    on timer start_audit at server: Server every (Duration::from_millis(50)) when (self.is_open) { spawn audit() at server; }
+
     on request commit() at server: Server { spawn finish(COMMIT_CODE) at server; }
     on request open() at server: Server { server.{ self.is_open = true; } }
     on request get_outcome() -> Option<bool> at server: Server { return server.(*self.outcome); }
@@ -240,6 +243,16 @@ fn id_depends_on_each_input_and_on_nothing_else() {
     );
     assert_eq!(get_build_id(&checkout, &[("UNREAD", "1")]), original_id);
 
+    // Cargo does not notice an older file.
+    write_file(&checkout, "saved.rs", DECISION_SOURCE);
+    checkout.replace_text("src/lib.rs", "node server", "node renamed");
+    assert_ne!(get_build_id(&checkout, &[]), original_id);
+    let get_path = |name| checkout.directory.join(name);
+    fs::rename(get_path("saved.rs"), get_path("src/lib.rs")).unwrap();
+    let build = checkout.run_pavane("build --json", 0).parse_json();
+    assert_eq!(build["build_id"], original_id);
+    assert_eq!(build["executables"][0]["kind"], "server");
+
     let mut ids = BTreeSet::from([original_id]);
     assert!(ids.insert(get_build_id(&project, &[("CODE_MODE", "")])));
     for (path, old_text, new_text) in [
@@ -253,6 +266,7 @@ fn id_depends_on_each_input_and_on_nothing_else() {
             "[dependencies]",
             "[dependencies]\nitoa = '1'",
         ),
+        ("Cargo.toml", "[dependencies]", "[dependencies]\nitoa = '1'"),
         ("codes/build.rs", "u8 = 1", "u8 = 2"),
         (
             "codes/build.rs",

@@ -313,6 +313,10 @@ impl<'a> ProcedureEmitter<'a> {
                 }
                 _ => None,
             });
+        let spawned = (procedure.actions.iter()).filter_map(|action| match &action.kind {
+            ActionKind::Spawn { path, .. } => Some(code!(@path => #path::QUALIFIED_NAME)),
+            _ => None,
+        });
         let layout_hash = self.projection.layout_hash;
         let qualified_name = format!("{protocol}::{name}");
         let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
@@ -345,6 +349,7 @@ impl<'a> ProcedureEmitter<'a> {
                 is_never_shed: #is_never_shed,
                 has_several_names: #has_several_names,
                 callees: &[#(#callees),*],
+                spawned_procedures: &[#(#spawned),*],
                 roles: &[#(<#roles as pavane_core::Role>::INFO.id),*],
                 region_sites: &[#(#region_sites),*],
                 region_callees: &[#(#region_callees),*],

@@ -112,7 +112,9 @@ impl Host {
             running_count,
             ..
         } = self.triggers[index];
-        !self.is_trigger_suspended(part)
+        let mut paused = surroundings.environment.hints.paused_triggers.iter();
+        !paused.any(|&procedure| std::ptr::eq(procedure, part.procedure))
+            && !self.is_trigger_suspended(part)
             && self.evaluate_header(surroundings, index, |role, context| {
                 running_count < (info.limit)(role, context) && (info.guard)(role, context)
             })

@@ -15,6 +15,11 @@ impl Node {
         self.environment.hints.is_stopping = true;
     }
 
+    /// Keeps the timers and conditions of `procedures` from starting instances, until the next call.
+    pub fn set_paused_triggers(&mut self, procedures: Vec<&'static crate::ProcedureInfo>) {
+        self.environment.hints.paused_triggers = procedures;
+    }
+
     /// Counts the events that wait for a sync or a commit, and that the node's stop loses.
     pub fn count_held_events(&self) -> u64 {
         let hosts = self

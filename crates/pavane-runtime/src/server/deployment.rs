@@ -30,7 +30,7 @@ pub(super) struct Deployment {
     /// The last holder of the maintenance lock, and the uptime at which its lock expires.
     maintenance_lock: (u64, Duration),
     /// The uptime until which [`ControlRequest::PauseRequests`] applies.
-    pub request_pause_deadline: Duration,
+    pub request_pause_deadline: Option<Duration>,
 }
 
 fn describe_replacement(successor: &NodeEntry) -> String {
@@ -102,7 +102,7 @@ impl Deployment {
             manifest,
             failure: None,
             maintenance_lock: Default::default(),
-            request_pause_deadline: Duration::ZERO,
+            request_pause_deadline: None,
         })
     }
 
@@ -239,6 +239,14 @@ impl Server {
         Ok(())
     }
 
+    /// Ends a [`ControlRequest::PauseRequests`] whose `ttl` has passed.
+    pub(super) fn expire_request_pause(&mut self) {
+        let deadline = &mut self.deployment.request_pause_deadline;
+        if deadline.take_if(|deadline| *deadline <= self.now).is_some() {
+            self.node.set_paused_triggers(Vec::new());
+        }
+    }
+
     fn get_maintenance_holder_id(&self) -> Option<u64> {
         let (holder_id, expiry_time) = self.deployment.maintenance_lock;
         (self.now < expiry_time).then_some(holder_id)
@@ -279,7 +287,9 @@ impl Server {
             ControlRequest::PrepareKeys(id) => prepared_keys = Some(self.prepare_keys(id)?),
             ControlRequest::CheckCertificates(update) => drop(self.verify_certificates(&update)?),
             ControlRequest::PauseRequests { ttl } => {
-                self.deployment.request_pause_deadline = self.now.saturating_add(ttl)
+                self.deployment.request_pause_deadline = Some(self.now.saturating_add(ttl));
+                (self.node).set_paused_triggers(self.deployment.system.list_durable_origins());
+                self.expire_request_pause();
             }
             ControlRequest::InstallCertificates(certificates) => {
                 self.install_certificates(&certificates)?

@@ -204,6 +204,7 @@ impl Server {
             self.connections.poll_paced_input()?;
         }
         self.connections.handle_events(self.now);
+        self.expire_request_pause();
         if self.stop_time.is_none() && self.control.is_stop_requested.load(Ordering::Relaxed) {
             tracing::info!(node = %self.entry.name, "draining before the stop");
             self.stop_time = Some(self.now);
@@ -338,6 +339,7 @@ impl Server {
             .then_some(Duration::ZERO),
             self.node.get_next_deadline(),
             self.router.get_next_deadline(),
+            self.deployment.request_pause_deadline,
             self.clients.admission.get_next_deadline(),
             self.peers.get_next_deadline(),
             self.backups.get_hold_deadline(),

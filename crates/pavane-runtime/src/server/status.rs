@@ -33,8 +33,7 @@ impl Server {
         self.stop_time
             .map(|_| "the node is stopping")
             .or_else(|| self.get_permit_problem())
-            .or((self.now < self.deployment.request_pause_deadline)
-                .then_some("the cluster is being drained"))
+            .or((self.deployment.request_pause_deadline).map(|_| "the cluster is being drained"))
             .or((!self.node.is_started()).then_some(LOST_DATA_PROBLEM))
             .or(self.node.get_problem())
     }

@@ -8,7 +8,7 @@ et al. (FAST 2018) store them apart from the entries. Here, that is the record w
 
 | Where the facts come from | Result |
 |---|---|
-| Inferred from the intact records, as in 0.5.0 | Deleted. It gave only the log's end, and not if the last record was damaged |
+| Inferred from the intact records, as in 0.5.0 | Kept only for damage without a copy. It gives only the log's end, and not if the last record is damaged. Deleting it was wrong: with one flipped bit on each of two replicas, 0.5.0 served its own data directory, and the new build did not |
 | A copy in the next batch | Not built. One bad range covers both, and the last batch needs an extra write when the log goes idle |
 | A second file, synced with each batch | Not built: a second sync on the commit path |
 | A second file, written after the sync and left to writeback | Chosen. It changes no existing format, and recovery refills it. It took 5.7 MB beside 314 MB of segments in the load test below |
@@ -50,6 +50,6 @@ entries, set no log aside, and served again after 3.2 and 4.1 s. The benchmark f
 | Case | Result |
 |---|---|
 | A segment file is deleted, or a needed record is damaged in both files | The log is set aside, and supplies no entry |
-| A record is damaged before it has a copy: in a log of 0.5.0 at its first start, or in the last seconds before a power loss | The same. On a majority that stops the group, also where 0.5.0 could infer the log's end |
+| A record is damaged before it has a copy: in a log of 0.5.0 at its first start, or in the last seconds before a power loss | The same. On a majority that stops the group, unless the later records show the logs' ends and an intact replica has them |
 | A commit is damaged on one replica, and the other that had it returns to an old disk without noticing | It is discarded, unless a later entry or an announcement shows the commit |
 | The background verification finds damage on a node with unreplicated state | It is logged. A checkpoint pass from memory could replace it |

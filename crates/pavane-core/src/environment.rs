@@ -42,6 +42,9 @@ pub trait Disk {
         Vec::new()
     }
 
+    /// Announces that a read has failed for a role that cannot repair the damage, which stops the node.
+    fn record_unhandled_damage(&self) {}
+
     /// Returns this node's share of the free space, if it is known.
     fn get_free_bytes(&self) -> Option<u64> {
         None

@@ -41,6 +41,9 @@ pub struct Recovery {
     /// Whether the disk is lost only because its progress record is missing. The node reports the loss at each
     /// start until the record returns or its replica votes, so a role need not store it.
     pub is_disk_unverified: bool,
+    /// If the node has set a corrupt replicated log aside and not voted since, the term and index of its
+    /// last entry, where the intact records prove them.
+    pub lost_log_end: Option<(u64, u64)>,
     /// The Unix time at which an operator last restored the state or accepted its loss, or 0.
     pub operator_time_ms: u64,
     /// Like `operator_time_ms`, but a start on an emptied or copied directory also raises it.

@@ -33,11 +33,13 @@ mod network;
 mod placement;
 mod process;
 mod replica_group;
+mod salvage;
 mod scrubber;
 mod server;
 mod storage;
 mod suspensions;
 pub mod tls;
+mod unhandled_damage;
 mod wire;
 
 pub use allocator::Allocator;

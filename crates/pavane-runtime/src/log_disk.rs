@@ -95,6 +95,10 @@ impl Disk for LogDisk {
         self.scrubber.take_damaged_ranges()
     }
 
+    fn record_unhandled_damage(&self) {
+        crate::unhandled_damage::mark_log(&self.path);
+    }
+
     fn poll_read(&self, offset: u64, length: usize) -> Poll<io::Result<Bytes>> {
         let requested_range = offset..offset + length as u64;
         let (mut extent, mut handle) =

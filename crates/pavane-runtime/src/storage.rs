@@ -15,6 +15,8 @@ use crate::config::{DiskHistory, ProgressUpdate};
 use crate::log_disk::LogDisk;
 use crate::network::Waker;
 use crate::replica_group::ReplicaGroup;
+use crate::salvage::find_log_end;
+use crate::unhandled_damage;
 
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
@@ -79,6 +81,7 @@ pub(crate) fn recover_node(
             error => error,
         });
     };
+    unhandled_damage::replace_marked_log(path, &directory, &mut group)?;
     // After a failed write of a marker, `history` no longer describes the disk. After any other error, the
     // replay of the whole log decides.
     if let result @ (Ok(_) | Err(NodeError::Config(_))) = replay_log(true, history) {
@@ -100,6 +103,9 @@ pub(crate) fn recover_node(
         }
         result => return result,
     };
+    if let Some(end) = find_log_end(&directory, history, create_node()) {
+        history.save_lost_log_end(end)?;
+    }
     let destination = directory.set_aside_files()?;
     tracing::error!(%error, destination = %destination.display(), "set corrupt files aside; rejoining with an empty disk");
     replay_log(false, history)

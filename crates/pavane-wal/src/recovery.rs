@@ -264,6 +264,12 @@ impl Recovery {
             .then(|| MetadataFile::load(segment, self.manifest.log_id));
     }
 
+    fn open_next_scan(&self) -> Result<SegmentScan> {
+        let mut scan = self.open_scan(self.next_sequence)?;
+        self.load_metadata(&mut scan);
+        Ok(scan)
+    }
+
     fn open_scan(&self, sequence: u64) -> Result<SegmentScan> {
         let segment = Segment::open(&self.directory.path, self.manifest.log_id, sequence)?;
         // A killed process may have written a batch without syncing it. Only the active
@@ -316,10 +322,54 @@ impl Recovery {
             if self.next_sequence >= self.manifest.end_sequence {
                 return Ok(false);
             }
-            let mut scan = self.open_scan(self.next_sequence)?;
-            self.load_metadata(&mut scan);
-            self.scan = Some(scan);
+            self.scan = Some(self.open_next_scan()?);
             self.next_sequence += 1;
+        }
+    }
+
+    /// Continues at the next valid batch that follows the records so far. Returns whether there is one.
+    fn skip_damage(&mut self) -> Result<bool> {
+        loop {
+            if let Some(scan) = &mut self.scan {
+                let end_sector_index = scan.blocks.segment.sector_count;
+                for sector_index in scan.next_sector_index..end_sector_index {
+                    if let (BlockState::Valid { header, .. }, _) =
+                        scan.blocks.read_block(sector_index, end_sector_index)?
+                        && header.first_sector_index == sector_index
+                        && header.offset > self.index.end_offset
+                    {
+                        (self.index.end_offset, scan.next_sector_index) =
+                            (header.offset, sector_index);
+                        return Ok(true);
+                    }
+                }
+            }
+            if self.next_sequence >= self.manifest.end_sequence {
+                return Ok(false);
+            }
+            self.scan = self.open_next_scan().ok();
+            self.next_sequence += 1;
+        }
+    }
+
+    /// Iterates over the records of a corrupt log, and omits the damaged batches that have no metadata.
+    /// It ends with an error if no valid batch follows a damaged one.
+    pub fn iter_intact_records(self) -> impl Iterator<Item = Result<(u64, Bytes)>> {
+        let mut remaining = Some(self);
+        std::iter::from_fn(move || {
+            let mut recovery = remaining.take()?;
+            let result = recovery.read_intact_record().transpose()?;
+            remaining = result.is_ok().then_some(recovery);
+            Some(result)
+        })
+    }
+
+    fn read_intact_record(&mut self) -> Result<Option<(u64, Bytes)>> {
+        loop {
+            match self.read_record() {
+                Err(error) if error.is_corruption() && self.skip_damage()? => {}
+                result => return result,
+            }
         }
     }
 

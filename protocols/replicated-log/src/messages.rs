@@ -115,6 +115,7 @@ impl From<Epoch> for Recovery {
             id: epoch.id,
             has_lost_disk: false,
             is_disk_unverified: false,
+            lost_log_end: None,
             generation: 0,
             start_time_ms: epoch.start_time_ms,
             operator_time_ms: epoch.operator_time_ms,

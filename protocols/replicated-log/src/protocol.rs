@@ -30,12 +30,15 @@ choreography! {
     protocol ReplicatedLog;
 
     /// Stores the log, votes, and applies committed entries to the replicated role.
-    #[pavane(migrate(log_end: Cell<Position> => |_, _| ()))]
     role Replica[] {
         /// The highest term seen. A replica votes only by raising it, so at most once in a term.
         durable term: Cell<Term>,
         /// The term and payload of each entry.
         durable log: SpillSequence<Term>,
+        /// The last entry of `log`. Each record that changes it holds it whole, so it outlasts damage of earlier ones.
+        durable log_end: Cell<Position>,
+        /// [`Recovery::lost_log_end`] of this node, until it is voting.
+        lost_log_end: Option<Position>,
         /// The payloads that replace damaged ones of `log`.
         durable repaired_payloads: SpillSequence<Position>,
         /// The entries of `log` that are damaged or repaired.

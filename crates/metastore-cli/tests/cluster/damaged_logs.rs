@@ -9,7 +9,7 @@ use metastore_cli::StoreClient;
 
 use crate::backups::compile_library;
 use crate::processes::assert_failure;
-use crate::support::{Cluster, wait_until};
+use crate::support::{Cluster, expect_success, wait_until};
 
 const COMMIT_COUNT: u64 = 400;
 const VALUE_BYTES: usize = 256 << 10;
@@ -200,16 +200,86 @@ async fn majority_with_damaged_logs_recovers_after_a_further_restart() {
     }
 }
 
+/// Damages commit `number` in a log without metadata files, such as one of release 0.5.0.
+fn corrupt_log(cluster: &Cluster, name: &str, number: u64) {
+    damage_value(cluster, name, number);
+    for path in list_segments(cluster, name) {
+        _ = fs::remove_file(path.with_extension("meta"));
+    }
+}
+
 #[tokio::test]
-async fn majority_with_damaged_logs_supplies_the_commit_that_the_intact_replica_missed() {
+async fn majority_with_corrupt_logs_recovers_from_a_current_replica() {
+    for has_further_restart in [false, true] {
+        let cluster = start_cluster();
+        let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+        wait_until(|| cluster.wait_for_leader("shard-0") == names[0]);
+        replicate_values(&cluster, &client, &names).await;
+        // The leader's log ends last.
+        cluster.apply_action("kill", &names[usize::from(!has_further_restart)..]);
+        corrupt_log(&cluster, &names[1], 3);
+        corrupt_log(&cluster, &names[2], 2);
+        if has_further_restart {
+            cluster.run_pavane(&["start", &names[1], &names[2]]);
+            cluster.apply_action("kill", &names[1..]);
+        }
+        cluster.run_pavane(&["up"]);
+        for name in &names[1..] {
+            assert!(get_node_path(&cluster, name).join("corrupt-1").exists());
+        }
+        for number in 1..=4 {
+            verify_log_entry(&client, number).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn majority_with_corrupt_logs_refuses_a_replica_that_missed_a_commit() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    cluster.apply_action("kill", &names[2..]);
+    replicate_values(&cluster, &client, &names[..2]).await;
+    cluster.apply_action("kill", &names[..2]);
+    corrupt_log(&cluster, &names[0], 3);
+    corrupt_log(&cluster, &names[1], 2);
+    let output = cluster
+        .create_pavane_command(&["up", "--timeout", "8"])
+        .output();
+    assert_failure(output.unwrap(), "its stored data is lost");
+}
+
+/// Commits five values, of which the last replica misses one, and kills all replicas.
+async fn stop_with_lagging_replica() -> (Cluster, StoreClient) {
     let cluster = start_cluster();
     let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
     replicate_values(&cluster, &client, &names).await;
     cluster.apply_action("kill", &names[2..]);
     commit_value(&client, 5).await;
     cluster.apply_action("kill", &names[..2]);
-    damage_value(&cluster, &names[0], 3);
-    damage_value(&cluster, &names[1], 2);
+    (cluster, client)
+}
+
+/// Each entry is intact on two replicas, but no replica copies one from a log that was set aside.
+#[tokio::test]
+#[should_panic(expected = "its stored data is lost")]
+async fn majority_with_corrupt_logs_supplies_the_commit_that_the_intact_replica_missed() {
+    let (cluster, _) = stop_with_lagging_replica().await;
+    corrupt_log(&cluster, SHARD_REPLICAS[0], 3);
+    corrupt_log(&cluster, SHARD_REPLICAS[1], 2);
+    cluster.apply_action("start", &SHARD_REPLICAS.map(str::to_owned));
+    let output = cluster
+        .create_pavane_command(&["up", "--timeout", "5"])
+        .output();
+    // A panic would keep its directory.
+    drop(cluster);
+    expect_success(output.unwrap());
+}
+
+#[tokio::test]
+async fn majority_with_damaged_logs_supplies_the_commit_that_the_intact_replica_missed() {
+    let (cluster, client) = stop_with_lagging_replica().await;
+    damage_value(&cluster, SHARD_REPLICAS[0], 3);
+    damage_value(&cluster, SHARD_REPLICAS[1], 2);
     cluster.run_pavane(&["up"]);
     for number in 1..=5 {
         verify_log_entry(&client, number).await;

@@ -28,8 +28,17 @@ impl<M> Element<M> {
     }
 }
 
-fn expect_intact(index: u64, result: io::Result<Option<Bytes>>) -> Option<Bytes> {
-    result.unwrap_or_else(|error| panic!("cannot read element {index}: {error}"))
+fn expect_intact(
+    index: u64,
+    result: io::Result<Option<Bytes>>,
+    context: &Context,
+) -> Option<Bytes> {
+    result.unwrap_or_else(|error| {
+        if let Some(disk) = &context.environment.disk {
+            disk.record_unhandled_damage();
+        }
+        panic!("cannot read element {index}: {error}")
+    })
 }
 
 /// Makes a [`SpillSequence`] fail the test for interior mutability, from which only a durable field of
@@ -78,15 +87,15 @@ impl<M> SpillSequence<M> {
     /// Returns the payload at `index`, if it is retained.
     ///
     /// # Panics
-    /// If the disk fails to return it intact, which stops the node.
+    /// If the disk fails to return it intact, which stops the node. The next start of a replica then replaces its log.
     pub fn read_payload(&self, index: u64, context: &Context) -> Option<Bytes> {
-        expect_intact(index, self.try_read_payload(index, context))
+        expect_intact(index, self.try_read_payload(index, context), context)
     }
 
     /// Like [`Self::read_payload`], without blocking. After `Pending`, call it again in a later step.
     /// The checker explores both results.
     pub fn poll_payload(&self, index: u64, context: &Context) -> Poll<Option<Bytes>> {
-        (self.try_poll_payload(index, context)).map(|result| expect_intact(index, result))
+        (self.try_poll_payload(index, context)).map(|result| expect_intact(index, result, context))
     }
 
     /// Like [`Self::read_payload`], for a role that can obtain a damaged payload elsewhere.

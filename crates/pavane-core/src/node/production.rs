@@ -270,6 +270,15 @@ impl Node {
         totals
     }
 
+    /// Lists the gauges of the roles on the node's own disk, which need not have started.
+    pub fn list_stored_gauges(&self) -> Vec<crate::Gauge> {
+        let mut gauges = Vec::new();
+        for host in &self.hosts {
+            host.role.state.collect_gauges(&mut gauges);
+        }
+        gauges
+    }
+
     /// Returns what the roles last passed to `Context::set_voting`.
     pub fn get_voting(&self) -> Option<bool> {
         self.environment.is_voting

@@ -47,15 +47,12 @@ async fn start_node(directory: &tempfile::TempDir, name: &str) -> EmbeddedNode {
     let directory = ClusterDirectory::new(directory.path());
     let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
     directory.apply_topology(&topology).unwrap();
-    loop {
-        let kinds = [nodes::venue(), nodes::replica()];
-        let kind = kinds.into_iter().find(|kind| name.starts_with(kind.name));
-        // A process that another test is forking holds the lock until it executes.
-        match EmbeddedNode::start(describe_system(), kind.unwrap(), &directory, name).await {
-            Ok(node) => return node,
-            Err(error) => crate::fixture::assert_contains(&error.to_string(), "in use"),
-        }
-    }
+    let create_kind = if name.starts_with("venue") {
+        nodes::venue
+    } else {
+        nodes::replica
+    };
+    crate::fixture::start_embedded_node(describe_system, create_kind, &directory, name).await
 }
 
 /// Stops `node`, and returns the number of further events that it delivers or reports as lost.

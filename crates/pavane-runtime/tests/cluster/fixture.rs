@@ -214,3 +214,20 @@ pub async fn get_value(client: &Client, key: &str) -> Option<String> {
         .await
         .unwrap()
 }
+
+/// A process that another test is forking holds the directory's lock until it executes, so this retries.
+pub async fn start_embedded_node(
+    describe_system: fn() -> pavane::System,
+    create_kind: fn() -> pavane::NodeKind,
+    directory: &pavane_runtime::config::ClusterDirectory,
+    name: &str,
+) -> pavane_runtime::EmbeddedNode {
+    loop {
+        match pavane_runtime::EmbeddedNode::start(describe_system(), create_kind(), directory, name)
+            .await
+        {
+            Ok(node) => return node,
+            Err(error) => assert_contains(&error.to_string(), "in use"),
+        }
+    }
+}

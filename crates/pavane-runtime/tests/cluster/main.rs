@@ -16,6 +16,7 @@ mod relays;
 mod requests;
 mod transport;
 mod turns;
+mod unhandled_damage;
 mod unreplicated_data;
 
 use libtest_mimic::{Arguments, Trial};
@@ -62,6 +63,7 @@ fn main() {
             unread_responses_share_a_bound,
             requests_of_disconnected_clients_are_counted,
         },
+        unhandled_damage::{replica_replaces_its_log_after_a_read_of_a_damaged_payload_has_stopped_it},
         drain::{
             stop_during_writes_delivers_the_event_of_each_stored_step,
             stop_of_a_leader_reports_its_uncommitted_events,

@@ -268,13 +268,9 @@ pub async fn embedded_node_delivers_events_and_releases_its_resources() {
     assert_contains(&start_back().await.err().unwrap().to_string(), "is in use");
     node.stop().await.unwrap();
 
-    // A process that another test is forking holds the lock until it executes.
-    let node = loop {
-        match start_back().await {
-            Ok(node) => break node,
-            Err(error) => assert_contains(&error.to_string(), "in use"),
-        }
-    };
+    let node =
+        crate::fixture::start_embedded_node(describe_system, nodes::back, &cluster.directory, BACK)
+            .await;
     assert_eq!(
         get_value(&node.connect_client().await.unwrap(), "a")
             .await

@@ -219,3 +219,42 @@ proptest! {
         }
     }
 }
+
+fn list_intact_offsets(path: &Path) -> Result<Vec<u64>> {
+    let recovery = lock_directory(path)?.recover(Options::default())?;
+    recovery
+        .iter_intact_records()
+        .map(|result| Ok(result?.0))
+        .collect()
+}
+
+#[test]
+fn intact_records_omit_exactly_the_damaged_batches() {
+    // A segment has its header, a batch of one block, and one of two.
+    let cases = [
+        (0, 0, 0..2),
+        (0, 1, 0..1),
+        (1, 2, 3..4),
+        (1, 3, 3..4),
+        (2, 1, 4..5),
+    ];
+    for (segment_index, block_index, omitted_indices) in cases {
+        let (directory, _) = create_three_segments();
+        let mut expected = list_intact_offsets(directory.path()).unwrap();
+        assert_eq!(expected.len(), 6);
+        expected.drain(omitted_indices);
+        let damage_block = |segment_index: usize, block_index: usize| {
+            edit_file(&list_segments(directory.path())[segment_index], |bytes| {
+                bytes[block_index * BLOCK_BYTES + 40] ^= 1
+            })
+        };
+        damage_block(segment_index, block_index);
+        assert_eq!(list_intact_offsets(directory.path()).unwrap(), expected);
+        damage_block(2, 2);
+        assert!(
+            list_intact_offsets(directory.path())
+                .unwrap_err()
+                .is_corruption()
+        );
+    }
+}

@@ -19,6 +19,13 @@ impl Gauges for Replica {
         if let Some(rebuild) = &self.rebuild {
             gauges.push(("log_rebuild_index", rebuild.applied_index));
         }
+        // The runtime reads these from a damaged log. Until a record sets the field, it has its default.
+        if self.log_end.index > 0 && !*self.has_lost_log {
+            gauges.extend([
+                ("log_end_term", self.log_end.term),
+                ("log_end_index", self.log_end.index),
+            ]);
+        }
         gauges
     }
 }

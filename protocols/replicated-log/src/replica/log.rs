@@ -55,6 +55,7 @@ impl Replica {
         self.log.reset(base.index);
         self.log.push(base.term, Bytes::new());
         self.dropped_term_ends.set(term_ends.take_prefix(base));
+        self.log_end.set(base);
         self.prune_damage();
         self.has_verified_checkpoint = false;
     }
@@ -109,6 +110,7 @@ impl Replica {
                 self.log.truncate(index);
                 let stored_index = self.log.push(term, payload);
                 assert_eq!(stored_index, index, "each entry is stored at its own index");
+                self.log_end.set(Position { term, index });
             }
         }
     }

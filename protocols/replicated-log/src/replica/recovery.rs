@@ -1,7 +1,7 @@
 //! Starting a group from its disks alone.
 
 use crate::Replica;
-use crate::messages::{Ballot, DiskReport, Epoch, RecoveryProposal};
+use crate::messages::{Ballot, DiskReport, Epoch, Position, RecoveryProposal};
 use crate::replica::RestoreStage;
 use pavane::prelude::*;
 
@@ -12,6 +12,7 @@ impl Replica {
         self.operator_time_ms = recovery.operator_time_ms;
         self.start_time_ms = recovery.start_time_ms;
         self.accepts_loss = recovery.accepts_loss;
+        self.lost_log_end = (recovery.lost_log_end).map(|(term, index)| Position { term, index });
         self.is_disk_unverified = recovery.is_disk_unverified;
         if recovery.has_lost_disk && !recovery.is_disk_unverified {
             self.has_lost_log.set(true);
@@ -85,9 +86,10 @@ impl Replica {
         let is_complete_backup = is_restored && !is_incomplete;
         let lacks_commit =
             self.get_last() < proposal.commit || !self.matches_leader(proposal.commit);
+        let is_covered = (self.lost_log_end).is_some_and(|end| end <= proposal.request.ballot.last);
         let start_time = (self.start_time_ms > 0).then_some((member, self.start_time_ms));
         DiskReport {
-            incomplete_replicas: select_self(is_incomplete && !self.accepts_loss),
+            incomplete_replicas: select_self(is_incomplete && !is_covered && !self.accepts_loss),
             lagging_replicas: select_self(is_complete_backup && lacks_commit),
             has_older_backup: is_complete_backup && self.is_outdated(proposal, context),
             shorter_backups: select_self(

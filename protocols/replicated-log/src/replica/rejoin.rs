@@ -49,6 +49,7 @@ impl Replica {
         {
             self.voting_status = VotingStatus::Voting;
             self.has_lost_log.set(false);
+            self.lost_log_end = None;
             self.is_disk_unverified = false;
             self.accepts_loss = false;
             self.report_status(context);

@@ -401,6 +401,7 @@ impl Replica {
             entry.index, last.index
         ));
         self.log.truncate(entry.index);
+        self.log_end.set(self.get_last());
         self.commit_index = self.commit_index.min(entry.index - 1);
         self.has_verified_checkpoint = false;
         self.prune_damage();

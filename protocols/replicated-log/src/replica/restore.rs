@@ -71,6 +71,7 @@ impl Replica {
                 "dropping entry {index}, which was not committed at the time of the backup"
             ));
             self.log.truncate(index);
+            self.log_end.set(self.get_last());
             self.has_verified_checkpoint = false;
         }
         is_uncommitted

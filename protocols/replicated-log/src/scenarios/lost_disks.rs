@@ -142,6 +142,19 @@ pub fn list_scenarios() -> Vec<Scenario> {
             }),
         create_partial_acceptance(emptied),
         report_unverified_disks(create_lost_majority("unverified-majority", 3, Bounds { restarts: 2, disks: &[Disk::Old], ..recovery })),
+        // No log ends after the write, so its position is a valid bound for each damaged one.
+        create_lost_majority("corrupt-majority", 3, Bounds { restarts: 2, disks: &[Disk::Empty], ..recovery })
+            .map_recoveries(KIND, |_, recovery| {
+                vec![Recovery { lost_log_end: recovery.has_lost_disk.then_some((1, 2)), ..recovery }]
+            })
+            .expect_views(
+                "two damaged replicas vote",
+                |node| {
+                    let replica = node.get_role::<Replica>()?;
+                    (*replica.has_lost_log && matches!(replica.voting_status, VotingStatus::Admitted(_))).then_some(())
+                },
+                |voters: &[()]| voters.len() == 2,
+            ),
         // One replica keeps its disk, and the others know nothing of the bootstrap.
         create_lost_majority("unmarked-emptied-majority", 3, Bounds { restarts: 2, disks: &[Disk::Empty], ..recovery })
             .map_recoveries(KIND, |_, recovery| vec![Recovery { has_lost_disk: false, ..recovery }]),

@@ -6,8 +6,8 @@ use super::lost_disks::has_diverged;
 use super::operator::{compact_log, create_lossy_scenario, create_write};
 use crate::replica::VotingStatus;
 use crate::{Elected, Position, Replica};
-use pavane::Recovery;
 use pavane::checker::prelude::*;
+use pavane::{Gauges, Recovery};
 
 const EMPTIED: Bounds = Bounds {
     restarts: 1,
@@ -15,6 +15,15 @@ const EMPTIED: Bounds = Bounds {
     catch_ups: 1,
     ..NONE
 };
+
+/// The runtime reads these gauges from a damaged log, whose replica then vouches for any log with that entry.
+fn reports_end_of_complete_log(replica: &Replica) -> bool {
+    let gauges = replica.list_gauges();
+    let find_value = |name| Some(gauges.iter().find(|gauge| gauge.0 == name)?.1);
+    let Position { term, index } = replica.get_last();
+    let expected = (index > 0 && !*replica.has_lost_log).then_some((term, index));
+    find_value("log_end_term").zip(find_value("log_end_index")) == expected
+}
 
 /// An emptied replica votes in a recovery, and copies the log.
 fn create_recorded_recovery() -> Scenario {
@@ -35,6 +44,10 @@ fn create_recorded_recovery() -> Scenario {
             ..recovery
         }]
     })
+    .add_node_invariant(
+        "exactly a complete log reports its end",
+        test_replica(reports_end_of_complete_log),
+    )
     .add_node_invariant(
         "a voting replica has a complete log",
         test_replica(|replica| !replica.is_voting() || !*replica.has_lost_log),
@@ -136,7 +149,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 ..NONE
             },
         )
-        .set_parameter("catch_up_buffer_bytes", 1 << 20),
+        .set_parameter("catch_up_buffer_bytes", 1 << 20)
+        .add_node_invariant(
+            "each entry is stored at its own index",
+            test_replica(|replica| *replica.log_end == replica.get_last()),
+        ),
         create_scenario(
             "pull-retry",
             2,

@@ -134,3 +134,33 @@ fn checkpoint_replaces_a_damaged_entry_that_the_other_replicas_have_dropped() {
     crate::recovery::move_leadership(&mut cluster, restarted);
     assert_value(&mut cluster, 99, &create_value(99));
 }
+
+/// The leader has the state in memory, but starts no checkpoint to replace the entry.
+#[test]
+#[should_panic(expected = "the emptied replica does not vote")]
+fn emptied_replica_rejoins_although_an_applied_entry_has_no_intact_copy() {
+    for is_damaged in [false, true] {
+        let (mut cluster, ..) = start_group(3, 0, &[]);
+        write_value(&mut cluster, 1, &create_value(1));
+        // After a restart, no replica has the payload in memory.
+        restart_all(&mut cluster, Recovery::default());
+        wait_for_service(&mut cluster);
+        cluster.run_for(SECOND);
+        if is_damaged {
+            (0..3).for_each(|index| damage_value(&mut cluster, index, 1));
+        }
+        let follower = (cluster.find_leader().unwrap().1 + 1) % 3;
+        cluster.kill_node(follower);
+        cluster.machines[follower].replace_disk(Default::default());
+        cluster.start_node(follower);
+        cluster.run_for(20 * SECOND);
+        assert!(
+            cluster.are_all_voting() || is_damaged,
+            "the control has failed"
+        );
+        assert!(
+            cluster.are_all_voting(),
+            "the emptied replica does not vote"
+        );
+    }
+}

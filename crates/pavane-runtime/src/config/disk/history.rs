@@ -1,11 +1,25 @@
 //! Applies the verdict on a node's directory at its start, and keeps the progress record current afterwards.
 
 use pavane_core::Recovery;
+use serde::{Deserialize, Serialize};
 
 use super::superblock::{DirectoryState, Superblock, draw_lineage_id};
 use super::verdict::{Verdict, decide_verdict};
 use super::{NodeDisk, PermitRequest, PermitScope, ProgressUpdate, get_unix_time_ms};
+use crate::config::checksummed_file::{load_checksummed, save_checksummed};
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
+
+const LOST_LOG_FILE: &str = "lost-log";
+const LOST_LOG_VERSION: u32 = 1;
+
+/// Describes the last log that a replica has set aside as corrupt.
+#[derive(Serialize, Deserialize)]
+struct LostLog {
+    /// See [`Recovery::lost_log_end`].
+    end: (u64, u64),
+    /// `end` covers all acknowledged entries only while this equals [`DiskHistory::hash_record`].
+    record_hash: u64,
+}
 
 /// What the roles of a node store.
 #[derive(Clone, Copy)]
@@ -35,6 +49,8 @@ pub(crate) struct DiskHistory {
     end_offset: u64,
     /// See [`crate::config::Origin::max_start_time_ms`].
     min_start_time_ms: u64,
+    /// See [`Recovery::lost_log_end`].
+    lost_log_end: Option<(u64, u64)>,
 }
 
 impl DiskHistory {
@@ -45,14 +61,20 @@ impl DiskHistory {
         node: &NodeEntry,
         durability: Durability,
     ) -> Result<Self, ConfigError> {
-        Ok(Self {
+        let mut history = Self {
             disk: NodeDisk::load(directory, manifest, node)?,
             durability,
             verdict: None,
             acceptance_time_ms: None,
             end_offset: 0,
             min_start_time_ms: manifest.get_min_start_time_ms(),
-        })
+            lost_log_end: None,
+        };
+        history.lost_log_end =
+            load_checksummed::<LostLog>(&history.disk.get_path(LOST_LOG_FILE), LOST_LOG_VERSION)?
+                .filter(|log| Some(log.record_hash) == history.hash_record())
+                .map(|log| log.end);
+        Ok(history)
     }
 
     /// Records a start with a log that ends at `end_offset`. One on a lost disk or a copy counts as a restore.
@@ -99,6 +121,7 @@ impl DiskHistory {
                 now_ms
             }
             .max(self.min_start_time_ms),
+            lost_log_end: self.lost_log_end,
             has_lost_disk,
             is_disk_unverified: verdict == Verdict::Unverified && end_offset > 0,
             operator_time_ms,
@@ -175,6 +198,29 @@ impl DiskHistory {
     /// Returns a request if a permit would make the directory current.
     pub fn get_permit_request(&self) -> Option<PermitRequest> {
         (self.disk).create_permit_request(self.verdict.filter(|_| !self.is_active())?)
+    }
+
+    /// Returns whether a log that ends at `end_offset` has every entry that this replica has acknowledged.
+    pub fn is_current(&self, end_offset: u64) -> bool {
+        let facts = self.disk.read_facts(end_offset, self.durability);
+        !self.disk.summary.is_incomplete && decide_verdict(&facts) == Verdict::Current
+    }
+
+    /// Identifies the latest record, unless that is a copy or of another generation. The result
+    /// changes before the node acknowledges a further entry, on any directory.
+    fn hash_record(&self) -> Option<u64> {
+        let facts = self.disk.progress.read_facts(0, [0; 2])?;
+        (facts.is_original && facts.generation == self.disk.node.generation)
+            .then(|| Recovery::derive_id(&self.disk.progress.get_record()))
+    }
+
+    /// Makes `end` the [`Recovery::lost_log_end`] of this start, and of each later one until the replica votes.
+    pub fn save_lost_log_end(&mut self, end: (u64, u64)) -> Result<(), ConfigError> {
+        self.lost_log_end = Some(end);
+        self.hash_record().map_or(Ok(()), |record_hash| {
+            let path = self.disk.get_path(LOST_LOG_FILE);
+            save_checksummed(&path, LOST_LOG_VERSION, &LostLog { end, record_hash })
+        })
     }
 
     /// Returns whether this replica has not voted since a start with an empty or outdated log, whose loss

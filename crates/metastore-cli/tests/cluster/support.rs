@@ -187,12 +187,16 @@ impl Cluster {
 
     /// Waits until every node serves, and returns the leader of `group`.
     pub fn wait_for_leader(&self, group: &str) -> String {
-        self.run_pavane(&["status", "--wait"]);
-        self.list_nodes("name", |node| {
-            node["group"] == group && node["is_leader"] == true
-        })
-        .pop()
-        .unwrap()
+        let mut leaders = Vec::new();
+        // No replica leads during a transfer, which may begin between the two queries.
+        wait_until(|| {
+            self.run_pavane(&["status", "--wait"]);
+            leaders = self.list_nodes("name", |node| {
+                node["group"] == group && node["is_leader"] == true
+            });
+            !leaders.is_empty()
+        });
+        leaders.pop().unwrap()
     }
 
     #[track_caller]

@@ -30,3 +30,5 @@ A clock in the continuation would cover these, but was not built: beside a heart
 `a_timer_that_is_renewed_beside_a_changing_field_never_expires` is expected to fail.
 
 **Cost.** A `Timer` that is shorter than the `sleep` of the loop that sets it now counts as never expiring, as a timeout already did.
+
+A [lookahead with a clock](explored-verdicts.md#renewed-waits) later covered what remained.

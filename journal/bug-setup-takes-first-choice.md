@@ -1,6 +1,6 @@
 # A choice in the setup takes only its first option
 
-**Partly fixed.**
+**Fixed later**, by [a search from each end of the setup](explored-verdicts.md#the-setup).
 
 **Found by** a model that wrote none of the code, comparing the checker with clusters.
 

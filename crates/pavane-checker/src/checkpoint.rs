@@ -12,7 +12,7 @@ use crate::search::CheckpointOptions;
 use crate::transitions::{Cause, MessageId, StateId, Transition, Transitions};
 
 const MAGIC: [u8; 8] = *b"pavaneck";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// Hashes the bytes that pass through a reader or writer.
 struct Hashed<T>(T, Xxh3);
@@ -70,6 +70,35 @@ pub(crate) fn remove_checkpoint(options: Option<&CheckpointOptions>) {
     }
 }
 
+impl Transitions {
+    /// Writes what the steps so far have exercised, and what the machine has recorded about them.
+    fn write_coverage(&self, output: &mut impl Write) -> io::Result<()> {
+        let views =
+            (0..self.get_layout().view_properties.len()).filter(|&view| self.has_view(view));
+        let sites = Vec::from_iter(self.list_reached_sites());
+        let observations = Vec::from_iter(self.iterate_observations());
+        (
+            Vec::from_iter(views),
+            sites,
+            observations,
+            self.get_machine().export_reads(),
+        )
+            .serialize(output)
+    }
+
+    fn read_coverage(&self, input: &mut impl Read) -> io::Result<()> {
+        let (views, sites, observations, reads) =
+            <(Vec<usize>, Vec<u64>, Vec<_>, Vec<u8>)>::deserialize_reader(input)?;
+        views.into_iter().for_each(|view| self.record_view(view));
+        self.record_sites(sites);
+        for (observer, event) in observations {
+            self.observe_event(observer, event);
+        }
+        self.get_machine().import_reads(&reads);
+        Ok(())
+    }
+}
+
 /// Replaces the file atomically. Ids are saved with their encodings, so they stay valid.
 fn write_file(
     options: &CheckpointOptions,
@@ -104,6 +133,7 @@ fn write_file(
     };
     let taken: Vec<_> = transitions.iterate_taken().map(encode_taken).collect();
     (taken, transitions.get_reached_goals()).serialize(&mut output)?;
+    transitions.write_coverage(&mut output)?;
     write_search(&mut output)?;
     let Hashed(mut file, hasher) = output
         .into_inner()
@@ -167,5 +197,6 @@ fn read_layer(
         );
     }
     transitions.record_goals(goals);
+    transitions.read_coverage(input)?;
     Ok(reader)
 }

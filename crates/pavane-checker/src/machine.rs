@@ -510,6 +510,14 @@ pub trait Machine: Send + Sync {
         None
     }
 
+    /// Encodes what the machine has recorded about the inputs that user code has read.
+    fn export_reads(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Adds a result of [`Machine::export_reads`], for steps that this machine will not run again.
+    fn import_reads(&self, _reads: &[u8]) {}
+
     /// Describes what may make the states infinite, and what to change.
     fn list_unbounded_causes(&self) -> Vec<String> {
         Vec::new()

@@ -28,7 +28,17 @@ pub enum Engine {
 }
 
 /// The switches of the reductions. An engine ignores those that it does not have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 pub struct Reductions {
     /// Skips states whose fingerprint was seen. Only the DPOR engine can run without it.
     pub hashing: bool,

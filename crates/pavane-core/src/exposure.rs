@@ -13,20 +13,20 @@ use crate::{Join, Member};
 /// The most subsets of a map's values whose joins are compared.
 const SUBSET_LIMIT: usize = 1 << 14;
 
-/// Masks of node indices, modulo 64.
+/// Masks of node indices, modulo 128.
 #[derive(Clone, Copy, Default)]
 struct Exposure {
-    tracked_ids: u64,
-    exposed_ids: u64,
+    tracked_ids: u128,
+    exposed_ids: u128,
 }
 
 thread_local! {
     static EXPOSURE: Cell<Exposure> = const { Cell::new(Exposure { tracked_ids: 0, exposed_ids: 0 }) };
 }
 
-/// Returns the mask of the node indices, modulo 64, that code on this thread has exposed since the last
+/// Returns the mask of the node indices, modulo 128, that code on this thread has exposed since the last
 /// call. From now on it records those in `tracked_ids`.
-pub fn track_exposure(tracked_ids: u64) -> u64 {
+pub fn track_exposure(tracked_ids: u128) -> u128 {
     let exposure = Exposure {
         tracked_ids,
         exposed_ids: 0,
@@ -51,8 +51,10 @@ pub fn hide_exposure<R>(function: impl FnOnce() -> R) -> R {
 }
 
 #[inline]
-fn get_id_bit(member: Member) -> u64 {
-    member.get_node_index().map_or(0, |index| 1 << (index % 64))
+fn get_id_bit(member: Member) -> u128 {
+    member
+        .get_node_index()
+        .map_or(0, |index| 1 << (index % 128))
 }
 
 /// Records that the caller's result can depend on the id of `member`.

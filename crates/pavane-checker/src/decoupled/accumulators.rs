@@ -19,7 +19,18 @@ use std::collections::BTreeMap;
 pub type SequenceId = u32;
 
 /// The last step of a gather, after replies that only fill its accumulator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 pub enum GatherEnd {
     /// The delivery of the last reply of the sequence.
     Reply,

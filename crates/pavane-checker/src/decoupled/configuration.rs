@@ -11,7 +11,18 @@ use crate::transitions::MessageId;
 use smallvec::SmallVec;
 
 /// Something that a configuration holds. An additional item never disables a step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 pub enum Item {
     /// A message to this member that has not been delivered.
     Message(MessageId),
@@ -48,7 +59,9 @@ impl Item {
 }
 
 /// The reason for a group of steps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub enum Cause {
     /// The actions and deliveries that spend exactly these budgets.
     Budgets(BudgetMask),

@@ -14,8 +14,11 @@ const WHOLE_FRACTION: usize = 6;
 const BATCH_FRACTION: usize = 48;
 
 /// A state that owns its sets.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct DeferredState {
     center: Center,
+    /// Empty inside a [`Batch`].
+    #[borsh(skip)]
     members: Box<[Arc<PackedSet>]>,
     sort_keys: Box<[SortKey]>,
     pub path: PathId,
@@ -73,6 +76,7 @@ impl DeferredState {
 
 /// States that differ in depth by at most 1, with copies of their sets. The originals are scattered over
 /// the pages of the dropped tables, and would keep the allocator from freeing those.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct Batch {
     /// Without their members.
     states: Vec<DeferredState>,
@@ -120,7 +124,7 @@ impl Batch {
 }
 
 /// A stack of batches.
-#[derive(Default)]
+#[derive(Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct DeferredStates(Vec<Batch>);
 
 impl DeferredStates {

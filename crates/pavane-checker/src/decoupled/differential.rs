@@ -172,14 +172,8 @@ impl Reference {
         settings: Settings,
         options: &SearchOptions,
     ) -> Result<(), String> {
-        let transitions = self.transitions.create_empty_copy();
-        let options = SearchOptions {
-            collects_outcomes: true,
-            progress: Arc::default(),
-            ..options.clone()
-        };
         let (projections, has_schedules) = (Mutex::new(HashSet::default()), AtomicBool::new(true));
-        let exploration = run_passes(&transitions, &options, settings, &|search, state, path| {
+        let inspect: super::search::Inspector = &|search, state, path| {
             let expanded = self.expand_state(search, state);
             let is_sampled = path < 16 || path.is_power_of_two() || path % 50 == 7;
             let is_real = !is_sampled || search.replay_path(path, &Ending::Traffic).is_some();
@@ -191,7 +185,26 @@ impl Reference {
                     .extend(expanded);
                 has_schedules.fetch_and(is_real, Ordering::Relaxed);
             }
-        });
+        };
+        // With a checkpoint, the search stops and resumes after ever more states.
+        let mut state_limit = if options.checkpoint.is_some() {
+            1
+        } else {
+            u64::MAX
+        };
+        let (transitions, exploration) = loop {
+            let transitions = self.transitions.create_empty_copy();
+            let options = SearchOptions {
+                collects_outcomes: true,
+                progress: Arc::new(crate::search::Progress::with_state_limit(state_limit)),
+                ..options.clone()
+            };
+            let exploration = run_passes(&transitions, &options, settings.clone(), inspect);
+            if !options.progress.has_reached_state_limit() {
+                break (transitions, exploration);
+            }
+            state_limit *= 2;
+        };
         let has_schedules = has_schedules.into_inner();
         let projections =
             self.normalize_projections(projections.into_inner().expect("no thread panics"));

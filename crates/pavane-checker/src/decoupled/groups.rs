@@ -42,7 +42,7 @@ pub struct Groups<'a> {
     pub engine: Engine<'a>,
     initial: ConcreteState,
     /// The values are the group and its state.
-    states: Memo<StateKey, (usize, State)>,
+    pub states: Memo<StateKey, (usize, State)>,
     steps: boxcar::Vec<GroupStep>,
     /// The index in `steps` of each edge. Many moves have the same one.
     edge_ids: Memo<Edge, u32>,
@@ -133,7 +133,7 @@ impl<'a> Groups<'a> {
         }
     }
 
-    fn intern_state(&self, group: usize, state: State) -> StateId {
+    pub fn intern_state(&self, group: usize, state: State) -> StateId {
         let mut hasher = Xxh3Default::new();
         (group, &state.center, &state.members).hash(&mut hasher);
         let hash = hasher.digest128();

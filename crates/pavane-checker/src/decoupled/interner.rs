@@ -16,6 +16,10 @@ impl<T: Clone + Eq + Hash> Interner<T> {
         self.0.get_or_insert(&value, || ()).0
     }
 
+    pub fn count_values(&self) -> usize {
+        self.0.count_entries()
+    }
+
     #[inline]
     pub fn get_value(&self, id: u32) -> &T {
         self.0.get_key(id)

@@ -6,6 +6,7 @@
 
 mod accumulators;
 mod bits;
+mod checkpoint;
 mod chunks;
 mod closure;
 mod configuration;
@@ -44,6 +45,7 @@ mod witness;
 pub use self::differential::compare_with_reference;
 use self::search::{Inspector, Search};
 use self::settings::Settings;
+use crate::checkpoint::resume_checkpoint;
 use crate::machine::ViewPropertyKind;
 use crate::search::{Exploration, SearchOptions};
 use crate::semantics::Semantics;
@@ -95,14 +97,40 @@ fn run_passes(
         records_coverage: true,
         ..Semantics::new(transitions)
     };
-    let initial = match semantics.create_initial_state() {
-        Ok(state) => state,
-        Err(violation) => return Exploration::from_initial_violation(violation),
-    };
+    // A checkpoint fills the transition layer before the initial state is interned.
+    let initial = std::cell::LazyCell::new(|| semantics.create_initial_state());
     let mut notes = Vec::new();
+    let mut resumed = resume_checkpoint(
+        options.checkpoint.as_ref(),
+        transitions,
+        &mut notes,
+        |mut input| {
+            let initial = initial
+                .as_ref()
+                .map_err(|violation| std::io::Error::other(violation.to_string()))?;
+            let mut search = Search::new(
+                transitions,
+                options,
+                checkpoint::read_settings(&mut input)?,
+                initial,
+            );
+            let position = search.read_pass(&mut input)?;
+            let state_count = position.worker.counts.state_count;
+            settings = search.engine.sets.model.get_node_model().settings.clone();
+            Ok(((search, position), state_count))
+        },
+    );
+    let initial = match &*initial {
+        Ok(state) => state,
+        Err(violation) => return Exploration::from_initial_violation(violation.clone()),
+    };
     loop {
-        let mut search = Search::new(transitions, options, settings.clone(), &initial);
-        let mut result = search.run_pass(inspect);
+        let (mut search, position) = resumed.take().unwrap_or_else(|| {
+            let search = Search::new(transitions, options, settings.clone(), initial);
+            let position = search.insert_initial_state();
+            (search, position)
+        });
+        let mut result = search.run_pass(position, inspect);
         let model = &search.engine.sets.model;
         let Some(fallback) = model.get_fallback() else {
             result.reductions = list_reductions(model);
@@ -118,11 +146,7 @@ fn run_passes(
 }
 
 fn list_reductions(model: &model::Model) -> Vec<&'static str> {
-    let settings = &model
-        .groups
-        .as_ref()
-        .map_or(model, |groups| &groups.engine.sets.model)
-        .settings;
+    let settings = &model.get_node_model().settings;
     let switches = [
         ("decoupling", true),
         ("symmetry", settings.symmetry),

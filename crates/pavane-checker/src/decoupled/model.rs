@@ -30,7 +30,9 @@ pub const LOCAL_LABEL: LabelId = 0;
 const CLOSURE_SIZE_LIMIT: usize = 4_000_000;
 
 /// What the rest of the system sees of a step.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub struct Label {
     pub budgets: BudgetMask,
     /// The messages to other members, except held replies; sorted.
@@ -67,10 +69,11 @@ pub struct Model<'a> {
     max_set_size: AtomicUsize,
     pub progress: &'a Progress,
     fallback: OnceLock<Fallback>,
+    has_seen_stop: AtomicBool,
     pub locals: Locals,
     pub moves: MoveStore,
     routes: Memo<MessageId, Route>,
-    sessions: Memo<(usize, GatherKey), SessionId>,
+    pub sessions: Memo<(usize, GatherKey), SessionId>,
     coverage: Memo<(Box<[u64]>, GoalMask), AtomicBool>,
 }
 
@@ -92,6 +95,7 @@ impl<'a> Model<'a> {
             max_set_size: AtomicUsize::new(0),
             progress,
             fallback: OnceLock::new(),
+            has_seen_stop: AtomicBool::new(false),
             locals: Locals::default(),
             moves: MoveStore::default(),
             routes: Memo::new(18),
@@ -117,6 +121,11 @@ impl<'a> Model<'a> {
         }
     }
 
+    /// Returns the model whose members are nodes: this one, or that of the inner search.
+    pub fn get_node_model(&self) -> &Self {
+        (self.groups.as_ref()).map_or(self, |groups| &groups.engine.sets.model)
+    }
+
     /// Ends the pass, because one of its assumptions is false.
     pub fn request_fallback(&self, fallback: Fallback) {
         self.fallback.get_or_init(|| fallback);
@@ -131,7 +140,18 @@ impl<'a> Model<'a> {
 
     /// Whether the pass must end without a verdict. Later results may then be partial.
     pub fn is_stopped(&self) -> bool {
-        self.get_fallback().is_some() || self.progress.get_stop_reason().is_some()
+        let is_stopped = self.get_fallback().is_some() || self.progress.get_stop_reason().is_some();
+        if is_stopped {
+            self.get_node_model()
+                .has_seen_stop
+                .store(true, Ordering::Relaxed);
+        }
+        is_stopped
+    }
+
+    /// Whether [`Self::is_stopped`] has returned true.
+    pub fn has_partial_results(&self) -> bool {
+        self.get_node_model().has_seen_stop.load(Ordering::Relaxed)
     }
 
     /// Returns whether a closure that has expanded `size` configurations may continue.

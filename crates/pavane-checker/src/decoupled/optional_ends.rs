@@ -18,7 +18,9 @@ use crate::transitions::{Memo, MessageId};
 use smallvec::SmallVec;
 
 /// The end of a gather by `count` replies whose join is `value`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub struct OptionalEnd {
     pub value: MessageId,
     pub count: u8,

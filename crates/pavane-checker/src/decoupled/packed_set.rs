@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 const WORD_BITS: usize = u32::BITS as usize;
 
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct PackedSet {
     /// A 128-bit hash of the other fields, which are canonical.
     fingerprint: [u64; 2],
@@ -156,6 +157,7 @@ impl PackedSet {
 }
 
 /// Many sets in three allocations.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct SetArchive {
     /// The fingerprint, the number of items and the number of words of each set.
     headers: Vec<([u64; 2], usize, usize)>,

@@ -1,5 +1,6 @@
 //! How each state was reached. A path names no set, so it outlives the states along it.
 
+use super::checkpoint::{read_list, write_list};
 use super::interner::Interner;
 use super::state::{Draft, MarkedEnds, Origins};
 use super::successors::Transition;
@@ -7,10 +8,12 @@ use super::successors::Transition;
 pub type PathId = u32;
 
 /// A global step, with what [`Draft`] recorded about its target.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Edge {
     pub transition: Transition,
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub origins: Origins,
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub marked_ends: MarkedEnds,
 }
 
@@ -26,9 +29,9 @@ impl Edge {
 
 #[derive(Default)]
 pub struct Paths {
-    edges: Interner<Edge>,
+    pub edges: Interner<Edge>,
     /// The previous path and the edge of each path after the empty one.
-    extensions: boxcar::Vec<(PathId, u32)>,
+    pub extensions: boxcar::Vec<(PathId, u32)>,
 }
 
 impl Paths {

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const POOL_LIMIT: usize = 4;
 
 /// Replies that differ only in the id of their sender.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Pool {
     /// The reply, with its receiver instead of its sender.
     pub value: MessageId,
@@ -39,7 +39,7 @@ impl Pool {
 }
 
 /// The replies of one end of a gather.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct PooledRepliers {
     /// The named members with their replies.
     pub listed: Vec<(usize, MessageId)>,

@@ -163,11 +163,7 @@ impl Search<'_> {
 
     /// The diagnosis of an incomplete search reads the states of the transition layer.
     pub fn export_state_sample(&self) {
-        let outer = &self.engine.sets.model;
-        let model = outer
-            .groups
-            .as_ref()
-            .map_or(outer, |groups| &groups.engine.sets.model);
+        let model = self.engine.sets.model.get_node_model();
         let state_count = model.locals.count_states();
         for state in (0..state_count).step_by(state_count / SAMPLED_STATE_COUNT + 1) {
             model.visit_node_state(state as LocalId, |state| {

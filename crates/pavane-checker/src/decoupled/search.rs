@@ -5,6 +5,7 @@
 //! If the waiting states are too large themselves, it continues with a batch of them, and returns
 //! to the others when all that follows from the batch is explored.
 
+use super::checkpoint::Position;
 use super::deferred::{DeferredState, DeferredStates};
 use super::frontier::{Frontier, InclusionCache, StateId};
 use super::groups::Groups;
@@ -16,6 +17,7 @@ use super::settings::Settings;
 use super::state::State;
 use super::successors::Engine;
 use super::witness::Ending;
+use crate::checkpoint::{remove_checkpoint, save_checkpoint};
 use crate::search::{Exploration, SearchOptions, describe_depth_limit, release_free_memory};
 use crate::semantics::GlobalState;
 use crate::transitions::Transitions;
@@ -25,6 +27,7 @@ use std::cmp::Reverse;
 use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Instant;
 
 /// Is called with each expanded state.
 pub type Inspector<'i> = &'i (dyn Fn(&Search, &State, PathId) + Sync);
@@ -32,12 +35,14 @@ pub type Inspector<'i> = &'i (dyn Fn(&Search, &State, PathId) + Sync);
 /// What one thread has found.
 #[derive(Default)]
 pub struct Worker {
-    cache: InclusionCache,
-    counts: Exploration,
+    pub cache: InclusionCache,
+    pub counts: Exploration,
     /// The states of the current layer that were restored.
     restored_states: Vec<StateId>,
     deferred_states: Vec<DeferredState>,
-    next_states: Vec<StateId>,
+    /// The state whose expansion a stop has cut short.
+    interrupted_state: Option<StateId>,
+    pub next_states: Vec<StateId>,
     pub violations: Vec<(PathId, Ending)>,
     /// States with an upper bound of their messages in flight; the largest first.
     pub peak_candidates: Vec<(Reverse<usize>, PathId)>,
@@ -51,14 +56,15 @@ pub struct Search<'a> {
     pub global_initial: &'a GlobalState,
     pub initial: ConcreteState,
     pub dropped_set_count: usize,
-    collection_count: usize,
-    frontier: Frontier,
+    pub collection_count: usize,
+    pub frontier: Frontier,
     /// The fingerprints of the states that were stored before the last collection.
-    dropped_states: DashSet<[u64; 2], RandomState>,
-    deferred: DeferredStates,
+    pub dropped_states: DashSet<[u64; 2], RandomState>,
+    pub deferred: DeferredStates,
     /// The size of the tables at which the next collection starts.
     byte_limit: usize,
     has_violation: AtomicBool,
+    last_save: Instant,
 }
 
 /// Calls `run` once for each worker, in parallel.
@@ -105,23 +111,35 @@ impl<'a> Search<'a> {
             deferred: DeferredStates::default(),
             byte_limit: options.cache_bytes,
             has_violation: AtomicBool::new(false),
+            last_save: Instant::now(),
         }
     }
 
-    pub fn run_pass(&mut self, inspect: Inspector) -> Exploration {
+    pub(super) fn insert_initial_state(&self) -> Position {
+        let mut position = Position::default();
+        let (initial, cache) = (
+            self.engine.create_initial_draft(&self.initial).state,
+            &mut position.worker.cache,
+        );
+        position.layer.extend(
+            self.frontier
+                .insert_state(&self.engine, cache, initial, || Paths::EMPTY),
+        );
+        position
+    }
+
+    pub(super) fn run_pass(&mut self, position: Position, inspect: Inspector) -> Exploration {
         let progress = &self.options.progress;
-        let mut workers: Vec<_> = (0..self.options.thread_count.max(1))
-            .map(|_| Worker::default())
-            .collect();
-        let initial = self.engine.create_initial_draft(&self.initial).state;
-        let mut layer = Vec::from_iter(self.frontier.insert_state(
-            &self.engine,
-            &mut workers[0].cache,
-            initial,
-            || Paths::EMPTY,
-        ));
+        let Position {
+            mut layer,
+            mut depth,
+            worker,
+        } = position;
+        let mut workers = vec![worker];
+        workers.resize_with(self.options.thread_count.max(1), Worker::default);
         let mut result = Exploration::default();
-        let mut depth = 0;
+        // A stop can have cut a large closure of the initial state short.
+        let has_started = !self.engine.sets.model.has_partial_results();
         while !layer.is_empty() && !self.is_finished() {
             result.depth = result.depth.max(depth);
             if depth > self.options.depth_limit as u64 {
@@ -135,6 +153,11 @@ impl<'a> Search<'a> {
                 .store(waiting_count as u64, Ordering::Relaxed);
             let expanded_count = self.expand_layer(&layer, &mut workers, inspect);
             layer.drain(..expanded_count);
+            layer.extend(
+                workers
+                    .iter_mut()
+                    .filter_map(|worker| worker.interrupted_state.take()),
+            );
             if self.are_groups_over_limit() && !self.is_finished() {
                 self.clear_group_tables();
             }
@@ -156,10 +179,18 @@ impl<'a> Search<'a> {
                     (layer, depth) = self.restore_states(&batch, &mut workers);
                 }
             }
+            if self.is_save_due() && !layer.is_empty() && !self.is_finished() {
+                self.save_pass(&layer, depth, &workers, &mut result.notes);
+            }
         }
         result.incomplete_reason = result
             .incomplete_reason
             .or_else(|| progress.get_stop_reason().cloned());
+        if result.incomplete_reason.is_none() {
+            remove_checkpoint(self.options.checkpoint.as_ref());
+        } else if has_started {
+            self.save_pass(&layer, depth, &workers, &mut result.notes);
+        }
         workers
             .iter()
             .for_each(|worker| result.merge_counts(&worker.counts));
@@ -172,6 +203,31 @@ impl<'a> Search<'a> {
             }
         }
         result
+    }
+
+    fn is_save_due(&self) -> bool {
+        (self.options.checkpoint.as_ref())
+            .is_some_and(|checkpoint| self.last_save.elapsed() >= checkpoint.interval)
+    }
+
+    fn save_pass(
+        &mut self,
+        layer: &[StateId],
+        depth: u64,
+        workers: &[Worker],
+        notes: &mut Vec<String>,
+    ) {
+        let model = &self.engine.sets.model;
+        // A resumed pass would not find the violation or the refuted assumption again.
+        if let Some(checkpoint) = &self.options.checkpoint
+            && model.get_fallback().is_none()
+            && !self.has_violation.load(Ordering::Relaxed)
+        {
+            save_checkpoint(checkpoint, model.transitions, notes, |mut output| {
+                self.write_pass(layer, depth, workers, &mut output)
+            });
+        }
+        self.last_save = Instant::now();
     }
 
     fn is_finished(&self) -> bool {
@@ -209,7 +265,11 @@ impl<'a> Search<'a> {
                 if !self.frontier.is_subsumed(id) {
                     self.expand_state(worker, id, inspect);
                 }
-                if self.is_finished() || self.is_over_limit() || self.are_groups_over_limit() {
+                if self.is_finished()
+                    || self.is_save_due()
+                    || self.is_over_limit()
+                    || self.are_groups_over_limit()
+                {
                     break;
                 }
             }
@@ -236,6 +296,14 @@ impl<'a> Search<'a> {
         );
         let expansion = engine.expand_scope(&state, None);
         inspect(self, &state, path);
+        let is_violation = expansion
+            .successors
+            .iter()
+            .any(|successor| successor.draft.is_none());
+        if engine.sets.model.is_stopped() && !is_violation && worker.violations.is_empty() {
+            worker.interrupted_state = Some(id);
+            return;
+        }
         worker.counts.state_count += 1;
         worker.counts.transition_count += expansion.successors.len() as u64;
         worker.counts.record_cutoffs(expansion.cutoffs);

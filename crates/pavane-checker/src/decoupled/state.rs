@@ -1,5 +1,6 @@
 //! The states of the search.
 
+use super::checkpoint::{read_list, write_list};
 use super::configuration::Item;
 use super::model::LabelId;
 use super::optional_ends::OptionalEnd;
@@ -10,7 +11,18 @@ use std::hash::Hash;
 use xxhash_rust::xxh3::Xxh3;
 
 /// At least `count` members hold `token`, or one holds the waiver.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 pub struct Constraint {
     pub token: Item,
     pub count: u8,
@@ -27,13 +39,15 @@ impl Constraint {
 }
 
 /// The part of a state that belongs to no member.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Center {
     pub observer: ObserverId,
     /// The units spent from each budget.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub spent: SmallVec<[u16; 8]>,
     /// For each symmetric family, the number of members at its start that have a name. The state
     /// is invariant under every permutation of the others, which are anonymous.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub named_counts: SmallVec<[u8; 8]>,
     /// The undelivered messages that several members can take; sorted.
     pub shared_messages: Vec<MessageId>,
@@ -45,11 +59,13 @@ pub struct Center {
 ///
 /// The set of an anonymous member is written as if that member were the last of its family, so
 /// members in the same situation have the same set.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct State {
     pub center: Center,
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub members: SmallVec<[SetId; 16]>,
     /// What orders the named members. It is no part of what the state denotes.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub sort_keys: SmallVec<[SortKey; 16]>,
 }
 
@@ -74,7 +90,17 @@ impl State {
 ///
 /// Two orders of independent steps name the actors in two orders. Sorting by this key makes the two
 /// states equal. Later labels only break ties, so an established order seldom changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 pub struct SortKey([u16; 4]);
 
 impl SortKey {

@@ -1,5 +1,6 @@
 //! The global steps of a state.
 
+use super::checkpoint::{read_list, write_list};
 use super::configuration::Cause;
 use super::constraints::{ConstraintSolver, simplify_constraints};
 use super::model::{LOCAL_LABEL, LabelId, Model, Route, SessionId};
@@ -27,7 +28,7 @@ pub struct Engine<'a> {
 }
 
 /// The members whose held replies a step takes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Repliers {
     /// Each member with its reply, in the order of delivery. Empty unless the step ends a gather.
     Listed(Vec<(usize, MessageId)>),
@@ -38,9 +39,10 @@ pub enum Repliers {
 }
 
 /// A global step, in the member indices of the draft that it was applied to.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Transition {
     /// The origins of that draft.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub origins: Origins,
     pub actor: usize,
     pub cause: Cause,

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 pub type SelectionId = u32;
 
 /// The quorums of one join gather whose replies join to `result`. Values are replies without a sender.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Selection {
     pub session: SessionId,
     pub result: MessageId,

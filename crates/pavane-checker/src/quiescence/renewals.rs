@@ -83,8 +83,7 @@ impl Timer {
 fn has_budget(transitions: &Transitions, step_count: u64) -> bool {
     let counters = transitions.get_lookahead_counters();
     let has_budget = counters.step_count.load(Relaxed) + step_count < STEP_BUDGET
-        || counters.has_slow_renewal.load(Relaxed);
-    let has_budget = has_budget || !counters.has_long_run.load(Relaxed);
+        || !counters.has_long_run.load(Relaxed);
     if !has_budget && !counters.is_truncated.load(Relaxed) {
         counters.is_truncated.store(true, Relaxed);
     }
@@ -193,9 +192,9 @@ impl Lookahead<'_> {
         let transitions = self.semantics.transitions;
         let counters = transitions.get_lookahead_counters();
         let (mut firing_counts, mut firings) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
-        let (mut timer, mut renewal_count, mut is_slow) = (first_timer, 0, false);
+        let (mut timer, mut renewal_count, mut slowest_count) = (first_timer, 0, 0);
         let wait_index = self.list_waits().iter().position(|&is_waiting| is_waiting);
-        let mut first_timer_count = 0;
+        let (mut first_timer_count, mut is_slow) = (0, false);
         for _ in 0..FIRING_LIMIT {
             firings.insert((self.hash_content(), timer.id));
             let Some(mut durations) = self.run_until_idle(timer.step, target) else {
@@ -210,15 +209,22 @@ impl Lookahead<'_> {
             *firing_counts.entry(timer.id).or_default() += 1;
             if durations.contains_key(&target.id) {
                 renewal_count += 1;
-                is_slow |= std::mem::take(&mut firing_counts)
+                is_slow |= firing_counts[&timer.id] > 1;
+                slowest_count = std::mem::take(&mut firing_counts)
                     .into_values()
-                    .any(|count| count > 1);
+                    .fold(slowest_count, usize::max);
                 firings.clear();
             }
             if renewal_count == RENEWAL_COUNT {
-                counters.has_slow_renewal.fetch_or(is_slow, Relaxed);
                 // A timer that fires once is not what renews, and may be postponed itself.
-                return first_timer_count > 1 || matches!(first_timer.kind, TimerKind::Periodic(_));
+                let is_renewed =
+                    first_timer_count > 1 || matches!(first_timer.kind, TimerKind::Periodic(_));
+                if is_renewed && is_slow {
+                    counters
+                        .renewal_firing_count
+                        .fetch_max(slowest_count, Relaxed);
+                }
+                return is_renewed;
             }
             self.deadlines.remove(&timer.id);
             if let TimerKind::Periodic(period) = timer.kind {
@@ -242,7 +248,7 @@ impl Lookahead<'_> {
             let limit = if has_budget(transitions, self.step_count) {
                 FIRING_LIMIT_PER_TIMER
             } else {
-                1
+                counters.renewal_firing_count.load(Relaxed).max(1)
             };
             let position = schedule
                 .iter()

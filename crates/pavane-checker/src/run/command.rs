@@ -79,6 +79,10 @@ fn list_scenarios(checker: &Checker, arguments: &CheckArguments) -> Result<u8, S
 }
 
 fn run_check(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String> {
+    if arguments.checkpoint.is_some() {
+        super::process::catch_stop_signals()
+            .map_err(|error| format!("cannot handle signals: {error}"))?;
+    }
     let reports = checker.check_scenarios(arguments, |report| {
         match (arguments.json, arguments.verbose) {
             (true, _) => {}
@@ -97,6 +101,8 @@ fn run_check(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String
     };
     let [passed, violated, incomplete] =
         [Verdict::Passed, Verdict::Violation, Verdict::Incomplete].map(count);
+    // A signal skips the remaining scenarios.
+    let incomplete = incomplete + checker.select_scenarios(arguments)?.len() - reports.len();
     let mut coverage_path = None;
     if arguments.coverage {
         match pages::write_coverage(&checker.package, &reports, arguments) {

@@ -5,6 +5,7 @@ mod command;
 mod diagnosis;
 mod engines;
 mod pages;
+mod process;
 mod race;
 mod report;
 mod setups;
@@ -155,6 +156,7 @@ impl Checker {
         let reports = scenarios
             .into_iter()
             .zip(machines)
+            .take_while(|_| !process::has_stop_signal())
             .map(|(s, m)| self.check_scenario(s, m, arguments));
         Ok(reports.inspect(|report| on_report(report)).collect())
     }
@@ -269,6 +271,7 @@ impl Checker {
             );
             // One scenario can need several searches, and each must find its own file.
             let suffixes = [
+                (engine == Engine::Decoupled, ".decoupled"),
                 (scenario.is_collector_probe, ".probe"),
                 (scenario.limits.collections > Some(0), ".sweep"),
                 (!reductions.symmetry, ".no-symmetry"),

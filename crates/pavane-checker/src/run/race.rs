@@ -35,13 +35,23 @@ impl Strategy<'_> {
             };
             let has_time =
                 (self.arguments.time_limit).is_none_or(|limit| self.start.elapsed() < limit);
-            if !has_time || findings.iter().any(|finding| self.is_decisive(finding)) {
+            if !has_time
+                || super::process::has_stop_signal()
+                || findings.iter().any(|finding| self.is_decisive(finding))
+            {
                 break;
             }
             match find_index(&findings) {
                 Some(index) if !findings[index].has_exceeded_shared_memory => {}
                 Some(index) => findings[index] = self.run_engine(engine),
                 None => findings.push(self.run_engine(engine)),
+            }
+        }
+        if findings.iter().any(|finding| self.is_decisive(finding)) {
+            for engine in [Engine::Stateful, Engine::Decoupled] {
+                let options =
+                    (self.checker).create_options(self.scenario, engine, &self.arguments, 0);
+                crate::checkpoint::remove_checkpoint(options.checkpoint.as_ref());
             }
         }
         self.select_finding(findings)

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::strategy::Finding;
 use super::supervisor::Supervision;
 use super::{CheckArguments, Checker, ScenarioReport, Verdict};
-use crate::machine::InitialState;
+use crate::machine::{InitialState, Machine};
 use crate::scenario::Scenario;
 use crate::search::{Engine, Progress};
 use crate::system::{SystemMachine, advance_choices, start_setup};
@@ -109,14 +109,14 @@ impl Checker {
             state
                 .into_iter()
                 .for_each(|state| _ = machine.store_initial_state(state));
-            machine.import_reads(setup_machine);
+            machine.import_reads(&setup_machine.export_reads());
             self.search_variants(&scenario, &machine, &arguments.deduct_time(start))
         };
         let supervision = Supervision {
             time_limit: arguments.time_limit,
             memory_bytes: arguments
                 .memory
-                .unwrap_or_else(super::supervisor::get_default_memory_bytes),
+                .unwrap_or_else(super::process::get_default_memory_bytes),
             ..Supervision::new(arguments.step_timeout)
         };
         let machine = setup_machine.clone();

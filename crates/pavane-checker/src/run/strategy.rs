@@ -6,10 +6,9 @@ use std::time::Instant;
 
 use pavane_html::Execution;
 
+use super::process::get_default_memory_bytes;
 use super::race::RaceControl;
-use super::supervisor::{
-    CANCELLATION_REASON, MEMORY_REASON_PREFIX, Supervision, get_default_memory_bytes,
-};
+use super::supervisor::{CANCELLATION_REASON, MEMORY_REASON_PREFIX, Supervision};
 use super::{CheckArguments, Checker, DEFAULT_STEP_TIMEOUT, Reduction, ScenarioReport, Verdict};
 use super::{check_machine, diagnosis, vacuity};
 use crate::machine::Machine;

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use super::process::{MemoryUsage, has_stop_signal, measure_memory};
 use super::race::RaceControl;
 use crate::machine::Machine;
 use crate::search::{Progress, release_free_memory};
@@ -40,23 +41,6 @@ pub(super) struct Supervision {
     /// The number of further runs of each step that must give the same result.
     pub repeat_count: usize,
     pub control: Arc<RaceControl>,
-}
-
-/// Reads a line such as `VmRSS: 4 kB` from a file of the Linux process file system.
-fn read_memory_bytes(path: &str, name: &str) -> Option<usize> {
-    let text = std::fs::read_to_string(path).ok()?;
-    let value = text.lines().find_map(|line| line.strip_prefix(name))?;
-    Some(value.split_whitespace().next()?.parse::<usize>().ok()? << 10)
-}
-
-/// Returns three quarters of the memory that is available to this process.
-pub(super) fn get_default_memory_bytes() -> usize {
-    let available = read_memory_bytes("/proc/meminfo", "MemAvailable:").unwrap_or(8 << 30);
-    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
-    let container = container
-        .and_then(|text| text.trim().parse().ok())
-        .unwrap_or(usize::MAX);
-    available.min(container) / 4 * 3
 }
 
 impl Supervision {
@@ -125,12 +109,12 @@ impl Supervision {
                     progress.request_stop("a step did not return");
                     break;
                 }
-                let resident_bytes = read_memory_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
-                let is_late = self.enforce_limits(&progress, resident_bytes)
+                let memory = measure_memory();
+                let is_late = self.enforce_limits(&progress, memory)
                     && !progress.has_search_ended.load(Ordering::Relaxed)
                     && (stop_time.get_or_insert_with(Instant::now).elapsed() > STOP_TIMEOUT
                         || watchdog.has_call_older_than(STOPPED_CALL_TIMEOUT));
-                if is_late || resident_bytes > self.memory_bytes {
+                if is_late || memory.resident_bytes > self.memory_bytes {
                     watchdog.cancel_calls(SUSPENSION_TIMEOUT);
                 }
                 display.show_progress(&progress);
@@ -139,7 +123,7 @@ impl Supervision {
     }
 
     /// Asks the job to stop at a limit, and returns whether one is reached.
-    fn enforce_limits(&self, progress: &Progress, resident_bytes: usize) -> bool {
+    fn enforce_limits(&self, progress: &Progress, memory: MemoryUsage) -> bool {
         let state_count = progress.state_count.load(Ordering::Relaxed);
         self.control
             .state_count
@@ -147,6 +131,9 @@ impl Supervision {
         let is_cancelled = self.control.is_cancelled.load(Ordering::Relaxed);
         if is_cancelled {
             progress.request_stop(CANCELLATION_REASON);
+        }
+        if has_stop_signal() {
+            progress.request_stop("a signal has stopped the search");
         }
         let time_limit = self
             .time_limit
@@ -159,17 +146,21 @@ impl Supervision {
             ));
         }
         // The margin covers the growth until the workers stop, and the report.
-        let remaining_bytes = (self.memory_bytes / 100 * 85).saturating_sub(resident_bytes);
+        let remaining_bytes = (self.memory_bytes / 100 * 85)
+            .saturating_sub(memory.resident_bytes)
+            .min(memory.unmapped_bytes);
         progress
             .unavailable_bytes
             .store(remaining_bytes.max(1), Ordering::Relaxed);
-        if remaining_bytes == 0 {
+        if memory.unmapped_bytes == 0 {
+            progress.request_stop(format!("{MEMORY_REASON_PREFIX} of `ulimit -v` or `ulimit -d` was reached; it also counts 256 MiB of stack for each thread"));
+        } else if remaining_bytes == 0 {
             progress.request_stop(format!(
                 "{MEMORY_REASON_PREFIX} of {} MiB was reached",
                 self.memory_bytes >> 20
             ));
         }
-        is_cancelled || time_limit.is_some() || remaining_bytes == 0
+        is_cancelled || has_stop_signal() || time_limit.is_some() || remaining_bytes == 0
     }
 }
 

@@ -57,7 +57,7 @@ pub(crate) struct SymmetryVerifier {
     /// one rotates each class, and so has no fixed point.
     permutations: Vec<Vec<usize>>,
     /// The interchangeable nodes, in the form of [`track_exposure`].
-    pub symmetric_ids: u64,
+    pub symmetric_ids: u128,
     /// Each interchangeable node, with its class.
     members: Vec<(usize, usize)>,
     /// The number of calls so far, by the hash of their path.
@@ -137,11 +137,22 @@ impl SymmetryVerifier {
     /// Creates a verifier, or `None` if no two nodes are interchangeable.
     pub fn new(layout: &Layout, sample_interval: u64, progress: Arc<Progress>) -> Option<Self> {
         let classes = Classes::new(layout);
-        let nodes = classes.members.iter().map(|member| member.0);
+        // Decoupled search permutes more nodes than `classes` holds.
+        let nodes = layout.nodes.iter().enumerate();
+        let members =
+            Vec::from_iter(nodes.filter_map(|(index, node)| Some((index, node.symmetry_class?))));
+        let has_peer = |member: &&(usize, usize)| {
+            members
+                .iter()
+                .any(|other| other.1 == member.1 && other.0 != member.0)
+        };
+        let members = Vec::from_iter(members.iter().filter(has_peer).copied());
         (classes.members.len() > 1).then(|| Self {
             permutations: list_permutations(&classes),
-            symmetric_ids: nodes.fold(0, |mask, node| mask | 1 << (node % 64)),
-            members: classes.members.clone(),
+            symmetric_ids: members
+                .iter()
+                .fold(0, |mask, member| mask | 1 << (member.0 % 128)),
+            members,
             path_counts: (0..PATH_COUNTER_COUNT).map(|_| 0.into()).collect(),
             sample_interval,
             progress,
@@ -209,10 +220,10 @@ impl SymmetryVerifier {
     }
 
     /// Lists one permutation for each assignment of distinct nodes of their classes to `exposed_ids`.
-    fn list_assignments(&self, exposed_ids: u64) -> Result<Vec<Vec<usize>>, Asymmetry> {
+    fn list_assignments(&self, exposed_ids: u128) -> Result<Vec<Vec<usize>>, Asymmetry> {
         let mut permutations = vec![Vec::from_iter(0..self.permutations[0].len())];
         let mut unassigned = self.members.clone();
-        let is_exposed = |member: &(usize, usize)| exposed_ids >> (member.0 % 64) & 1 == 1;
+        let is_exposed = |member: &(usize, usize)| exposed_ids >> (member.0 % 128) & 1 == 1;
         while let Some(position) = unassigned.iter().position(is_exposed) {
             let (node, class) = unassigned.remove(position);
             for index in 0..permutations.len() {
@@ -232,7 +243,7 @@ impl SymmetryVerifier {
     /// Tests every assignment of `exposed_ids`, and of the further nodes that a renamed call exposes.
     fn test_assignments(
         &self,
-        exposed_ids: u64,
+        exposed_ids: u128,
         test_permutation: impl Fn(&[usize]) -> Result<(), Asymmetry>,
     ) -> Result<(), Asymmetry> {
         let mut all_ids = exposed_ids;
@@ -240,7 +251,7 @@ impl SymmetryVerifier {
             test_permutation(permutation)?;
             let renamed_ids = track_exposure(0);
             for &(node, _) in &self.members {
-                all_ids |= (renamed_ids >> (permutation[node] % 64) & 1) << (node % 64);
+                all_ids |= (renamed_ids >> (permutation[node] % 128) & 1) << (node % 128);
             }
         }
         match all_ids == exposed_ids {

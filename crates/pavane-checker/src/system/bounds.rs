@@ -96,17 +96,28 @@ impl AppliedBounds {
 }
 
 impl SystemMachine {
-    /// Adds what user code has read in `other`, which has run the setup of this machine.
-    pub(crate) fn import_reads(&self, other: &Self) {
-        let (bounds, other_bounds) = (&self.applied_bounds, &other.applied_bounds);
-        other_bounds
-            .list_bounds()
-            .for_each(|bound| bounds.record_bound(bound));
-        if let Some(omission) = other_bounds.get_omission() {
-            bounds.record_omission(|| omission.clone());
+    pub(super) fn encode_reads(&self) -> Vec<u8> {
+        let AppliedBounds { mask, omission } = &self.applied_bounds;
+        let group_reads = self
+            .group_reads
+            .iter()
+            .map(|is_read| is_read.load(Ordering::Relaxed));
+        pavane_core::encode(&(
+            mask.load(Ordering::Relaxed),
+            omission.get(),
+            Vec::from_iter(group_reads),
+        ))
+    }
+
+    pub(super) fn merge_reads(&self, reads: &[u8]) {
+        let (mask, omission, group_reads): (u16, Option<String>, Vec<bool>) =
+            pavane_core::decode(reads).expect("the checker encoded the reads");
+        self.applied_bounds.mask.fetch_or(mask, Ordering::Relaxed);
+        if let Some(omission) = omission {
+            self.applied_bounds.record_omission(|| omission);
         }
-        for (is_read, was_read) in self.group_reads.iter().zip(&other.group_reads) {
-            is_read.fetch_or(was_read.load(Ordering::Relaxed), Ordering::Relaxed);
+        for (is_read, was_read) in self.group_reads.iter().zip(group_reads) {
+            is_read.fetch_or(was_read, Ordering::Relaxed);
         }
     }
 

@@ -601,6 +601,14 @@ impl Machine for SystemMachine {
             .or_else(|| self.find_mailbox_excess(peak_in_flight, messages))
     }
 
+    fn export_reads(&self) -> Vec<u8> {
+        self.encode_reads()
+    }
+
+    fn import_reads(&self, reads: &[u8]) {
+        self.merge_reads(reads);
+    }
+
     fn list_unbounded_causes(&self) -> Vec<String> {
         self.describe_unlimited_timers()
     }

@@ -156,6 +156,11 @@ impl Transitions {
         self.has_view[property].load(Ordering::Relaxed)
     }
 
+    /// Records that some state has a view for `property`.
+    pub(crate) fn record_view(&self, property: usize) {
+        self.has_view[property].store(true, Ordering::Relaxed);
+    }
+
     /// Interns a state of `node`.
     pub fn intern_state(&self, node: usize, bytes: &[u8]) -> StateId {
         let fingerprint = EncodedState::new(node, bytes).fingerprint;

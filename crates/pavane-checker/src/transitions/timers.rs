@@ -1,6 +1,6 @@
 //! What the continuation asks about the timers of interned states, memoised.
 
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use super::{Cause, Memo, StateId, Transitions};
@@ -16,8 +16,9 @@ pub(crate) struct LookaheadCounters {
     pub step_count: AtomicU64,
     /// Whether a run has fired one timer many times without repeating a state.
     pub has_long_run: AtomicBool,
-    /// Whether a renewal took several periods. A counterexample may need that it is found again.
-    pub has_slow_renewal: AtomicBool,
+    /// The most firings of one timer before a renewal that took several periods. A counterexample may
+    /// need that it is found again.
+    pub renewal_firing_count: AtomicUsize,
     /// Whether a run has skipped a timer that still reached new states.
     pub is_truncated: AtomicBool,
 }

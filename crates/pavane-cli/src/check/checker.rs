@@ -2,10 +2,14 @@
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::process::{Command, ExitStatus, Stdio};
+use std::process::{Command, ExitStatus, Output, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use signal_hook::consts::SIGTERM;
 use tempfile::TempDir;
 
 use super::flags::Flags;
@@ -47,6 +51,40 @@ impl Verdict {
             .find(has_exit_code)
             .unwrap_or(Self::Error)
     }
+}
+
+/// Runs a checker. If that saves checkpoints, it gets a SIGTERM for this process, which then ends after it.
+fn run_child(command: &mut Command) -> Result<Output> {
+    static IS_IDLE: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+    let has_checkpoint = command
+        .get_args()
+        .any(|argument| argument.as_encoded_bytes().starts_with(b"--checkpoint="));
+    let child = command.spawn().context("cannot run the checker")?;
+    if !has_checkpoint {
+        return Ok(child.wait_with_output()?);
+    }
+    // A handler cannot be removed, so this one restores the default between two checkers.
+    IS_IDLE.store(false, Ordering::SeqCst);
+    signal_hook::flag::register_conditional_default(SIGTERM, IS_IDLE.clone())?;
+    let (mut signals, pid) = (
+        signal_hook::iterator::Signals::new([SIGTERM])?,
+        Pid::from_child(&child),
+    );
+    let handle = signals.handle();
+    let forwarder = std::thread::spawn(move || {
+        signals
+            .forever()
+            .next()
+            .map(|_| kill_process(pid, Signal::TERM))
+    });
+    let output = child.wait_with_output();
+    IS_IDLE.store(true, Ordering::SeqCst);
+    handle.close();
+    if forwarder.join().is_ok_and(|result| result.is_some()) {
+        std::process::exit(Verdict::Incomplete.get_exit_code().into());
+    }
+    Ok(output?)
 }
 
 /// A built checker.
@@ -141,18 +179,15 @@ impl<'a> Checker<'a> {
     }
 
     pub fn run_subcommand(&self, subcommand: &str, flags: &Flags) -> Result<Verdict> {
-        let status = self
-            .create_command(subcommand, flags)
-            .status()
-            .context("cannot run the checker")?;
-        Ok(Verdict::from_status(status))
+        let output = run_child(&mut self.create_command(subcommand, flags))?;
+        Ok(Verdict::from_status(output.status))
     }
 
     pub fn capture_output(&self, subcommand: &str, flags: &Flags) -> Result<(Verdict, Vec<u8>)> {
-        let output = self
-            .create_command(subcommand, flags)
-            .output()
-            .context("cannot run the checker")?;
+        let output = run_child(
+            self.create_command(subcommand, flags)
+                .stdout(Stdio::piped()),
+        )?;
         Ok((Verdict::from_status(output.status), output.stdout))
     }
 

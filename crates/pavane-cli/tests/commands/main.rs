@@ -3,6 +3,7 @@
 mod backups;
 mod build_ids;
 mod check;
+mod checkpoints;
 mod cluster;
 mod examples;
 mod mutation_results;

@@ -139,12 +139,15 @@ fn a_namesake_of_a_dependency_is_inspected_without_incremental_builds() {
     let project = Project::create("namesake-table");
     let manifest = "package = { name = 'similar', version = '1.0.0', edition = '2024' }\n\
                     dependencies.borsh = { version = '1', features = ['derive'] }";
-    let (library_source, _) = LIBRARY_SOURCE.split_once("pub fn is_full").unwrap();
+    let lines = LIBRARY_SOURCE
+        .lines()
+        .filter(|line| !line.contains("fn find_id") && !line.contains("fn is_full"));
+    let library_source = String::from_iter(lines);
     write_files(
         &project,
         &[
             ("similar/Cargo.toml", manifest),
-            ("similar/src/lib.rs", library_source),
+            ("similar/src/lib.rs", &library_source),
             (".cargo/config.toml", "build.incremental = false"),
         ],
     );
@@ -153,12 +156,13 @@ fn a_namesake_of_a_dependency_is_inspected_without_incremental_builds() {
         "[dependencies]",
         "[dependencies]\nsimilar.path = 'similar'",
     );
-    assert_verdicts(
-        &project,
-        &SOURCE
-            .replace("type Ids =", "use similar::Ids; //")
-            .replace("yield server;", ""),
-        "self.pool.0.has_id(1)",
-        &["self.pool.0.find_id() == Some(&1)"],
+    let source = SOURCE
+        .replace("type Ids =", "use similar::Ids; //")
+        .replace("yield server;", "");
+    assert_verdicts(&project, &source, "self.pool.0.has_id(1)", &[]);
+    write_files(&project, &[("similar/src/lib.rs", LIBRARY_SOURCE)]);
+    assert_contains(
+        &project.run_pavane("check --threads 2", 2).stderr,
+        "`is_full` in crate `similar` reads the capacity",
     );
 }

@@ -241,3 +241,27 @@ fn path_with_more_gathers_than_mask_bits_has_a_schedule() {
     );
     assert!(has_long_schedule.into_inner());
 }
+
+#[test]
+fn a_resumed_search_denotes_the_reachable_states() {
+    let directory = tempfile::tempdir().unwrap();
+    for seed in 0..40_u64 {
+        let options = SearchOptions {
+            thread_count: 1 + seed as usize % 3,
+            cache_bytes: if seed % 5 < 2 { 1 << 14 } else { 1 << 30 },
+            checkpoint: Some(crate::search::CheckpointOptions {
+                path: directory.path().join(seed.to_string()),
+                interval: std::time::Duration::MAX,
+                key: 0,
+            }),
+            ..SearchOptions::default()
+        };
+        if let Some(reference) = explore_reference(seed) {
+            assert_eq!(
+                reference.compare_search(create_settings(0), &options),
+                Ok(()),
+                "seed = {seed}"
+            );
+        }
+    }
+}

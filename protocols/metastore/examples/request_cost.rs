@@ -5,12 +5,17 @@
 //! cargo build --release -p metastore --example request_cost
 //! valgrind --tool=callgrind --toggle-collect='*run_gateway' target/release/examples/request_cost mixed
 //! ```
+//!
+//! With the second argument `replicated`, each shard runs on a log of one replica. Further arguments
+//! set integer parameters, as in `outcome_window=64`.
 
 use metastore::{Condition, Key, Write, commit, describe_system, nodes, read, read_log};
 use pavane::borsh::BorshDeserialize;
 use pavane::bytes::Bytes;
 use pavane::{Call, encode, encode_into, read_slice};
-use pavane_core::{Header, Membership, Message, Mode, Node, NodeConfig, Output};
+use pavane_core::{
+    Header, Membership, Message, Mode, Node, NodeConfig, Output, ParameterValue, Parameters,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{sync::Arc, time::Duration};
@@ -24,6 +29,7 @@ const GATEWAY: usize = SHARD_COUNT + 1;
 const ROUND_COUNT: usize = 60;
 const TURNS_PER_ROUND: usize = 3;
 const TURN_INTERVAL: Duration = Duration::from_micros(3333);
+const START_DURATION: Duration = TURN_INTERVAL.saturating_mul(300);
 
 /// The name of a procedure, and its encoded parameters.
 type Request = (&'static str, Vec<u8>);
@@ -39,17 +45,26 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn start() -> Self {
+    fn start(is_replicated: bool) -> Self {
         let mut kinds = vec![nodes::shard(); SHARD_COUNT];
         kinds.extend([nodes::sequencer(), nodes::gateway()]);
         let groups = Vec::from_iter(kinds.iter().map(|kind| (kind.name, 1)));
-        let membership = Membership::without_replication(&describe_system(), &groups);
+        let membership = match is_replicated {
+            true => Membership::new(&describe_system(), &groups),
+            false => Membership::without_replication(&describe_system(), &groups),
+        };
         let (membership, mut cluster) = (Arc::new(membership.unwrap()), Self::default());
+        let parameters = std::env::args().filter_map(|argument| {
+            let (name, value) = argument.split_once('=')?;
+            let value = value.parse().expect("a parameter is an integer");
+            Some((name.to_owned(), ParameterValue::Integer(value)))
+        });
+        let parameters = Arc::new(Parameters(parameters.collect()));
         for (node_index, kind) in kinds.iter().enumerate() {
             let config = NodeConfig {
                 membership: membership.clone(),
                 node_index,
-                parameters: Arc::default(),
+                parameters: parameters.clone(),
                 seed: 0,
                 mode: Mode::Production,
                 volatile_fields: Vec::new(),
@@ -59,7 +74,7 @@ impl Cluster {
             cluster.nodes.push(node);
             cluster.inputs.push(Vec::new());
         }
-        for _ in 0..300 {
+        while cluster.now < START_DURATION {
             cluster.now += TURN_INTERVAL;
             (0..=GATEWAY).for_each(|node_index| cluster.run_turn(node_index, &[]));
         }
@@ -74,7 +89,9 @@ impl Cluster {
         while !input.is_empty() {
             let header = Header::deserialize(&mut input).unwrap();
             let payload = buffer.slice_ref(read_slice(&mut input).unwrap());
-            node.handle_message(Message { header, payload }).unwrap();
+            let result = node.handle_message(Message { header, payload });
+            // Until then a group may have no leader.
+            assert!(result.is_ok() || self.now < START_DURATION, "{result:?}");
         }
         self.inputs[node_index] = buffer.into();
         self.inputs[node_index].clear();
@@ -91,7 +108,11 @@ impl Cluster {
         while let Some(output) = node.poll_output() {
             match output {
                 Output::Message(message) => {
-                    let receiver = message.header.receiver.get_node_index().unwrap();
+                    let member = message.header.receiver;
+                    let receiver = member
+                        .get_node_index()
+                        .or(member.get_group_index())
+                        .unwrap();
                     encode_into(&message, &mut self.inputs[receiver]);
                 }
                 Output::Response { result, .. } => {
@@ -156,7 +177,11 @@ fn main() {
             "workload is {workload:?}, expected reads, puts, mixed, reference, transactions or log"
         ),
     };
-    let (mut cluster, random) = (Cluster::start(), &mut ChaCha8Rng::seed_from_u64(1));
+    let is_replicated = std::env::args().nth(2).as_deref() == Some("replicated");
+    let (mut cluster, random) = (
+        Cluster::start(is_replicated),
+        &mut ChaCha8Rng::seed_from_u64(1),
+    );
     let preload = (0..KEY_COUNT).map(|index| {
         // A tenth of the entries of a page are transactions.
         let key_count = if workload == "log" && index % 10 == 0 {

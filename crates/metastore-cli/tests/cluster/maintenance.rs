@@ -1,6 +1,9 @@
 //! Planned maintenance stops no group, and moves no node to a dead machine.
 
-use serde_json::json;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use serde_json::{Value, json};
 
 use crate::placement::{Machines, format_topology};
 use crate::support::{Cluster, call_gateway, expect_success, list_keys_by_shard, load_topology};
@@ -23,14 +26,27 @@ fn restart_ends_only_when_the_replica_has_rebuilt_its_role() {
     let followers = cluster.list_nodes("name", |node| {
         node["group"] == "shard-0" && node["name"] != leader
     });
-    let list_rebuilt_replicas = || cluster.list_nodes("name", |node| node["gauges"]["keys"] == 40);
+    let list_rebuilt_replicas = || {
+        // The command exits with 1 during a rebuild.
+        let output = cluster
+            .create_pavane_command(&["status", "--json"])
+            .output();
+        let status: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        let rebuilt = nodes.filter(|node| node["gauges"]["keys"] == 40);
+        Vec::from_iter(rebuilt.map(|node| node["name"].as_str().unwrap().to_owned()))
+    };
     cluster.run_pavane(&["restart", &followers[0]]);
     assert!(list_rebuilt_replicas().contains(&followers[0]));
 
     // The leader stops only after the rebuild of the replica before it.
-    let output = cluster.run_pavane(&["restart", &followers[1], &leader]);
-    let last_restart_offset = output.rfind("Restarted").unwrap();
-    assert!(output[..last_restart_offset].contains("Waiting for the rebuild"));
+    let mut command = cluster.create_pavane_command(&["restart", &followers[1], &leader]);
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let has_restarted_leader = lines.any(|line| line.unwrap() == format!("Restarted {leader}"));
+    let rebuilt_replicas = list_rebuilt_replicas();
+    assert!(child.wait().unwrap().success() && has_restarted_leader);
+    assert!(rebuilt_replicas.contains(&followers[1]));
     assert_eq!(list_rebuilt_replicas().len(), 3);
 }
 

@@ -20,9 +20,10 @@ fn find_leader(simulation: &mut Simulation, group: usize) -> Option<usize> {
     terms.max().map(|(_, index)| index)
 }
 
-/// Runs one tick, in which the node `isolated` exchanges no message with another.
+/// Runs one tick, in which the node `isolated` exchanges no message with another, and must keep its state.
 fn run_tick(simulation: &mut Simulation, isolated: Option<usize>) {
     simulation.advance_clock();
+    let previous_index = isolated.map(|index| get_applied_index(simulation, index));
     for (sender, message) in simulation.run_machines() {
         let receiver = match message.header.receiver.get_group_index() {
             Some(group) => find_leader(simulation, group),
@@ -34,6 +35,8 @@ fn run_tick(simulation: &mut Simulation, isolated: Option<usize>) {
             simulation.machines[receiver].inbox.push_back(message);
         }
     }
+    let applied_index = isolated.map(|index| get_applied_index(simulation, index));
+    assert!(applied_index >= previous_index, "the role was reset");
 }
 
 /// Sends a put or a transaction in every tenth tick.
@@ -62,16 +65,19 @@ fn leaders_that_are_deposed_under_load_undo_their_last_batches() {
         "sequencer" => nodes::sequencer(),
         _ => nodes::gateway(),
     };
-    let parameters = [("checkpoint_bytes", 4096), ("outcome_window", 64)];
+    // With this `apply_bytes`, a rebuild would outlast a tick.
+    let parameters = [
+        ("apply_bytes", 4096),
+        ("checkpoint_bytes", 4096),
+        ("outcome_window", 64),
+    ];
     let parameters = parameters.map(|(name, value)| (name, ParameterValue::Integer(value)));
     let simulation = &mut Simulation::start(membership, create_kind, parameters, 0);
     for group in (0..REPLICATED_GROUP_COUNT).cycle().take(6) {
         run_load(simulation, 1000, None);
         let leader = find_leader(simulation, group).unwrap();
-        let committed_index = get_applied_index(simulation, leader);
         run_load(simulation, 2000, Some(leader));
         assert_eq!(simulation.get_node(leader).get_leadership(), None);
-        assert!(get_applied_index(simulation, leader) >= committed_index);
     }
     (0..10_000).for_each(|_| run_tick(simulation, None));
 

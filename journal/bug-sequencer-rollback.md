@@ -27,4 +27,4 @@ all disks are those of a crash just before the cut, after which the store must s
 
 `markers/` belongs to a data directory, so such a rollback includes the shards of the sequencer's machines. A running client detects it through [its watermark](client-witness.md).
 
-**Test.** `sequencer_that_has_lost_an_acknowledged_cut_does_not_serve` in `crates/metastore-cli/tests/cluster/rollback.rs` is expected to fail.
+**Test.** `client_detects_a_sequencer_that_has_lost_an_acknowledged_cut` in `crates/metastore-cli/tests/cluster/rollback.rs` shows that a new client detects it too.

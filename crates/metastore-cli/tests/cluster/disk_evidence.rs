@@ -185,10 +185,12 @@ fn only_machine_of_a_cluster_starts_before_its_bootstrap() {
     let machines = Machines::create();
     let topology = format_topology(&[1]).replace("replicas = 3", "replicas = 1");
     expect_success(machines.run_init(&topology));
+    machines.distribute_files("m1");
+    machines.expect_refusal("m1", "accept-loss", "may still await their permits");
     machines.start_machines(&["m1"]);
     machines.commit_keys(10);
     machines.stop_machines(&["m1"]);
-    for name in [OPERATOR, "m1"] {
+    for name in [OPERATOR, "m1"].repeat(2) {
         expect_success(machines.run_export(name, &topology.replace("127.0.0.", "127.0.1.")));
     }
     machines.distribute_files("m2");
@@ -196,6 +198,7 @@ fn only_machine_of_a_cluster_starts_before_its_bootstrap() {
         &machines.get_path("m1/nodes"),
         &machines.get_path("m2/nodes"),
     );
+    machines.expect_refusal("m2", "accept-loss", "may still await their permits");
     machines.run_pavane("m2", "up");
     machines.run_pavane("m1", "bootstrap");
     machines.verify_keys();

@@ -21,7 +21,7 @@ impl Machines {
     /// Runs `accept-loss`, and expects the first `key_count` keys and new commits.
     fn accept_loss(&self, key_count: usize) {
         for name in NAMES {
-            self.run_pavane(name, "accept-loss");
+            self.run_pavane(name, "accept-loss --no-permits-left");
         }
         self.start_machines(&NAMES);
         self.key_count.store(key_count, Ordering::Relaxed);

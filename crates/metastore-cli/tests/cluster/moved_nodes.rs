@@ -125,7 +125,7 @@ fn accepted_loss_covers_moved_replicas_and_those_that_left_no_file() {
         &machines.get_path("m3/markers/shard-0-1.progress"),
     );
     for name in names {
-        machines.run_pavane(name, "accept-loss");
+        machines.run_pavane(name, "accept-loss --no-permits-left");
     }
     machines.start_machines(&names);
     machines.commit_keys(10);

@@ -245,8 +245,7 @@ async fn concurrent_first_reads_of_the_log_succeed_after_a_restore() {
 
 /// The long `inbox_timeout` stands for a crash before the shard has stored its slice.
 #[tokio::test]
-#[should_panic(expected = "the position of an acknowledged commit is assigned again")]
-async fn sequencer_that_has_lost_an_acknowledged_cut_does_not_serve() {
+async fn client_detects_a_sequencer_that_has_lost_an_acknowledged_cut() {
     let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 3 }, { kind = 'gateway' }]\n\
                     parameters = { inbox_timeout = '1h' }";
     let cluster = Cluster::start_topology(topology.parse().unwrap());
@@ -262,11 +261,10 @@ async fn sequencer_that_has_lost_an_acknowledged_cut_does_not_serve() {
     for name in &replicas {
         return_to_snapshot(&cluster, name);
     }
-    let output = cluster.create_pavane_command(&["up"]).output().unwrap();
-    // A panic would keep its directory.
-    drop(cluster);
+    cluster.run_pavane(&["up"]);
+    let result = commit_write(&cluster.create_client(), "other", Vec::new()).await;
     assert!(
-        !output.status.success(),
-        "the position of an acknowledged commit is assigned again"
+        matches!(result, Err(StoreError::HistoryLost(_))),
+        "{result:?}"
     );
 }

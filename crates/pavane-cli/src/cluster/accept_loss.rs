@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::fs::File;
 
 use anyhow::{Result, bail, ensure};
-use pavane_runtime::config::NodeEntry;
+use pavane_runtime::config::{NodeEntry, PermitScope};
 
+use super::bootstrap::list_durable_nodes;
 use super::certificates::is_on_this_machine;
 use super::status::StatusClient;
 use super::{Cluster, DirectoryArgument, signal, summarize_items};
@@ -19,6 +20,45 @@ pub struct OfflineArguments {
     skip_unreachable: bool,
     #[command(flatten)]
     pub(super) directory: DirectoryArgument,
+}
+
+#[derive(clap::Args, Debug)]
+pub struct AcceptLossArguments {
+    /// Confirms that permits/ is empty or gone in each directory in which `init` or `export` ran
+    #[arg(long)]
+    no_permits_left: bool,
+    #[command(flatten)]
+    pub(super) offline: OfflineArguments,
+}
+
+/// Fails if another directory may still hold the permit of one of `nodes`. That would replace the data that
+/// the node stores from now on, if it were lost again.
+fn verify_no_remote_permit(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let local_names = directory.list_permits(manifest.cluster_id, PermitScope::AnyBoot)?;
+    let durable_nodes = list_durable_nodes(&manifest.nodes, &cluster.inspect_build());
+    let mut names = (durable_nodes.into_iter())
+        .filter(|node| {
+            node.machine.is_some() && nodes.contains(node) && !local_names.contains(&node.name)
+        })
+        // A replica moves without its data only after its bootstrap.
+        .filter(|node| {
+            directory.has_export(manifest, node)
+                || node.min_data_generation <= node.data_move_generation
+                    && directory.is_node_uncreated(manifest, node)
+        })
+        .map(|node| node.name.clone())
+        .peekable();
+    ensure!(
+        names.peek().is_none(),
+        "these nodes may still await their permits: {}. Start them, and run `pavane cluster bootstrap` in the directory in \
+         which `init` or `export` ran. If its permits/ is empty, deleted or lost for good, pass --no-permits-left",
+        summarize_items(names, ", ")
+    );
+    Ok(())
 }
 
 /// Protocols derive counters that never repeat from this time, so it must exceed all earlier ones.
@@ -91,15 +131,21 @@ impl OfflineArguments {
         );
         Ok(locks)
     }
+}
 
+impl AcceptLossArguments {
     /// Lets the next start continue with whatever the directories hold.
     pub fn accept_loss(&self) -> Result<()> {
-        let cluster = &self.directory.open_cluster()?;
+        let cluster = &self.offline.directory.open_cluster()?;
         let root = cluster.directory.get_root();
         let _lock = lock_directory(root)?;
-        let _node_locks = self.verify_stopped(cluster)?;
+        let _node_locks = self.offline.verify_stopped(cluster)?;
         let time_ms = get_restore_time_ms(cluster, 0)?;
-        for node in list_hosted_nodes(cluster)? {
+        let nodes = list_hosted_nodes(cluster)?;
+        if !self.no_permits_left {
+            verify_no_remote_permit(cluster, &nodes)?;
+        }
+        for node in nodes {
             cluster
                 .directory
                 .accept_loss(&cluster.manifest, node, time_ms)?;

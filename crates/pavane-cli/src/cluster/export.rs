@@ -50,8 +50,8 @@ impl ExportArguments {
                 && generation.unwrap_or(0) < node.data_move_generation
         }));
         ensure!(
-            !sources.is_empty() || manifest != previous.manifest,
-            "the topology gives no node of this directory another host"
+            manifest != previous.manifest || manifest.nodes.iter().any(|node| node.is_exported),
+            "the topology gives no node another host"
         );
         relocation::apply_new_addresses(&previous, &survey, &manifest, &build)?;
         let _node_locks = signal::lock_node_directories(&previous, sources.iter().copied())?;

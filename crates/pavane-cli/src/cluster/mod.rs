@@ -31,7 +31,7 @@ use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::output::{format_count, print_line};
-use accept_loss::OfflineArguments;
+use accept_loss::AcceptLossArguments;
 use builds::Build;
 use install::InstallArguments;
 use process::{Lookup, Process};
@@ -150,7 +150,7 @@ pub enum ClusterCommand {
     /// replaces, or else those of the backup.
     Restore(restore::RestoreArguments),
     /// Lets the next start serve although acknowledged data is lost. The cluster must be down
-    AcceptLoss(OfflineArguments),
+    AcceptLoss(AcceptLossArguments),
     /// Ends a node with SIGKILL, and waits for its exit
     Kill {
         #[command(flatten)]

@@ -16,7 +16,7 @@ pub fn find_changed_directory(command: &ClusterCommand) -> Option<&DirectoryArgu
         | Restart { directory, .. }
         | Rollback(directory) => Some(directory),
         Restore(arguments) => Some(&arguments.offline.directory),
-        AcceptLoss(arguments) => Some(&arguments.directory),
+        AcceptLoss(arguments) => Some(&arguments.offline.directory),
         Move { arguments, .. } | Replace { arguments, .. } => Some(&arguments.directory),
         Export(arguments) => Some(&arguments.directory),
         Start { nodes, .. } => Some(&nodes.directory),

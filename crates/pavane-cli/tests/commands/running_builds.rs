@@ -181,6 +181,7 @@ fn data_move_is_recorded_without_any_description() {
     run_cluster(&project, "init --executables foreign", 0);
     run_cluster(&project, "export --topology machines.toml", 0);
     fs::remove_dir_all(get_path("data/bin")).unwrap();
+    project.run_pavane("cluster export --topology machines.toml --data-dir old", 0);
     fs::rename(get_path("old/bin"), get_path("data/bin")).unwrap();
     run_cluster(&project, "start primary-0", 0);
     assert_contains(
@@ -196,6 +197,8 @@ fn data_move_is_recorded_without_any_description() {
         get_path("data/nodes/primary-0"),
     )
     .unwrap();
+    run_cluster(&project, "start primary-0", 0);
+    project.run_pavane("cluster bootstrap --data-dir old", 0);
     run_cluster(&project, "up", 0);
     assert_eq!(
         project.call_node("primary-0", "write", &json!({ "value": 8 })),

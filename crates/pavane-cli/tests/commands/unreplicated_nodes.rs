@@ -103,7 +103,7 @@ fn reimaged_added_node_refuses_with_any_manifest() {
         project.run_cluster_commands(&["restore lost"]);
         project.assert_lost_nodes(&names);
     }
-    project.run_cluster_commands(&["accept-loss", "up", "down", "up"]);
+    project.run_cluster_commands(&["accept-loss --no-permits-left", "up", "down", "up"]);
 }
 
 #[test]
@@ -126,18 +126,21 @@ fn unwritten_node_serves_after_a_data_move_only_with_its_directory() {
     project.run_cluster_commands(&["down"]);
     project
         .run_shell("rm -r data/nodes data/markers; mv unwritten data/nodes; cp cluster.json data");
-    for name in NAMES {
-        project.run_cluster_commands(&[&format!("start {name}")]);
-        assert_contains(
-            &project.get_node(name)["problem"].to_string(),
-            "is an export",
-        );
-    }
-    project.run_pavane("cluster bootstrap --data-dir data", 2);
-    project.run_cluster_commands(&["down"]);
+    let assert_refused_exports = || {
+        for name in NAMES {
+            project.run_cluster_commands(&[&format!("start {name}")]);
+            assert_contains(
+                &project.get_node(name)["problem"].to_string(),
+                "is an export",
+            );
+        }
+        project.run_pavane("cluster bootstrap --data-dir data", 2);
+        project.run_cluster_commands(&["down"]);
+    };
+    assert_refused_exports();
     project.replace_text("topology.toml", "127.78.2.", "127.78.1.");
     project.run_pavane(&format!("cluster {data_move} --data-dir data"), 2);
-    project.assert_lost_nodes(&NAMES);
+    assert_refused_exports();
 }
 
 #[test]

@@ -341,14 +341,19 @@ pub(super) fn emit_result_schema_hash(ty: Option<&Type>, type_checks: &TypeCheck
     code!(::pavane::__private::SchemaHash::new(#closure))
 }
 
-/// Lists the options of the `borsh` attributes that change the encoding.
+/// Lists the options of each `borsh` attribute.
 fn list_borsh_options(attributes: &[Attribute]) -> Vec<String> {
     let attributes = attributes.iter();
     let lists = attributes
         .filter(|attribute| attribute.path().is_ident("borsh"))
         .filter_map(|attribute| attribute.meta.require_list().ok());
-    let options = lists.map(|list| format_tokens(&list.tokens));
-    options.filter(|text| !text.starts_with("crate")).collect()
+    lists.map(|list| format_tokens(&list.tokens)).collect()
+}
+
+fn has_discriminant_tags(borsh_options: &str) -> bool {
+    borsh_options
+        .replace(' ', "")
+        .contains("use_discriminant=true")
 }
 
 /// Rejects `serialize_with` and `deserialize_with` among the `attributes` of the field or parameter `item`.
@@ -419,9 +424,7 @@ fn emit_variants(
     borsh_options: &str,
     has_initializer: bool,
 ) -> syn::Result<TokenStream> {
-    let uses_discriminants = borsh_options
-        .replace(' ', "")
-        .contains("use_discriminant=true");
+    let uses_discriminants = has_discriminant_tags(borsh_options);
     let (mut output, mut base_tag, mut base_index) = (TokenStream::new(), code!(0), 0);
     reject_renaming_cycle(
         data.variants
@@ -467,7 +470,14 @@ fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
         let message = "`Schema` describes a derived encoding: derive the traits of Borsh and add `#[borsh(crate = \"pavane::borsh\")]`, or replace a hand-written encoding by `#[pavane(encode_as = TYPE)]`";
         return Err(syn::Error::new_spanned(&input.ident, message));
     }
-    let borsh_options = list_borsh_options(&input.attrs).join(",");
+    let mut option_lists = list_borsh_options(&input.attrs);
+    let borsh_options = option_lists.join(",");
+    // Stored frames have hashes without the attributes that start with `crate`.
+    option_lists.retain(|text| !text.starts_with("crate"));
+    let hashed_options = option_lists.join(",");
+    let legacy_tags = (has_discriminant_tags(&borsh_options)
+        && !has_discriminant_tags(&hashed_options))
+    .then(|| code!(hasher.set_legacy_tags();));
     let has_initializer = borsh_options
         .split(',')
         .any(|option| option.trim().starts_with("init"));
@@ -486,7 +496,7 @@ fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
         .type_params()
         .map(|parameter| &parameter.ident);
     let closure = emit_closure(code! {
-        hasher.hash_text(#borsh_options);
+        hasher.hash_text(#hashed_options);
         #(hasher.add_parameter::<#parameters>();)*
         #contents
     });
@@ -498,6 +508,7 @@ fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
     Ok(code! {
         hasher.add_definition::<Self>(#closure);
         hasher.set_definition(#name, #is_enum);
+        #legacy_tags
         #migration
     })
 }

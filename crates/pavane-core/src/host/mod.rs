@@ -268,9 +268,13 @@ impl Host {
         storage.apply_record(&mut fields, &settings, record, position, offset)
     }
 
-    /// Fails if a durable field, a message or a variable has a timer, whose encoding omits its deadline.
-    pub fn reject_encoded_timers(&self) -> io::Result<()> {
+    /// Fails if a durable field, a message or a variable has a timer, whose encoding omits its deadline,
+    /// or if a migration would never run.
+    pub fn verify_types(&self) -> io::Result<()> {
         let schema = self.role.state.schema.as_ref();
+        if let Some(cause) = schema.and_then(|schema| schema.find_skipped_migration()) {
+            return Err(crate::codec::create_error(cause));
+        }
         let mut parts = self.get_program().parts.iter();
         let holder = (schema.and_then(|schema| schema.timer_field)).or_else(|| {
             Some(

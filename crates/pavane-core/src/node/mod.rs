@@ -104,8 +104,7 @@ impl Node {
     /// Like [`Node::start`], with what the caller knows about the disk. Unless `recovery` has an id, one
     /// is derived from `boot_nonce`.
     pub fn start_after_recovery(&mut self, boot_nonce: u64, recovery: Recovery) -> io::Result<()> {
-        self.list_hosts()
-            .try_for_each(Host::reject_encoded_timers)?;
+        self.list_hosts().try_for_each(Host::verify_types)?;
         let id = match recovery.id == crate::RecoveryId::default() {
             true => crate::RecoveryId::hash_parts(&boot_nonce),
             false => recovery.id,

@@ -91,7 +91,7 @@ impl Conversion {
         }
         let mut planner = Planner::new(stored, current);
         let (old, new) = (&stored.nodes[0], &current.nodes[root]);
-        if old.is_legacy_type(new) {
+        if current.is_legacy_type(stored, 0, root) {
             return Err(current.describe_legacy_type(stored, 0, root));
         }
         if (old.kind, new.kind) != (Kind::Container, Kind::Container) || old.name != new.name {
@@ -370,7 +370,7 @@ impl<'a> Planner<'a> {
 
     fn convert_structure(&mut self, old: usize, new: usize) -> Result<Step, String> {
         let (old_node, new_node) = (&self.stored.nodes[old], &self.current.nodes[new]);
-        if old_node.is_legacy_type(new_node) {
+        if self.current.is_legacy_type(self.stored, old, new) {
             return Err(self.current.describe_legacy_type(self.stored, old, new));
         }
         let step = match new_node.kind {

@@ -35,6 +35,8 @@ pub(crate) struct Code {
     /// The encoder of the value that an added field has in older data.
     pub encode_default: Option<fn(&mut Vec<u8>)>,
     pub previous_name: Option<&'static str>,
+    /// Whether versions up to 0.5.0 stored the indices of this enum's variants as its tags, although it encodes discriminants.
+    pub has_legacy_tags: bool,
     /// The node of the previous type, and the conversion from it.
     pub migration: Option<(usize, Migrator)>,
 }
@@ -165,7 +167,7 @@ impl TypeGraph {
         let (mut pending, mut visited) = (vec![(old, new)], BTreeSet::new());
         while let Some(pair) = pending.pop() {
             let (old, new) = (&stored.nodes[pair.0], &self.nodes[pair.1]);
-            if old.is_legacy_type(new)
+            if self.is_legacy_type(stored, pair.0, pair.1)
                 && (self.legacy_ids).contains(&self.compute_legacy_id(stored, pair.0, pair.1))
             {
                 continue;

@@ -36,16 +36,6 @@ pub(crate) fn suggest_part_id(parts: &[&PartInfo], stored_id: PartId) -> String 
 }
 
 impl TypeNode {
-    /// Returns whether this stored node is a legacy type, where this build has `current`.
-    pub(super) fn is_legacy_type(&self, current: &Self) -> bool {
-        match self.kind {
-            Kind::Opaque => true,
-            Kind::Named if !is_library_name(&self.name) => true,
-            // A user's `Durable` type had the schema of its value, and not that of its records.
-            kind => kind != Kind::Container && current.kind == Kind::Container,
-        }
-    }
-
     /// Returns the detail without the hashes of samples.
     pub(super) fn get_plain_detail(&self) -> &str {
         (self.detail.rsplit_once(HASH_SEPARATOR)).map_or(&self.detail, |pair| pair.0)
@@ -53,6 +43,30 @@ impl TypeNode {
 }
 
 impl TypeGraph {
+    /// Returns whether node `old` of `stored` is a legacy type, where this build has node `new`.
+    pub(super) fn is_legacy_type(&self, stored: &Self, old: usize, new: usize) -> bool {
+        let (old, new) = (&stored.nodes[old], &self.nodes[new]);
+        match old.kind {
+            Kind::Opaque => true,
+            Kind::Named if !is_library_name(&old.name) => true,
+            Kind::Enum if new.code.has_legacy_tags => {
+                let list_variants = || old.children.iter().map(|&child| &stored.nodes[child]);
+                let has_other_tag = |variant: &TypeNode| {
+                    (new.children.iter().map(|&child| &self.nodes[child])).any(|current| {
+                        current.detail != variant.detail
+                            && (current.name == variant.name
+                                || current.code.previous_name == Some(&variant.name))
+                    })
+                };
+                (list_variants().enumerate())
+                    .all(|(index, variant)| variant.detail == index.to_string())
+                    && list_variants().any(has_other_tag)
+            }
+            // A user's `Durable` type had the schema of its value, and not that of its records.
+            kind => kind != Kind::Container && new.kind == Kind::Container,
+        }
+    }
+
     /// Returns the id that declares the legacy type `old` of `stored` equal to node `new`.
     pub(super) fn compute_legacy_id(&self, stored: &Self, old: usize, new: usize) -> u32 {
         let mut current = self.extract_type(new, false);

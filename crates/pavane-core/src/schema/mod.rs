@@ -201,6 +201,10 @@ impl SchemaHasher {
         name.clone_into(&mut node.name);
     }
 
+    pub fn set_legacy_tags(&mut self) {
+        self.get_last_node().code.has_legacy_tags = true;
+    }
+
     pub fn set_previous_name(&mut self, name: &'static str) {
         self.get_last_node().code.previous_name = Some(name);
     }

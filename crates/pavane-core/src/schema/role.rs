@@ -50,6 +50,8 @@ pub(crate) enum Mismatch {
         "a migration has consumed the stored field `{0}`, which this build still has; run a build that has no such field or, if it is a new one, give it another name"
     )]
     Consumed(String),
+    #[error("in role `{0}`, {1}")]
+    SkippedMigration(String, String),
 }
 
 /// The types of a role's durable fields. Generated code fills it.
@@ -132,6 +134,20 @@ impl RoleSchema {
             root,
             migration,
         });
+    }
+
+    /// Describes the first migration whose old type has the schema of a later version.
+    pub(crate) fn find_skipped_migration(&self) -> Option<String> {
+        let graph = &self.hasher.graph;
+        let list_sources = |new| graph.list_versions(new).skip(1).map(move |old| (old, new));
+        let mut pairs = Vec::from_iter((0..graph.nodes.len()).flat_map(list_sources));
+        for old in self.targets.iter().filter(|old| old.migration.is_some()) {
+            let successors = (self.targets.iter()).filter(|new| {
+                new.root != old.root && new.previous_name.unwrap_or(new.name) == old.name
+            });
+            pairs.extend(successors.map(|new| (old.root, new.root)));
+        }
+        (pairs.into_iter()).find_map(|(old, new)| graph.describe_skipped_migration(old, new))
     }
 
     /// Returns whether a build that stored `written_type` has read records without a schema as
@@ -342,6 +358,9 @@ impl NodeKind {
                 if let Some(mismatch) = mismatch {
                     add_conflict(field, mismatch);
                 }
+            }
+            if let Some(cause) = schema.and_then(|entry| entry.2.find_skipped_migration()) {
+                add_conflict(role, Mismatch::SkippedMigration(role.clone(), cause));
             }
             if let Some(((_, _, schema), consumed)) = schema.zip(other.consumed_types.get(role)) {
                 for field in schema.list_consumed_fields(types, consumed) {

@@ -61,6 +61,17 @@ impl TypeGraph {
         Err(source_errors.fold(first, |text, error| format!("{text}; {error}")))
     }
 
+    /// Describes the migration from node `old` if its data would be read as node `new`, so that it never runs.
+    pub fn describe_skipped_migration(&self, old: usize, new: usize) -> Option<String> {
+        self.is_same_type(&self.extract_type(old, false), 0, new).then(|| {
+            format!(
+                "the migration from {} would never run, because the later {} has the same schema; give a field of the later type, or the durable field, a new name without `renamed_from`",
+                self.describe_type(old),
+                self.describe_type(new)
+            )
+        })
+    }
+
     /// Encodes the type at `root` without the names of definitions, and without the contents of nested ones.
     pub fn encode_own_structure(&self, root: usize) -> Vec<u8> {
         let (mut pending, mut visited, mut output) = (vec![root], BTreeSet::new(), Vec::new());

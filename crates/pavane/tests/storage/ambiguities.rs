@@ -98,6 +98,65 @@ fn data_that_fits_two_versions_equally_is_refused() {
     assert!(error.to_string().contains("only from exactly"), "{error}");
 }
 
+define_build!(equal_type_migration {
+    #[pavane::data]
+    pub struct Euros(u8);
+    #[pavane::data]
+    #[derive(Default)]
+    #[pavane(migrate_from = Euros)]
+    pub struct Cents(u8);
+
+    impl From<Euros> for Cents {
+        fn from(old: Euros) -> Self {
+            Self(old.0 * 100)
+        }
+    }
+} {
+    role Store { durable first: Cell<u8>, durable second: Cell<u8>, durable price: Cell<Cents> }
+} |_, _| ());
+
+define_build!(equal_role_migration {} {
+    #[pavane(migrate(second: Cell<u8> => |store, old| *store.second = *old * 10))]
+    role Store { durable first: Cell<u8>, durable second: Cell<u8> }
+} |_, _| ());
+
+define_build!(renaming_with_migration {} {
+    #[pavane(migrate(second: Cell<u8> => |store, old| *store.third = *old * 10))]
+    role Store { durable first: Cell<u8>, #[pavane(renamed_from = "second")] durable third: Cell<u8> }
+} |_, _| ());
+
+define_build!(migration_to_new_name {} {
+    #[pavane(migrate(second: Cell<u8> => |store, old| *store.third = *old * 10))]
+    role Store { durable first: Cell<u8>, durable third: Cell<u8> }
+} |_, _| ());
+
+#[test]
+fn a_migration_whose_old_type_has_the_new_schema_is_refused() {
+    let log = &mut Log::new();
+    two_cells::run(log, &[3]).unwrap();
+    let running = two_cells::nodes::store().describe_storage();
+    let builds = [
+        equal_type_migration::run,
+        equal_role_migration::run,
+        renaming_with_migration::run,
+    ];
+    let kinds = [
+        equal_type_migration::nodes::store(),
+        equal_role_migration::nodes::store(),
+        renaming_with_migration::nodes::store(),
+    ];
+    for (run, kind) in builds.into_iter().zip(kinds) {
+        assert_refused(run(log, &[]), "would never run");
+        let conflicts = kind.list_storage_conflicts(&running);
+        assert!(conflicts[0].message.contains("would never run"));
+    }
+    assert!(
+        migration_to_new_name::run(log, &[])
+            .unwrap()
+            .ends_with("40")
+    );
+}
+
 define_build!(two_cells {} {
     role Store { durable first: Cell<u8>, durable second: Cell<u8> }
 } |store, value| (*store.first, *store.second) = (value, value + 1));

@@ -84,6 +84,36 @@ fn explicit_discriminants_may_change() {
 }
 
 #[test]
+fn options_after_the_path_of_borsh_are_in_the_schema() {
+    use pavane::borsh::{BorshDeserialize, BorshSerialize};
+
+    #[derive(Debug, BorshSerialize, BorshDeserialize, Schema)]
+    #[borsh(crate = "pavane::borsh", use_discriminant = true)]
+    enum Stored {
+        Open = 1,
+        Paid = 2,
+        Refunded = 3,
+    }
+    #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize, Schema)]
+    #[borsh(crate = "pavane::borsh", use_discriminant = true)]
+    enum Reordered {
+        Open = 1,
+        Refunded = 3,
+        Paid = 2,
+    }
+    assert_converts(Stored::Paid, Reordered::Paid);
+
+    // Version 0.5.0 stored this schema for `Stored` too.
+    #[pavane::data]
+    enum Indexed {
+        Open,
+        Paid,
+        Refunded,
+    }
+    assert_refused::<Stored>(Indexed::Paid, "legacy_types");
+}
+
+#[test]
 fn no_value_is_guessed_or_dropped() {
     define_versions! {
         old { pub struct Item { pub price: u32 } }

@@ -146,3 +146,48 @@ fn a_frame_is_kept_if_its_instance_starts_before_every_host_watches_the_node() {
     assert_eq!(cluster.count_frames(), [3, 0, 2]);
     assert_relay_completes(cluster);
 }
+
+#[test]
+fn no_reachable_frame_is_reclaimed_under_random_partitions() {
+    for seed in 0..100_u64 {
+        let mut state = seed;
+        let mut draw_index = |count: usize| {
+            state = state
+                .wrapping_mul(6_364_136_223_846_793_005)
+                .wrapping_add(1);
+            (state >> 33) as usize % count
+        };
+        let mut cluster = start_with_exclusion();
+        // By sender and receiver.
+        let mut lost_links = [[false, false, true], [false, false, true], [true; 3]];
+        let mut relay_count = 0;
+        for _ in 0..150 {
+            match draw_index(16) {
+                0 => lost_links[draw_index(3)][draw_index(3)] ^= true,
+                1 => cluster.send_request(draw_index(2), withhold::Request {}),
+                2 => {
+                    cluster.send_request(0, relay::Request {});
+                    relay_count += 1;
+                }
+                3..=6 => cluster.advance_time(ABANDON_TIMEOUT / 2),
+                _ => {
+                    let delayed_index = draw_index(6);
+                    let is_lost = |message: &Message| {
+                        lost_links[message.header.sender.get_node_index().unwrap()]
+                            [get_receiver(message)]
+                    };
+                    cluster.deliver_messages(|message| {
+                        !is_lost(message) && get_receiver(message) != delayed_index
+                    });
+                    cluster.in_flight.retain(|message| !is_lost(message));
+                }
+            }
+        }
+        end_silence(&mut cluster);
+        let completed = cluster
+            .responses
+            .iter()
+            .filter(|response| response.as_deref() == Ok(&pavane::encode(&7_u32)[..]));
+        assert_eq!(completed.count(), relay_count, "seed {seed}");
+    }
+}

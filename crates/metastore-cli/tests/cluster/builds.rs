@@ -172,6 +172,8 @@ fn start_of_a_node_with_another_wire_version_names_the_remedy() {
         }
     });
     let output = start.wait_with_output().unwrap();
+    // Such a node cannot be drained.
+    expect_failure(&cluster, &["init"], "run `pavane cluster down` on");
     let mut stream = TcpStream::connect(&addresses[1]).unwrap();
     stream.write_all(b"close").unwrap();
     server.join().unwrap();

@@ -250,7 +250,21 @@ impl Build {
                 verify_legacy_upgrade(None, &self.directory.join(kind))?;
             }
         }
-        for (running, _) in &survey.builds {
+        // The nodes of another release cannot describe their build, so the installed one stands for it.
+        let has_other_release = survey
+            .reports
+            .iter()
+            .any(NodeReport::has_other_wire_version);
+        let undescribed = installed
+            .descriptions
+            .values()
+            .filter(|_| has_other_release);
+        for running in survey
+            .builds
+            .iter()
+            .map(|(build, _)| build)
+            .chain(undescribed)
+        {
             let mut conflicts = self.list_storage_conflicts(running)?;
             conflicts.retain(|conflict| is_refused(conflict, &cluster.manifest, &running.kind));
             ensure!(
@@ -269,10 +283,14 @@ impl Build {
         // A cluster that is mixed already needs restarts to become uniform.
         if survey.incompatibilities.is_empty() {
             reasons.extend(survey.list_incompatibilities(cluster, self.descriptions.values())?);
-            if (survey.reports.iter()).any(|report| report.has_other_wire_version()) {
+            if has_other_release {
                 reasons.insert("the wire version differs from this command's; to keep the running release, use its `pavane`".to_owned());
             }
         }
+        let stop_instruction = match has_other_release {
+            true => "stop the clients, let durable instances end, run `pavane cluster down`",
+            false => "run `pavane cluster down --drain`",
+        };
         // A declaration helps only if nothing else differs.
         let mut declarations = BTreeMap::new();
         for (running, _) in &survey.builds {
@@ -288,7 +306,7 @@ impl Build {
         ensure!(
             reasons.is_empty(),
             "the build in {} is incompatible with the running nodes, so nothing was changed:\n  {}\n\
-             To deploy it, run `pavane cluster down --drain` on every machine, \
+             To deploy it, {stop_instruction} on every machine, \
              and then install it and run `pavane cluster up`. `pavane cluster rollback` reinstalls the previous build{}",
             self.directory.display(),
             summarize_items(reasons.into_iter(), "\n  "),

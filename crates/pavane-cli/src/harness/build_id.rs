@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use cargo_metadata::{Artifact, BuildScript, DependencyKind, Metadata, Package, PackageId};
@@ -14,7 +13,6 @@ use pavane_runtime::{BuildIdentity, BuildRecord};
 
 use super::{Artifacts, Harness};
 use crate::files::{list_source_files, read_bytes, read_text};
-use crate::workspace::{CARGO_MISSING_MESSAGE, create_cargo_command};
 
 /// The key of `[package.metadata.pavane]` that lists the pairs of compatible builds.
 const DECLARATION_KEY: &str = "compatible-builds";
@@ -255,19 +253,11 @@ fn parse_declared_pairs(metadata: &serde_json::Value) -> Result<Vec<[String; 2]>
 
 impl Harness<'_> {
     pub(super) fn load_metadata(&self) -> Result<Metadata> {
-        let output = create_cargo_command()
-            .args([
-                "metadata",
-                "--quiet",
-                "--format-version=1",
-                "--filter-platform=host-tuple",
-            ])
-            .arg("--manifest-path")
-            .arg(self.directory.join("Cargo.toml"))
-            .current_dir(&self.package.workspace_root)
-            .stderr(Stdio::inherit())
-            .output()
-            .context(CARGO_MISSING_MESSAGE)?;
+        let output = self.query_cargo(&[
+            "metadata",
+            "--format-version=1",
+            "--filter-platform=host-tuple",
+        ])?;
         serde_json::from_slice(&output.stdout).with_context(|| {
             format!(
                 "cannot read the metadata of package `{}`",

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
@@ -97,6 +97,18 @@ impl DependencyGraph {
 }
 
 impl Harness<'_> {
+    /// Runs cargo with `arguments` on the harness, and captures its standard output.
+    pub(super) fn query_cargo(&self, arguments: &[&str]) -> Result<Output> {
+        create_cargo_command()
+            .args(arguments)
+            .args(["--quiet", "--color=never", "--manifest-path"])
+            .arg(self.directory.join("Cargo.toml"))
+            .current_dir(&self.package.workspace_root)
+            .stderr(Stdio::inherit())
+            .output()
+            .context(CARGO_MISSING_MESSAGE)
+    }
+
     pub(super) fn load_dependency_graph(&self) -> Result<DependencyGraph> {
         let create_message = || {
             format!(
@@ -104,15 +116,8 @@ impl Harness<'_> {
                 self.package.name
             )
         };
-        let output = create_cargo_command()
-            .args(["tree", "--quiet", "--edges=normal,no-proc-macro"])
-            .args(["--prefix=depth", "--format= {p}", "--color=never"])
-            .arg("--manifest-path")
-            .arg(self.directory.join("Cargo.toml"))
-            .current_dir(&self.package.workspace_root)
-            .stderr(Stdio::inherit())
-            .output()
-            .context(CARGO_MISSING_MESSAGE)?;
+        let edges = "--edges=normal,no-proc-macro";
+        let output = self.query_cargo(&["tree", edges, "--prefix=depth", "--format= {p}"])?;
         ensure!(output.status.success(), create_message());
         DependencyGraph::parse_tree(&String::from_utf8_lossy(&output.stdout))
             .with_context(create_message)

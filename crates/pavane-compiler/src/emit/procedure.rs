@@ -450,18 +450,13 @@ impl<'a> ProcedureEmitter<'a> {
                 Some(code!(<Key: pavane_core::borsh::BorshSerialize + ?::core::marker::Sized>)),
             ),
         };
-        let (qualified_name, info) = (
-            format!("{}::{}", self.protocol, name.unraw()),
-            &self.info_static,
-        );
+        let qualified_name = format!("{}::{}", self.protocol, name.unraw());
         code! {
             #[doc(hidden)]
             #[allow(private_interfaces, clippy::too_many_arguments, clippy::ptr_arg)]
             impl #name {
                 pub const PROTOCOL: &'static str = #protocol;
                 pub const QUALIFIED_NAME: &'static str = #qualified_name;
-
-                pub fn get_info() -> &'static pavane_core::ProcedureInfo { &#info }
 
                 #(#participants)*
 

@@ -80,6 +80,9 @@ impl Contents {
             Change::Prepare(..) => self.apply_to_parts(change),
             Change::Decision(decision, link) => self.apply_decision(decision, link, observe)?,
             Change::Converted(bytes) => self.apply_changes(&bytes)?,
+            Change::Other(Record::Renumber(renumbering)) => {
+                self.apply_renumbering(&renumbering, |_, _| ())?
+            }
             Change::Other(record) => self.apply_record(record),
         }
         Ok(())
@@ -196,6 +199,7 @@ impl Contents {
             }
             Record::Abort(id) => _ = self.parts.remove(&id),
             Record::EndSpan { .. } => {}
+            Record::Renumber(_) => unreachable!("apply_change applies it"),
             Record::Compressed
             | Record::Commit
             | Record::LegacyCommit { .. }

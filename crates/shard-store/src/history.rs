@@ -120,6 +120,27 @@ impl History {
         &mut segment.bytes
     }
 
+    /// Replaces the payload under `number`, if it is held.
+    pub fn replace_payload(&mut self, number: u64, payload: &[u8]) {
+        let index = self
+            .segments
+            .partition_point(|segment| segment.last_number < number);
+        if let Some(segment) = self.segments.get_mut(index) {
+            let mut bytes = Vec::new();
+            for pair in iter_pairs(&segment.bytes) {
+                encode_into(
+                    &if pair.0 == number {
+                        (number, payload)
+                    } else {
+                        pair
+                    },
+                    &mut bytes,
+                );
+            }
+            (segment.bytes, segment.is_reusable) = (bytes, false);
+        }
+    }
+
     /// Drops the payloads below `start`.
     pub fn drop_prefix(&mut self, start: u64) {
         self.start = self.start.max(start);

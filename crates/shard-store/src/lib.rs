@@ -23,6 +23,7 @@ mod outcomes;
 mod partition;
 mod parts;
 mod record;
+mod renumbering;
 mod retries;
 #[cfg(test)]
 mod tests;

@@ -168,12 +168,28 @@ impl OutcomeQueue {
         .take_while(move |&index| index >= start)
     }
 
+    /// Changes the outcome at `index`, if it is in the queue.
+    pub fn set_version(&mut self, index: u64, version: u64) {
+        if self.range.contains(&index) {
+            self.get_element_mut(index).version = pack_integer(version);
+        }
+    }
+
     pub fn find_outcome(&self, key: RequestKey) -> Option<RecordedOutcome> {
+        self.find_element(key)
+            .map(|(_, element)| element.get_outcome())
+    }
+
+    pub fn find_index(&self, key: RequestKey) -> Option<u64> {
+        self.find_element(key).map(|(index, _)| index)
+    }
+
+    #[inline]
+    fn find_element(&self, key: RequestKey) -> Option<(u64, &Element)> {
         (0..self.tables.len())
             .flat_map(|table_index| self.iter_bucket(table_index, key))
-            .map(|index| self.get_element(index))
-            .find(|element| element.key == key)
-            .map(Element::get_outcome)
+            .map(|index| (index, self.get_element(index)))
+            .find(|(_, element)| element.key == key)
     }
 
     fn find_newest_head(&self, key: RequestKey) -> Option<&Pointer> {

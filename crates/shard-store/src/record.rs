@@ -73,6 +73,7 @@ pub enum Record {
     },
     /// The remaining changes are compressed.
     Compressed,
+    Renumber(Box<crate::renumbering::Renumbering>),
 }
 
 /// A decoded change.

@@ -39,6 +39,10 @@ enum Operation {
     Trim {
         kept_count: u64,
     },
+    /// Gives a recent single-shard commit a new version.
+    Renumber {
+        age: u64,
+    },
 }
 
 /// Clients from this number on use timestamps.
@@ -63,6 +67,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
             .prop_map(|(client, key, is_deletion)| Operation::Prepare { client, key, is_deletion }),
         4 => (0..9usize, any::<bool>()).prop_map(|(rank, is_committed)| Operation::Decide { rank, is_committed }),
         1 => (0..40u64).prop_map(|kept_count| Operation::Trim { kept_count }),
+        2 => (0..40u64).prop_map(|age| Operation::Renumber { age }),
     ]
 }
 
@@ -175,6 +180,16 @@ fn apply_operation(store: &mut Store, operation: &Operation, number: u64) {
             &create_commit(client, create_request_id(client, number), Vec::new()),
             LIMITS,
         ),
+        Operation::Renumber { age } => {
+            let single = store
+                .contents
+                .singles
+                .iter_from(number.saturating_sub(age))
+                .next();
+            if let Some((index, _)) = single {
+                store.renumber_commit(index, number);
+            }
+        }
         Operation::Trim { kept_count } => {
             let start = number.saturating_sub(kept_count);
             store.trim_history(start, start);

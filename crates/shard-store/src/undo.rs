@@ -7,6 +7,7 @@ use crate::forgotten::InsertionUndo;
 use crate::outcomes::{ClientKey, RecordedOutcome, RequestKey};
 use crate::parts::{read_part, write_part};
 use crate::record::Record;
+use crate::renumbering::Renumbering;
 use crate::{Contents, Entry, History};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::{decode, encode_into, read_slice};
@@ -34,6 +35,8 @@ enum Item {
     Client,
     /// Followed by all outcomes and legacy outcomes before their migration.
     Migration,
+    /// Followed by the [`Renumbering`] that gives a log entry and its outcome their earlier version.
+    Version,
 }
 
 /// Reverts the pending changes of a store.
@@ -72,6 +75,10 @@ impl UndoBuffer {
     #[inline]
     pub fn save_entry(&mut self, entry: Entry, phase: u8) {
         self.add_item(Item::Entry, |output| encode_into(&(phase, entry), output));
+    }
+
+    pub fn save_version(&mut self, inverse: &Renumbering) {
+        self.add_item(Item::Version, |output| encode_into(inverse, output));
     }
 
     /// Must precede the addition or removal of the part `id`.
@@ -124,6 +131,7 @@ impl UndoBuffer {
             | Record::LegacyConflict { .. }
             | Record::LegacyEviction(_)
             | Record::LegacyTrim { .. }
+            | Record::Renumber(_)
             | Record::Prepare => unreachable!("a leader does not pass {record:?} to log_record"),
         }
         contents.apply_record(record);
@@ -178,6 +186,7 @@ impl Contents {
                 self.outcomes.forgotten.revert_insertion(insertion);
                 self.restore_client(client_key, record);
             }
+            Item::Version => self.apply_renumbering(&decode(input)?, |_, _| ())?,
             Item::Migration => (self.outcomes, self.legacy_outcomes) = decode(input)?,
         }
         Ok(())

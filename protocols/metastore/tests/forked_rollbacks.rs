@@ -1,5 +1,8 @@
 //! A group returns to disks with an uncommitted entry, which a later leader had replaced by one of equal size.
 
+#[path = "forked_rollbacks/restores.rs"]
+mod restores;
+
 use metastore::{
     CommitResponse, Condition, LeaseResponse, Write, acquire_lease, commit, describe_system, nodes,
     renew_lease, verify_history,
@@ -28,12 +31,21 @@ struct Cluster {
 
 impl Cluster {
     fn start() -> Self {
-        let groups = [("shard", 3), ("sequencer", 3), ("gateway", 1)];
+        Self::start_with_groups(&[])
+    }
+
+    /// `further_groups` is empty, or a shard of one node.
+    fn start_with_groups(further_groups: &[(&str, usize)]) -> Self {
+        let groups = [
+            &[("shard", 3), ("sequencer", 3), ("gateway", 1)],
+            further_groups,
+        ]
+        .concat();
         let membership = Membership::new(&describe_system(), &groups).unwrap();
         let get_kind = |index| match index {
             GATEWAY => nodes::gateway(),
-            _ if SHARD.contains(&index) => nodes::shard(),
-            _ => nodes::sequencer(),
+            _ if SEQUENCER.contains(&index) => nodes::sequencer(),
+            _ => nodes::shard(),
         };
         let simulation = Simulation::start(membership, get_kind, [], 0);
         let mut cluster = Self {
@@ -64,7 +76,10 @@ impl Cluster {
             for (sender, message) in self.simulation.run_machines() {
                 let member = message.header.receiver;
                 let receiver = (member.get_node_index()).or_else(|| {
-                    self.find_leader([SHARD, SEQUENCER][member.get_group_index()?].clone())
+                    let group = [SHARD, SEQUENCER]
+                        .into_iter()
+                        .nth(member.get_group_index()?);
+                    self.find_leader(group.unwrap_or(GATEWAY + 1..GATEWAY + 2))
                 });
                 if let Some(index) = receiver
                     && (index == sender || self.muted_node != Some(sender))

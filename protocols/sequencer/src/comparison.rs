@@ -19,7 +19,7 @@ pub struct Sessions {
     recovery_id: RecoveryId,
     restore_time_ms: u64,
     #[pavane(added)]
-    version_floor: u64,
+    pub(crate) version_floor: u64,
     /// A transaction's version exceeds its position by this much. No other entry's does by more.
     pub(crate) version_offset: u64,
     pub(crate) records: MemberMap<SessionRecord>,
@@ -76,6 +76,7 @@ impl Sequencer {
             self.operator_time_ms = recovery.operator_time_ms;
             self.start_time_ms = recovery.start_time_ms;
             self.accepts_loss = recovery.accepts_loss;
+            self.has_unproven_entry = recovery.has_unproven_entry;
             self.leader_term = context.get_term().unwrap_or(*self.term);
         }
         context.set_problem(self.get_health(context).into_problem());
@@ -255,6 +256,9 @@ impl Sequencer {
             self.sessions.restore_time_ms = last_restore_time_ms.max(self.restore_time_ms);
             let floor = compute_version_floor(self.sessions.restore_time_ms, self.start_time_ms);
             self.sessions.version_floor = floor.max(self.sessions.version_floor);
+            if accepts_loss || self.has_unproven_entry {
+                self.renumber_unproven_cuts();
+            }
             self.open_claimed_sessions(accepts_loss);
             let next_version = self.sessions.version_floor + 1;
             let offset = next_version.saturating_sub(self.ledger.end.position);
@@ -432,6 +436,7 @@ impl Sequencer {
         Some(Ok(Grant {
             session,
             term: *self.term,
+            reported_count: self.get_record(source).first_count,
             slices,
         }))
     }

@@ -19,6 +19,7 @@ mod gauges;
 mod health;
 mod ledger;
 mod proposals;
+mod renumbering;
 mod scenarios;
 mod session;
 mod source;
@@ -82,6 +83,8 @@ choreography! {
         start_time_ms: u64,
         /// [`Recovery::accepts_loss`].
         accepts_loss: bool,
+        /// [`Recovery::has_unproven_entry`].
+        has_unproven_entry: bool,
         /// The claims since the recovery, until every source has made one.
         claims: MemberMap<Claim>,
         /// How one of `claims` shows that the ledger is old.
@@ -120,6 +123,10 @@ choreography! {
         durable has_session_ended: Cell<bool>,
         /// The latest leaders of `session`, as far as this source knows them.
         durable terms: Cell<Terms>,
+        /// The first local entry that still needs a new version after a restore.
+        durable unproven_index: Cell<Option<u64>>,
+        /// Whether the including role gives such entries new versions.
+        can_renumber: bool,
         /// The terms that the next entry and the next taken slice store, if they are higher.
         pending_terms: Terms,
         /// The term of the last call of [`Source::announce_term`].

@@ -92,6 +92,8 @@ pub struct Grant {
     pub(crate) session: Session,
     /// The term of the sequencer's last cut or recovery. After an accepted loss it may be below the claim's.
     pub(crate) term: u64,
+    /// The source's entries of which the sequencer had heard before `session`.
+    pub(crate) reported_count: u64,
     pub(crate) slices: Vec<Slice>,
 }
 
@@ -109,7 +111,10 @@ pub(crate) fn compute_version_floor(restore_time_ms: u64, start_time_ms: u64) ->
 impl Source {
     /// Whether the including role may answer requests and append entries.
     pub fn is_serving(&self) -> bool {
-        !self.is_recovering() && self.mismatch.is_none() && !self.is_restoring
+        !self.is_recovering()
+            && self.mismatch.is_none()
+            && !self.is_restoring
+            && !self.has_unproven_entry()
     }
 
     /// Keeps the source from serving while the including role rebuilds its volatile state in several steps.
@@ -230,9 +235,13 @@ impl Source {
         if let Ok(Grant {
             session,
             term,
+            reported_count,
             slices,
         }) = result
         {
+            if session.restore_time_ms > self.session.restore_time_ms {
+                self.begin_renumbering(reported_count);
+            }
             self.session.set(session);
             self.has_session_ended.set(false);
             self.pending_terms.sequencer = 0;

@@ -230,7 +230,10 @@ impl Source {
         Report {
             session: self.get_session_id(),
             term: self.terms.source,
-            progress: self.progress,
+            progress: match self.has_unproven_entry() {
+                true => Progress::default(),
+                false => self.progress,
+            },
             applied_cut: self.applied.cut,
             abort_floor: self.requested_floor,
             log_start: self.dropped_count + 1,

@@ -418,6 +418,13 @@ choreography! {
         participant.{ self.run_bounded_step(context); }
     }
 
+    /// After a restore, the entries that no client has seen may share their versions with a discarded history.
+    on condition renumber_entries at participant: Participant
+        when (self.can_renumber_entries()) interval (Duration::from_micros(1))
+    {
+        participant.{ self.renumber_entries(context); }
+    }
+
     on condition end_turn at participant: Participant when (self.heavy_weight > 0) interval (Duration::from_micros(1)) {
         participant.{ self.end_turn(context); }
     }

@@ -67,6 +67,7 @@ impl Participant {
             self.lacks_legacy_outcomes.set(true);
         }
         self.source.set_progress(self.counters.progress);
+        self.source.enable_renumbering();
         let prepared = self.store.get_parts().keys().copied().collect();
         let last_position = (self.deferred_decisions.get_last())
             .map_or(self.counters.transaction_position, |last| last.position);

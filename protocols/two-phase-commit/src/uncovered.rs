@@ -8,6 +8,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A slice drops at most so many deletions, and each new one drops two more.
 const MAX_DROPPED_COUNT: usize = 1 << 13;
 
+/// The entries that one step gives new versions. Each rewrites a segment of the history.
+const MAX_RENUMBERED_COUNT: usize = 16;
+
 /// About the memory of an entry, and of each write, beyond keys and values.
 const ENTRY_BYTES: usize = 64;
 const WRITE_BYTES: usize = 8;
@@ -96,6 +99,23 @@ impl Participant {
         self.uncovered_sizes.drop_entries(covered_count);
         self.uncovered_deletions
             .drop_covered(applied_count, MAX_DROPPED_COUNT);
+    }
+
+    pub(crate) fn can_renumber_entries(&self) -> bool {
+        self.source.has_unproven_entry() && self.passes.restore_cursor.is_none()
+    }
+
+    /// Gives some entries from before a restore versions above the floor.
+    pub(crate) fn renumber_entries(&mut self, context: &mut pavane::Context) {
+        for _ in 0..MAX_RENUMBERED_COUNT {
+            let Some(index) = self.source.take_unproven_index(context) else {
+                return;
+            };
+            let version = self.counters.version.max(self.source.get_version_floor()) + 1;
+            self.counters.version = version;
+            self.store.renumber_commit(index, version);
+            self.uncovered_versions[(index - self.source.applied.count) as usize] = version;
+        }
     }
 
     /// Continues to read the entries of earlier leaders that have no position. Returns whether it has read all.

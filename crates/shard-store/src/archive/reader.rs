@@ -181,6 +181,9 @@ impl Commits {
                             return Ok(true);
                         }
                     }
+                    Change::Other(Record::Renumber(commit)) => {
+                        self.singles.replace_payload(commit.index, &commit.payload)
+                    }
                     Change::Other(Record::Abort(id)) => _ = self.parts.remove(&id),
                     Change::Other(Record::EndSpan { end, runs }) if end == span.end => {
                         return self.add_runs(&runs).map(|()| true);

@@ -209,3 +209,17 @@ fn a_full_cache_drops_only_its_oldest_spans() {
     assert!(shard.read_ids(1..5).is_empty());
     assert_eq!(shard.list_loaded_ids(2..5), [2, 3, 4]);
 }
+
+#[test]
+fn archived_commit_has_its_new_version() {
+    let mut shard = Shard::start();
+    shard.append_commit(10);
+    shard.store.renumber_commit(0, 1 << 50);
+    shard.cover_commit();
+    shard.advance_time();
+    assert_eq!(shard.read_ids(1..2), [1]);
+    assert!(
+        (shard.reader).visit_commits(&shard.archive, 1..2, |_, payload| payload.version
+            == 1 << 50)
+    );
+}

@@ -169,6 +169,10 @@ impl Replica {
             operator_time_ms: disks.operator_time_ms,
             restore_time_ms: (disks.restore_time_ms.min(start_time_ms)).max(disks.operator_time_ms),
             accepts_loss: disks.accepts_loss,
+            has_unproven_entry: disks.has_restored_replica
+                && !disks.shorter_backups.is_empty()
+                && 2 * (disks.shorter_backups.len() + disks.incomplete_replicas.len())
+                    >= context.get_group_size(),
         };
         Ballot { epoch, ..ballot }
     }

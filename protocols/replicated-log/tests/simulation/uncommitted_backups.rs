@@ -1,7 +1,7 @@
 //! Backups that hold an entry which only a minority has stored.
 
 use crate::cluster::Cluster;
-use crate::recovery::{create_acceptance, create_restore, restart_on_disk, wait_for_service};
+use crate::recovery::{create_restore, restart_on_disk, wait_for_service};
 use crate::{SECOND, assert_value, start_group, wait_for_new_leader, write, write_value};
 use pavane::Recovery;
 use pavane_simulation::{Records, TICK};
@@ -100,27 +100,21 @@ fn restore_keeps_a_last_entry_that_may_be_acknowledged() {
     }
 }
 
-/// The disks equal those of the previous test, whose entry must be kept.
+/// The disks equal those of the previous test, whose entry must be kept. The role gives it new versions.
 #[test]
-#[should_panic(expected = "left: Some(\"replaced\")")]
-fn restore_without_one_backup_drops_a_replaced_entry() {
-    let (mut cluster, mut backup, other) = create_forked_backup(3, 1);
-    backup[other] = Records::new();
-    let restore = create_restore(&cluster);
-    restart_all_replicas(&mut cluster, &backup, restore);
-    wait_for_service(&mut cluster);
-    assert_value(&mut cluster, 0, "acknowledged");
-}
-
-/// After `accept-loss`, the two shorter logs may be outdated ones.
-#[test]
-#[should_panic(expected = "left: Some(\"replaced\")")]
-fn accepted_snapshots_drop_a_replaced_entry() {
-    let (mut cluster, snapshots, _) = create_forked_backup(3, 1);
-    let acceptance = create_acceptance(&cluster);
-    restart_all_replicas(&mut cluster, &snapshots, acceptance);
-    wait_for_service(&mut cluster);
-    assert_value(&mut cluster, 0, "acknowledged");
+fn restore_without_one_backup_reports_a_replaced_entry_as_unproven() {
+    for (size, holder_count) in [(3, 1), (5, 2)] {
+        for is_missing in [false, true] {
+            let (mut cluster, mut backup, other) = create_forked_backup(size, holder_count);
+            if is_missing {
+                backup[other] = Records::new();
+            }
+            let restore = create_restore(&cluster);
+            restart_all_replicas(&mut cluster, &backup, restore);
+            wait_for_service(&mut cluster);
+            assert_eq!(cluster.get_replica(0).epoch.has_unproven_entry, is_missing);
+        }
+    }
 }
 
 /// No replica has announced the later writes yet, so only the newer log proves their commits.

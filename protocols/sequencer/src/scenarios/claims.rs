@@ -108,12 +108,43 @@ fn create_accepted_start() -> Scenario {
         .expect_node("the writer records the acceptance", has_accepted_loss)
 }
 
+/// The restored disk of the writer has a second entry, which was not committed.
+fn create_unproven_entry() -> Scenario {
+    fn test_writer(predicate: fn(&driver::Writer) -> bool) -> impl Fn(&NodeView) -> bool {
+        move |node| node.get_role().is_none_or(predicate)
+    }
+
+    create_one_entry("unproven-entry")
+        .set_parameter("has_forked_disks", true)
+        .set_parameter("renumbers_entries", true)
+        .allow_restarts("writer", 1, &[Disk::Intact])
+        .allow_restarts("sequencer", 1, &[Disk::Intact])
+        .limit_starts("accept_loss", 1)
+        .add_node_invariant(
+            "the acknowledged entry keeps its version",
+            test_writer(|writer| *writer.source.unproven_index != Some(0)),
+        )
+        .add_node_invariant(
+            "no client can see an entry whose version will change",
+            test_writer(|driver::Writer { source, .. }| {
+                !source.has_unproven_entry()
+                    || !source.is_serving() && source.get_covered_count() <= 1
+            }),
+        )
+        .expect_node("the entry gets a new version and a position", |node| {
+            node.get_role::<driver::Writer>().is_some_and(|writer| {
+                (*writer.renumbered_count, writer.source.get_covered_count()) == (1, 2)
+            })
+        })
+}
+
 pub fn list_scenarios() -> Vec<Scenario> {
     const KEEPS_TRANSACTION: &str = "the log continues after the transaction";
 
     vec![
         create_clock_step(),
         create_accepted_start(),
+        create_unproven_entry(),
         require_intact_history(create_one_entry("watermark-of-earlier-epoch"))
             .add_setup(Setup::request("client", verify_history::Request {}))
             .allow_restarts("sequencer", 2, &[Disk::Intact]),

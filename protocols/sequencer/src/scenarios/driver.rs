@@ -26,6 +26,9 @@ choreography! {
         forked_index: Option<u64>,
         /// Whether each restart finds one more entry, which the leader of that disk had not committed.
         parameter has_forked_disks: bool = false,
+        /// The entries that have got a new version.
+        durable renumbered_count: Cell<u64>,
+        parameter renumbers_entries: bool = false,
     }
 
     role Client[] {
@@ -46,6 +49,9 @@ choreography! {
                 *self.count += 1;
             }
             self.source.set_progress(get_progress(*self.count));
+            if self.renumbers_entries {
+                self.source.enable_renumbering();
+            }
             if *self.transaction_position > 0 {
                 self.source.restore_transactions(Vec::new(), *self.transaction_position, context);
             }
@@ -63,6 +69,10 @@ choreography! {
                 }
             }
         }
+    }
+
+    on condition renumber_entry at writer: Writer when (self.source.has_unproven_entry()) {
+        writer.{ self.source.take_unproven_index(context); *self.renumbered_count += 1; }
     }
 
     /// Stands for `pavane cluster accept-loss` before the start of the sequencer.

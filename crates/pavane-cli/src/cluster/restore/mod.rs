@@ -28,7 +28,7 @@ pub struct RestoreArguments {
     /// The output of `pavane cluster backup`. For release 0.5.0 or earlier, those of all machines
     #[arg(required = true, value_name = "BACKUP")]
     backups: Vec<PathBuf>,
-    /// Restores although the backups lack a majority of a group, which then needs `accept-loss`
+    /// Restores although the backups lack half of a group or more, which may then need `accept-loss`
     #[arg(long)]
     allow_incomplete: bool,
     #[command(flatten)]

@@ -175,7 +175,7 @@ impl SavedCluster {
                 .map_or((true, false), |kind| {
                     (kind.is_replicated, kind.has_unreplicated_data)
                 });
-            if is_replicated && lost_nodes.len() > nodes.len() / 2
+            if is_replicated && 2 * lost_nodes.len() >= nodes.len()
                 || has_only_copy && !manifest.get_settings(kind).allow_lost_disk
             {
                 names.extend(lost_nodes.iter().map(|node| node.name.clone()));

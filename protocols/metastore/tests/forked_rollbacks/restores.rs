@@ -1,0 +1,126 @@
+//! An operator restores such disks, so the group keeps that entry.
+
+use crate::{Cluster, GATEWAY, SEQUENCER, SHARD};
+use metastore::{CommitResponse, Write, commit, compute_shard_index, read, read_log};
+use pavane::Recovery;
+use pavane_simulation::Records;
+use std::ops::Range;
+
+/// Writes one key on each of the first `shard_count` of two shards.
+fn create_commit(request_id: u64, shard_count: usize) -> commit::Request {
+    let create_write = |shard_index| {
+        let mut keys = (0..).map(|number: u32| number.to_string());
+        let key = keys.find(|key| compute_shard_index(key.as_bytes(), 2) == shard_index);
+        Write {
+            key: key.unwrap().into(),
+            value: Some(request_id.to_string().into()),
+        }
+    };
+    commit::Request {
+        client_id: "client".into(),
+        request_id,
+        conditions: Vec::new(),
+        writes: (0..shard_count).map(create_write).collect(),
+    }
+}
+
+impl Cluster {
+    /// Returns the position and the version.
+    fn commit_until_answered(&mut self, request: &commit::Request) -> (u64, u64) {
+        for _ in 0..10 {
+            let token = self.simulation.send_request(GATEWAY, request);
+            self.run_ticks(1500);
+            let result = self.simulation.take_response::<commit::Request>(token);
+            if let Some(Ok(CommitResponse::Committed { position, version })) = result {
+                return (position, version);
+            }
+        }
+        panic!("request {} does not commit", request.request_id)
+    }
+
+    /// Starts all nodes on `disks`, after `accept-loss`, or else after a restore without that of `lost_index`.
+    fn restore_disks(&mut self, disks: Vec<Records>, lost_index: Option<usize>) {
+        const TIME_MS: u64 = 3_600_000;
+
+        (0..disks.len()).for_each(|index| self.simulation.kill_node(index));
+        for (index, disk) in disks.into_iter().enumerate() {
+            let (machine, has_lost_disk) = (
+                &mut self.simulation.machines[index],
+                lost_index == Some(index),
+            );
+            machine.inbox.clear();
+            machine.replace_disk(if has_lost_disk { Records::new() } else { disk });
+            machine.recovery = Recovery {
+                has_lost_disk,
+                accepts_loss: lost_index.is_none(),
+                operator_time_ms: TIME_MS * u64::from(!has_lost_disk),
+                restore_time_ms: TIME_MS,
+                start_time_ms: TIME_MS,
+                ..Recovery::default()
+            };
+            self.simulation.start_node(index);
+        }
+        self.run_ticks(8000);
+    }
+}
+
+/// Cuts off the leader of `group` at `tick_count` after commit 2. Returns whether the restore has renumbered that commit.
+fn verify_restored_versions(
+    group: Range<usize>,
+    shard_count: usize,
+    tick_count: u32,
+    accepts_loss: bool,
+) -> bool {
+    let mut cluster = Cluster::start_with_groups(&[("shard", 1)]);
+    let [first, forked, replacement, later] = [1, 2, 3, 4].map(|id| create_commit(id, shard_count));
+    let first_outcome = cluster.commit_until_answered(&first);
+    let leader = cluster.find_leader(group.clone()).unwrap();
+    cluster.simulation.send_request(GATEWAY, &forked);
+    cluster.run_ticks(tick_count);
+    cluster.muted_node = Some(leader);
+    cluster.run_ticks(30);
+    let disks = cluster.copy_disks();
+    cluster.simulation.kill_node(leader);
+    cluster.simulation.restart_node(GATEWAY);
+    cluster.muted_node = None;
+    let (_, discarded_version) = cluster.commit_until_answered(&replacement);
+
+    cluster.restore_disks(
+        disks,
+        group
+            .into_iter()
+            .find(|&index| !accepts_loss && index != leader),
+    );
+    assert_eq!(cluster.commit_until_answered(&first), first_outcome);
+    let keys = first.writes.iter().map(|write| write.key.clone()).collect();
+    let items = cluster.call_gateway(&read::Request { keys }).items;
+    let is_kept = items[0].value == forked.writes[0].value;
+    let (position, version) = cluster.commit_until_answered(&forked);
+    assert_ne!(version, discarded_version, "after {tick_count} ticks");
+    assert!(!is_kept || items.iter().all(|item| item.version == Some(version)));
+    let page = cluster.call_gateway(&read_log::Request {
+        from: position,
+        limit: 1,
+    });
+    assert_eq!(
+        serde_json::to_value(page).unwrap()["entries"][0]["version"],
+        version
+    );
+    assert!(cluster.commit_until_answered(&later).1 > version.max(discarded_version));
+    is_kept && version > discarded_version
+}
+
+#[test]
+fn replaced_put_or_transaction_gets_a_new_version_after_a_restore_or_an_accepted_loss() {
+    for (group, shard_count) in [(SHARD, 1), (SEQUENCER, 2)] {
+        for accepts_loss in [false, true] {
+            let is_renumbered = |&ticks: &u32| {
+                verify_restored_versions(group.clone(), shard_count, ticks, accepts_loss)
+            };
+            assert!(
+                (0..14).filter(is_renumbered).count() > 0,
+                "{group:?} {accepts_loss}"
+            );
+        }
+    }
+}

@@ -21,14 +21,9 @@ A replica that was rolled back undetected, and had not rejoined at the time of t
 
 **Siblings.** An ordinary cold start has no second history. A backup of another history with a higher base index did not count as lagging; it now does, so no committed entry is dropped for it.
 
-**What remains.**
+**What remains.** If the backup of a replica that lacked the entry is missing, or the disks are started with `accept-loss`, the log must keep the entry. The store then [gives it a new version](unproven-entries.md).
 
-| Case | Reason |
-|---|---|
-| The backup of a replica that lacked the entry is missing, or the disks are started with `accept-loss` | The files equal those of a group that acknowledged the entry, so the log must keep it. Only versions that are unique to a term would help, and the sequencer's must exceed all of a shard's |
-| The entry is on a majority, but only through a later leader whose own entry is not (figure 8 of the Raft paper) | It needs two further elections without a commit just before the pause. The entry is kept |
-
-**Tests.** `tests/simulation/uncommitted_backups.rs` of the log. Two of its tests failed before the fix, one guards acknowledged entries, and two are expected to fail for the first
-case above. The scenarios `backup-during-write-2` and `-3` have three mutations.
+**Tests.** `tests/simulation/uncommitted_backups.rs` of the log. Two of its tests failed before the fix, and one guards acknowledged entries.
+The scenarios `backup-during-write-2` and `-3` have three mutations.
 
 **Cost.** One more field in a reply of `recover`. Each dropped entry delays the first start after a restore by one attempt, up to about a second.

@@ -8,6 +8,6 @@
 
 **Fix.** A replica that was moved without its data sets such a log aside, and starts empty. The move has verified that a majority has the data. After `--data-moved` the directory stays, since it may be the only copy.
 
-**Tests.** `replicas_return_to_a_machine_that_has_missed_a_restore` in `crates/metastore-cli/tests/cluster/combined_procedures.rs`.
+**Tests.** A restore now [creates a new cluster](online-backups.md): `directories_of_the_replaced_cluster_do_not_affect_the_restored_one` in `crates/metastore-cli/tests/cluster/restores.rs`.
 
 **Cost.** The replica copies all data, and the old files stay in `outdated-N/` until they are deleted. The fault test refused a first version that called them corrupt.

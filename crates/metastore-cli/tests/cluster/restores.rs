@@ -129,6 +129,13 @@ fn directories_of_the_replaced_cluster_do_not_affect_the_restored_one() {
     assert_eq!(machines.get_fields("machine")["shard-0-2"], "m3");
     machines.commit_keys(10);
     machines.verify_keys();
+
+    machines.stop_machines(&["m4"]);
+    fs::remove_dir_all(machines.get_path("m4")).unwrap();
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    machines.distribute_files("m4");
+    machines.run_pavane("m4", "replace m3 --to m4");
+    machines.verify_keys();
 }
 
 #[tokio::test]
@@ -249,11 +256,17 @@ fn refused_restore_changes_nothing_even_without_the_manifest() {
     fs::remove_file(root.join("cluster.json")).unwrap();
     let index_path = backup_path.join("backup.json");
     let mut index: Value = serde_json::from_slice(&fs::read(&index_path).unwrap()).unwrap();
+    let save_index = |mut index: Value| {
+        index["index_checksum"] = "".into();
+        let checksum = xxhash_rust::xxh3::xxh3_64(index.to_string().as_bytes());
+        index["index_checksum"] = format!("{checksum:016x}").into();
+        fs::write(&index_path, index.to_string()).unwrap();
+    };
     index["time_ms"] = u64::MAX.into();
-    fs::write(&index_path, index.to_string()).unwrap();
+    save_index(index.clone());
     expect_refusal("correct the clock");
     index["manifest"]["cluster_id"] = "1".repeat(32).into();
-    fs::write(&index_path, index.to_string()).unwrap();
+    save_index(index.clone());
     expect_refusal("the backup is of cluster 1111");
     fs::write(backup_path.join("data/shard-1.entries"), "damaged").unwrap();
     expect_refusal("fails its checksum");
@@ -278,4 +291,50 @@ fn no_command_changes_a_backup() {
         );
     }
     assert!(read_tree(Path::new(&path)) == expected_files);
+}
+
+#[test]
+fn backup_that_is_killed_before_any_sync_is_refused() {
+    let cluster = Cluster::start("single");
+    for (index, name) in ["data/shard-0.entries", "data"].iter().enumerate() {
+        let path = get_backup_path(&cluster, &format!("backup-{index}"));
+        let pattern = format!("fsync */backup-{index}/{name}");
+        let mut backup = run_until_call(&cluster, &["backup", &path], &pattern);
+        backup.kill().unwrap();
+        backup.wait().unwrap();
+        write_value(&cluster, name);
+        expect_failure(&cluster, &["restore", &path], "is not a complete backup");
+    }
+}
+
+#[test]
+fn backup_omits_executables_that_no_node_runs() {
+    let cluster = Cluster::start("single");
+    let path = get_backup_path(&cluster, "backup");
+    for entry in fs::read_dir(cluster.get_directory().join("bin")).unwrap() {
+        let path = entry.unwrap().path();
+        if fs::remove_file(&path).is_ok() {
+            fs::copy("/bin/false", &path).unwrap();
+        }
+    }
+    cluster.run_pavane(&["backup", &path]);
+    assert!(!Path::new(&path).join("bin").exists());
+}
+
+#[test]
+fn restore_is_repeatable_after_it_has_set_the_certificates_aside() {
+    let machines = Machines::start("tls = true\n");
+    machines.run_with_paths(OPERATOR, "backup ROOT/backup");
+    machines.stop_machines(&NAMES);
+    for name in NAMES.into_iter().chain([&*format!("{OPERATOR}/tls")]) {
+        fs::remove_dir_all(machines.get_path(name)).unwrap();
+    }
+    let topology = format!("tls = true\n{}", format_topology(&[1, 2, 3]));
+    fs::write(machines.get_path("restored.toml"), topology).unwrap();
+    machines.run_with_paths(
+        OPERATOR,
+        "restore ROOT/backup --topology ROOT/restored.toml",
+    );
+    machines.start_machines(&NAMES);
+    machines.verify_keys();
 }

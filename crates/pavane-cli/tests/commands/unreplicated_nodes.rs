@@ -228,7 +228,7 @@ fn backup_of_a_reimaged_node_with_or_without_a_group_fails_after_each_refused_st
         project.call_node(name, "put", &json!({ "key": 1 }));
         project.run_cluster_commands(&["down"]);
         project.run_shell("rm -r data/nodes data/markers");
-        for _ in 0..3 {
+        for _ in 0..10 {
             project.assert_lost_nodes(&[name]);
             project.run_cluster_commands(&[&format!("start {name}")]);
             let output = project.run_pavane("cluster backup saved --timeout 0 --data-dir data", 2);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use pavane_runtime::backup::Source;
 use pavane_runtime::config::{ClusterDirectory, NodeEntry};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::files::{create_private_directory, read_bytes, save_file};
 
@@ -23,6 +23,9 @@ pub const DATA_DIRECTORY_NAME: &str = "data";
 /// It holds the manifest, so that a backup cannot be started without a restore.
 #[derive(Serialize, Deserialize)]
 pub struct BackupIndex {
+    /// The XXH3 hash of the file with this string empty. `save` sets it, and version 1 has none.
+    #[serde(default)]
+    pub index_checksum: String,
     pub version: u32,
     pub time_ms: u64,
     pub manifest: serde_json::Value,
@@ -41,7 +44,8 @@ impl BackupIndex {
             "{} is not a complete backup: it has no {INDEX_NAME}",
             root.display()
         );
-        let index: Self = serde_json::from_slice(&read_bytes(&path)?)
+        let bytes = read_bytes(&path)?;
+        let index: Self = serde_json::from_slice(&bytes)
             .with_context(|| format!("cannot parse {}", path.display()))?;
         ensure!(
             (1..=FORMAT_VERSION).contains(&index.version),
@@ -49,10 +53,19 @@ impl BackupIndex {
             path.display(),
             index.version
         );
+        let text = String::from_utf8_lossy(&bytes).replacen(&index.index_checksum, "", 1);
+        ensure!(
+            (index.version == 1 && index.index_checksum.is_empty())
+                || index.index_checksum == format!("{:016x}", xxh3_64(text.as_bytes())),
+            "{} fails its checksum",
+            path.display()
+        );
         Ok(index)
     }
 
-    pub fn save(&self, root: &Path) -> Result<()> {
+    pub fn save(&mut self, root: &Path) -> Result<()> {
+        self.index_checksum.clear();
+        self.index_checksum = format!("{:016x}", xxh3_64(&serde_json::to_vec_pretty(self)?));
         save_file(
             &root.join(INDEX_NAME),
             &serde_json::to_vec_pretty(self)?,
@@ -114,4 +127,40 @@ pub fn verify_not_backup(directory: &ClusterDirectory) -> Result<()> {
         root.display()
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn index_with_any_flipped_bit_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, path) = (directory.path(), directory.path().join(INDEX_NAME));
+        let mut index = BackupIndex {
+            index_checksum: String::new(),
+            version: FORMAT_VERSION,
+            time_ms: 7,
+            manifest: serde_json::json!({ "group": "shard-0" }),
+            checksums: [("data/shard-0.entries".into(), "0a".into())].into(),
+            node_names: vec!["shard-0-0".into()],
+        };
+        index.save(root).unwrap();
+        BackupIndex::load(root).unwrap();
+        let text = std::fs::read_to_string(&path).unwrap();
+        let flip_bit = |bit: usize| {
+            let mut bytes = text.clone().into_bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes
+        };
+        let downgraded = text.replace("\"version\": 2", "\"version\": 1");
+        for bytes in (0..8 * text.len()).map(flip_bit).chain([downgraded.into()]) {
+            std::fs::write(&path, &bytes).unwrap();
+            assert!(
+                BackupIndex::load(root).is_err(),
+                "{}",
+                String::from_utf8_lossy(&bytes)
+            );
+        }
+    }
 }

@@ -113,11 +113,26 @@ fn plan_sources<'a>(
     Ok((plans, omitted_nodes))
 }
 
-/// Copies the installed executables, and returns their relative paths.
-fn copy_executables(cluster: &Cluster, backup_path: &Path) -> Result<Vec<PathBuf>> {
+/// Copies the installed executables if the nodes run their build, and returns their relative paths.
+fn copy_executables(
+    cluster: &Cluster,
+    survey: &Survey,
+    backup_path: &Path,
+) -> Result<Vec<PathBuf>> {
     let root = cluster.directory.get_root();
     let _lock = lock_directory(root)?;
     BuildDirectories::new(root).complete_installation()?;
+    let installed = cluster.inspect_build().descriptions;
+    let is_running = survey.builds.iter().any(|(running, node)| {
+        (installed.get(&node.kind)).is_some_and(|build| build.identity == running.identity)
+    });
+    if !is_running {
+        eprintln!(
+            "warning: no node runs the build in {}, so the backup has no executables; restore it with --executables or --package",
+            root.join("bin").display()
+        );
+        return Ok(Vec::new());
+    }
     let paths = cluster
         .list_kinds()
         .into_iter()
@@ -151,10 +166,13 @@ fn write_backup(cluster: &Cluster, survey: &Survey, root: &Path) -> Result<()> {
     for SourcePlan { path, .. } in &plans {
         byte_count += fs::metadata(root.join(path))?.len();
     }
-    for path in (plans.into_iter().map(|plan| plan.path)).chain(copy_executables(cluster, root)?) {
+    for path in
+        (plans.into_iter().map(|plan| plan.path)).chain(copy_executables(cluster, survey, root)?)
+    {
         checksums.insert(path.clone(), compute_checksum(&root.join(path))?);
     }
-    let index = BackupIndex {
+    let mut index = BackupIndex {
+        index_checksum: String::new(),
         version: FORMAT_VERSION,
         time_ms: get_unix_time_ms()?,
         manifest: serde_json::to_value(manifest)?,

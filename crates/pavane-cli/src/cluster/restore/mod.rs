@@ -18,6 +18,7 @@ use super::backup::index::{create_private_file, verify_not_backup};
 use super::bootstrap::list_durable_nodes;
 use super::builds::Build;
 use super::install::InstallArguments;
+use super::status::StatusClient;
 use super::{Cluster, signal};
 use crate::files::{copy_executable, create_private_directory, lock_directory, sync_path};
 use crate::output::{format_count, print_line};
@@ -157,6 +158,10 @@ impl RestoreArguments {
             manifest,
         };
         let _node_locks = match &previous {
+            // An interrupted restore may have set the certificates aside.
+            Some(previous) if topology.is_some() && StatusClient::new(previous).is_err() => {
+                signal::lock_node_directories(previous, &previous.manifest.nodes)?
+            }
             Some(previous) => self.offline.verify_stopped(previous)?,
             None => signal::lock_node_directories(&cluster, &cluster.manifest.nodes)?,
         };

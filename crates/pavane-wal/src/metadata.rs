@@ -20,7 +20,10 @@ use crate::Result;
 use crate::block::BatchHeader;
 use crate::directory::FILE_MODE;
 use crate::error::IoContext;
-use crate::segment::Segment;
+use crate::segment::{Segment, get_segment_path};
+
+/// Bounds the encoded length of a [`Frame::Header`].
+const MAX_HEADER_BYTES: u64 = 64;
 
 /// A batch of one record, without its payloads.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -93,17 +96,17 @@ pub(crate) fn get_metadata_path(segment_path: &Path) -> PathBuf {
     segment_path.with_extension("meta")
 }
 
-/// Returns the readable prefix of the file. A missing frame matters only if its batch is damaged too.
-fn read_metadata_file(segment_path: &Path) -> Vec<u8> {
+/// Returns the readable prefix of the file, up to `max_bytes`. A missing frame matters only if its batch is damaged too.
+fn read_metadata_file(segment_path: &Path, max_bytes: u64) -> Vec<u8> {
     let mut bytes = Vec::new();
     _ = File::open(get_metadata_path(segment_path))
-        .and_then(|mut file| file.read_to_end(&mut bytes));
+        .and_then(|file| file.take(max_bytes).read_to_end(&mut bytes));
     bytes
 }
 
 /// Returns the salt of the segment at `segment_path`, if its metadata file has `expected_ids`: the log id and the sequence number.
 pub(crate) fn find_salt(segment_path: &Path, expected_ids: (u64, u64)) -> Option<u64> {
-    match decode_frame(&read_metadata_file(segment_path))? {
+    match decode_frame(&read_metadata_file(segment_path, MAX_HEADER_BYTES))? {
         (salt, Frame::Header { log_id, sequence }, _) if (log_id, sequence) == expected_ids => {
             Some(salt)
         }
@@ -146,10 +149,18 @@ impl MetadataFile {
         Ok(metadata)
     }
 
+    /// Writes the header of the file of segment `sequence` in `directory`, unless it is valid.
+    pub fn restore_header(directory: &Path, log_id: u64, sequence: u64) -> Result<()> {
+        if find_salt(&get_segment_path(directory, sequence), (log_id, sequence)).is_some() {
+            return Ok(());
+        }
+        Self::new(&Segment::open(directory, log_id, sequence)?, log_id).write_header()
+    }
+
     /// Reads the valid frames of `segment`, also those that follow an invalid one.
     pub fn load(segment: &Segment, log_id: u64) -> Self {
         let mut metadata = Self::new(segment, log_id);
-        let bytes = read_metadata_file(&segment.path);
+        let bytes = read_metadata_file(&segment.path, u64::MAX);
         for position in memchr::memmem::find_iter(&bytes, &segment.salt.to_le_bytes()) {
             if let Some((_, frame, length)) = decode_frame(&bytes[position..]) {
                 metadata.end_position = (position + length) as u64;

@@ -434,6 +434,11 @@ impl Recovery {
             self.manifest.end_sequence = end_sequence;
             self.manifest.store(&self.directory)?;
         }
+        if self.options.copies_metadata {
+            for sequence in self.manifest.get_sequences() {
+                MetadataFile::restore_header(&self.directory.path, self.manifest.log_id, sequence)?;
+            }
+        }
         Writer::new(self.directory, self.manifest, self.index, self.options)
     }
 }

@@ -185,6 +185,20 @@ fn manifest_and_its_copy_replace_each_other() {
 }
 
 #[test]
+fn recovery_rewrites_the_header_of_each_metadata_file() {
+    for starts_at_checkpoint in [false, true] {
+        let (directory, expected) = create_log(3);
+        for extension in ["meta", "wal"] {
+            for path in list_segments(directory.path()).iter().take(2) {
+                edit_file(&path.with_extension(extension), |bytes| bytes[0] ^= 1);
+            }
+            let log = recover_log(directory.path(), starts_at_checkpoint).unwrap();
+            assert_eq!(log.records.last(), expected.last());
+        }
+    }
+}
+
+#[test]
 fn damage_to_both_copies_of_a_record_is_corruption() {
     let (directory, _) = create_log(1);
     edit_file(

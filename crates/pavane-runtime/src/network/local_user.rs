@@ -10,6 +10,8 @@ use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, 
 
 use super::stream::Stream;
 
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+
 /// A TCP socket in the kernel's table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct SocketEntry {
@@ -46,7 +48,6 @@ fn query_netlink(
     local: SocketAddr,
     remote: SocketAddr,
 ) -> io::Result<Option<SocketEntry>> {
-    const SOCK_DIAG_BY_FAMILY: u16 = 20;
     const NLM_F_REQUEST: u16 = 1;
     const IPPROTO_TCP: u8 = 6;
     const LOOPBACK_INTERFACE_INDEX: u32 = 1;
@@ -79,6 +80,13 @@ fn query_netlink(
     // An `nlmsghdr`, and an `inet_diag_msg` or a negated error number.
     let mut response = [0; 88];
     rustix::net::recv(socket, &mut response, RecvFlags::DONTWAIT)?;
+    parse_netlink_response(&response, remote.port())
+}
+
+fn parse_netlink_response(
+    response: &[u8; 88],
+    remote_port: u16,
+) -> io::Result<Option<SocketEntry>> {
     let read_word = |offset: usize| u32::from_ne_bytes(response.as_chunks().0[offset / 4]);
     if response[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
         let error = io::Error::from_raw_os_error(read_word(16).wrapping_neg() as i32);
@@ -88,10 +96,12 @@ fn query_netlink(
         };
     }
     // Without such a connection the kernel describes a listener on `local`, whose remote port is 0.
-    Ok((response[24..28] == request[24..28]).then(|| SocketEntry {
-        user_id: read_word(80),
-        has_process: read_word(84) != 0,
-    }))
+    Ok(
+        (response[22..24] == remote_port.to_be_bytes()).then(|| SocketEntry {
+            user_id: read_word(80),
+            has_process: read_word(84) != 0,
+        }),
+    )
 }
 
 fn scan_procfs(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<SocketEntry>> {
@@ -235,6 +245,19 @@ mod tests {
             drop(client);
             let error = table.get_remote_user_id(&server, false).unwrap_err();
             assert_eq!(error.kind(), ErrorKind::NotConnected);
+        }
+    }
+
+    /// If no response matches, each node scans `/proc/net/tcp` for each connection.
+    #[test]
+    fn netlink_response_matches_by_its_remote_port() {
+        let mut response = [0; 88];
+        response[4..6].copy_from_slice(&SOCK_DIAG_BY_FAMILY.to_ne_bytes());
+        // The local port 80, the remote port 81, and the local address.
+        response[20..28].copy_from_slice(&[0, 80, 0, 81, 127, 0, 0, 1]);
+        for (remote_port, is_match) in [(81, true), (80, false), (0, false)] {
+            let entry = parse_netlink_response(&response, remote_port).unwrap();
+            assert_eq!(entry.is_some(), is_match, "port {remote_port}");
         }
     }
 

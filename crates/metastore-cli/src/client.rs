@@ -469,9 +469,18 @@ impl StoreClient {
                     if is_permanent(&error) || other_kinds.len() == pool.connections.len() {
                         return Err(StoreError::Permanent(error));
                     }
-                    other_clusters.extend(is_from_other_cluster(&error).then_some(gateway));
-                    if other_clusters.len() == pool.connections.len() {
-                        return Err(StoreError::OtherCluster(error));
+                    if is_from_other_cluster(&error) {
+                        other_clusters.insert(gateway);
+                        // The balancer would not retry a gateway that is down while others reject.
+                        match (0..pool.connections.len())
+                            .find(|other| !other_clusters.contains(other))
+                        {
+                            None => return Err(StoreError::OtherCluster(error)),
+                            Some(other) if running.is_empty() => {
+                                running.push(start_attempt(other, &mut open_attempts))
+                            }
+                            Some(_) => {}
+                        }
                     }
                     attempts.mark_refused(gateway, pool.get_time_us());
                     errors.insert(gateway, error);

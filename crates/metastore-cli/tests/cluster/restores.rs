@@ -338,3 +338,27 @@ fn restore_is_repeatable_after_it_has_set_the_certificates_aside() {
     machines.start_machines(&NAMES);
     machines.verify_keys();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_across_a_restore_is_refused_once_the_last_gateway_has_started() {
+    let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway', count = 3 }]";
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let (path, client) = (get_backup_path(&cluster, "backup"), cluster.create_client());
+    for arguments in [
+        &["backup", &path][..],
+        &["down"],
+        &["restore", &path],
+        &["up"],
+        &["kill", "gateway-1"],
+    ] {
+        cluster.run_pavane(arguments);
+    }
+    let call = tokio::spawn(async move { client.get_log_bounds().await });
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    cluster.run_pavane(&["start", "gateway-1"]);
+    let result = call.await.unwrap();
+    assert!(
+        matches!(result, Err(StoreError::OtherCluster(_))),
+        "{result:?}"
+    );
+}

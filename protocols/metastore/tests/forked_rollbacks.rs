@@ -133,12 +133,8 @@ impl Cluster {
         )
     }
 
-    /// Mutes the leader of `group` at `tick_count` after a put, and returns the disks of that time. Its successor
-    /// then commits another put.
-    fn replace_entry(&mut self, group: Range<usize>, tick_count: u32) -> Vec<Records> {
-        self.commit_put(1);
-        let leader = self.find_leader(group).unwrap();
-        self.send_put(2);
+    /// Mutes `leader` after `tick_count`, kills it, and returns the disks from before that kill.
+    fn depose_leader(&mut self, leader: usize, tick_count: u32) -> Vec<Records> {
         self.run_ticks(tick_count);
         self.muted_node = Some(leader);
         self.run_ticks(30);
@@ -146,6 +142,16 @@ impl Cluster {
         self.simulation.kill_node(leader);
         self.simulation.restart_node(GATEWAY);
         self.muted_node = None;
+        disks
+    }
+
+    /// Mutes the leader of `group` at `tick_count` after a put, and returns the disks of that time. Its successor
+    /// then commits another put.
+    fn replace_entry(&mut self, group: Range<usize>, tick_count: u32) -> Vec<Records> {
+        self.commit_put(1);
+        let leader = self.find_leader(group).unwrap();
+        self.send_put(2);
+        let disks = self.depose_leader(leader, tick_count);
         let token = self.send_put(3);
         self.run_ticks(3000);
         self.take_put_response(token);

@@ -76,13 +76,7 @@ fn verify_restored_versions(
     let first_outcome = cluster.commit_until_answered(&first);
     let leader = cluster.find_leader(group.clone()).unwrap();
     cluster.simulation.send_request(GATEWAY, &forked);
-    cluster.run_ticks(tick_count);
-    cluster.muted_node = Some(leader);
-    cluster.run_ticks(30);
-    let disks = cluster.copy_disks();
-    cluster.simulation.kill_node(leader);
-    cluster.simulation.restart_node(GATEWAY);
-    cluster.muted_node = None;
+    let disks = cluster.depose_leader(leader, tick_count);
     let (_, discarded_version) = cluster.commit_until_answered(&replacement);
 
     cluster.restore_disks(

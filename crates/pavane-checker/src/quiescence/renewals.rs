@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::history::list_postponed_steps;
 use super::{
-    Placement, STEPS_BETWEEN_TIMERS_PER_NODE, apply_unchecked_step, find_missing_result,
+    MANDATORY_STEP_LIMIT_PER_NODE, Placement, apply_unchecked_step, find_missing_result,
     list_frames, select_outcome,
 };
 use crate::machine::TimerKind;
@@ -121,7 +121,9 @@ impl Lookahead<'_> {
             self.step_count,
             false,
         ) {
-            if inputs.len() > STEPS_BETWEEN_TIMERS_PER_NODE * self.state.nodes.len() {
+            if inputs.len() > MANDATORY_STEP_LIMIT_PER_NODE * self.state.nodes.len() {
+                let counters = transitions.get_lookahead_counters();
+                counters.is_truncated.store(true, Relaxed);
                 return None;
             }
             let (node, source) = (next.step.node, self.state.nodes[next.step.node as usize]);

@@ -17,6 +17,7 @@ mod limits;
 mod local_roles;
 mod network;
 mod old_disks;
+mod open_bugs;
 mod own_messages;
 mod renamings;
 mod renewed_waits;

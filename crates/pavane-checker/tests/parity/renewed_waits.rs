@@ -14,6 +14,7 @@ const DELAY: Duration = Duration::from_millis(20);
 pub enum Renewal {
     Local,
     AfterRoundTrip,
+    AfterManySteps,
     Short,
     Once,
     BeforeSleep,
@@ -102,6 +103,11 @@ choreography! {
     }
 
     on timer renew_timer at front: Front every (DELAY) when (self.renewal.is_some() && self.renewal != Some(Renewal::ByTimer)) {
+        let mut step_count: u32 = front.(0);
+        while front.(self.renewal == Some(Renewal::AfterManySteps) && step_count < 100) {
+            front.{ step_count += 1; }
+            yield front;
+        }
         if front.(self.renewal == Some(Renewal::AfterRoundTrip)) {
             let back: Back = front.(context.get_single_member::<Back>());
             back.(()) -> front._: ();
@@ -291,4 +297,18 @@ fn a_periodic_procedure_postpones_an_abandonment_and_a_longer_timeout() {
         assert_fails(describe_system(), scenario, ViolationKind::Deadlock);
     }
     assert_passes(describe_system(), await_silence(1));
+}
+
+#[test]
+fn a_timer_whose_renewal_takes_many_steps_never_expires() {
+    let (report, _) = crate::support::check_with(
+        describe_system(),
+        create_renewal_scenario(Renewal::AfterManySteps),
+        |_| {},
+    );
+    assert_ne!(
+        report.result,
+        pavane::checker::run::Verdict::Passed,
+        "{report}"
+    );
 }

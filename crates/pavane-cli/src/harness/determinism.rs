@@ -184,6 +184,14 @@ pub fn check_determinism(crate_name: &str, mir: &str) -> Result<()> {
 mod tests {
     use super::*;
 
+    /// An open bug: among equal keys, the result depends on where the buffer wraps.
+    #[test]
+    #[should_panic(expected = "the search is accepted")]
+    fn a_binary_search_of_a_deque_is_rejected() {
+        let line = "_0 = VecDeque::<u8>::binary_search(copy _1, copy _2)";
+        assert!(find_defect(line).is_some(), "the search is accepted");
+    }
+
     #[test]
     fn only_the_capacity_and_the_sharing_of_a_buffer_are_defects() {
         for (line, is_defect) in [

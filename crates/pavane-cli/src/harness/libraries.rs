@@ -81,11 +81,28 @@ pub(super) fn list_declared_libraries<'a>(
     Ok(names)
 }
 
-/// Returns the name of the type whose method `symbol` is, without its path, and that of the method.
-fn parse_method(symbol: &Symbol) -> Option<(&str, &str)> {
-    let (_, suffix) = split_type_arguments(&symbol.name)?;
-    let type_path = trim_to_path(&symbol.name).split(['<', '>', ' ']).next()?;
-    Some((type_path.rsplit("::").next()?, suffix.split("::").nth(1)?))
+/// Returns the name of the type, without its path, and that of the method with which `name` starts.
+fn parse_method(name: &str) -> Option<(&str, &str)> {
+    let (_, suffix) = split_type_arguments(name)?;
+    let type_path = trim_to_path(name).split(['<', '>', ' ']).next()?;
+    let method = suffix
+        .strip_prefix("::")?
+        .split([':', ',', '>', ' '])
+        .next()?;
+    Some((type_path.rsplit("::").next()?, method))
+}
+
+/// Finds a defect in the symbol `name`, or in a function that is one of its type arguments.
+fn find_callee_defect(name: &str) -> Option<&'static str> {
+    if name.contains("::Argument>::new_pointer::<") || name.contains("::Argument>::new_debug::<*") {
+        return Some("reads a memory address");
+    }
+    let methods = name
+        .match_indices('<')
+        .filter_map(|(offset, _)| parse_method(&name[offset..]));
+    methods
+        .into_iter()
+        .find_map(|(type_name, method)| find_method_defect(type_name, method))
 }
 
 /// Returns the crate of the type or function of `symbol`, then that of its trait.
@@ -105,7 +122,7 @@ fn find_defect(graph: &CallGraph, symbol: &Symbol, library: &Library) -> Option<
     if symbol.reads_address {
         return Some("reads a memory address");
     }
-    if let Some((type_name, "deserialize_reader")) = parse_method(symbol)
+    if let Some((type_name, "deserialize_reader")) = parse_method(&symbol.name)
         && get_crate_name(&symbol.name) == library.crate_name
         && !library.types.has_derived_encoding(type_name)
     {
@@ -119,9 +136,7 @@ fn find_defect(graph: &CallGraph, symbol: &Symbol, library: &Library) -> Option<
             .find(|(_, prefixes)| prefixes.iter().any(is_match))
         {
             Some((defect, _)) => Some(*defect),
-            None => {
-                parse_method(callee).and_then(|(name, method)| find_method_defect(name, method))
-            }
+            None => find_callee_defect(&callee.name),
         }
     })
 }

@@ -194,6 +194,8 @@ mod tests {
             pub fn find_id(&self) -> Option<&u16> { self.0.iter().next() }
         }
         pub fn is_full(ids: &Vec<u8>) -> bool { ids.len() == ids.capacity() }
+        pub fn get_capacity(ids: Option<&Vec<u8>>) -> Option<usize> { ids.map(Vec::capacity) }
+        pub fn format_address(ids: &[u8]) -> String { format!(\"{:p}\", ids.as_ptr()) }
         pub fn get_address(ids: &[u8]) -> usize { ids.as_ptr().addr() }
         pub fn cast_address(ids: &[u8]) -> usize { ids.as_ptr() as usize % 7 }
         pub fn allocate_byte() -> *mut u8 { unsafe { std::alloc::alloc(std::alloc::Layout::new::<u8>()) } }
@@ -323,6 +325,11 @@ mod tests {
             ("borsh::is_full(&vec![1])", Some("reads the capacity")),
             ("borsh::get_address(&[1])", Some("reads a memory address")),
             ("borsh::cast_address(&[1])", Some("reads a memory address")),
+            ("borsh::get_capacity(None)", Some("reads the capacity")),
+            (
+                "borsh::format_address(&[1])",
+                Some("reads a memory address"),
+            ),
             ("borsh::allocate_byte()", Some("manages its own memory")),
             (
                 "<borsh::Buckets as borsh::de::BorshDeserialize>::deserialize_reader()",

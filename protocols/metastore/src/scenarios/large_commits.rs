@@ -7,6 +7,17 @@ use crate::{Gateway, Shard, commit};
 use pavane::checker::prelude::*;
 use two_phase_commit::Participant;
 
+fn create_lost_reservation(name: &str) -> Scenario {
+    create_reserving_store(name)
+        .limit_timeouts(1)
+        .limit_starts("expire_reservation", 1)
+        .allow_restarts("gateway", 1, INTACT)
+        .require_progress(&["expire_reservation"])
+        .add_progress_goal("no commit and no reservation remains", is_idle, |views| {
+            !views.contains(&false)
+        })
+}
+
 pub fn list_scenarios() -> Vec<Scenario> {
     let puts = (1..=4).map(|request_id| create_large_commit(request_id, &[0]));
     let queued = add_waiting(create_nodes("queued-puts", 1), puts)
@@ -18,14 +29,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         limit_running_commits(queued, 4),
         limit_running_commits(reserved, 1),
-        create_reserving_store("lost-reservation")
-            .limit_timeouts(1)
-            .limit_starts("expire_reservation", 1)
-            .allow_restarts("gateway", 1, INTACT)
-            .require_progress(&["expire_reservation", "expire_part", "pull"])
-            .add_progress_goal("no commit and no reservation remains", is_idle, |views| {
-                !views.contains(&false)
-            }),
+        create_lost_reservation("lost-reservation").allow_refusals("commit"),
+        create_lost_reservation("retry-after-lost-reservation")
+            .require_progress(&["expire_part", "pull"]),
         add_waiting(
             create_nodes("reservation-without-sequencer", 1),
             [create_large_commit(1, &[0])],

@@ -1,0 +1,118 @@
+//! Wrong programs that still pass.
+
+use pavane::checker::prelude::*;
+use pavane::checker::violation::ViolationKind;
+use pavane::prelude::*;
+
+use crate::support::assert_fails;
+
+const PERIOD: Duration = Duration::from_millis(1);
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+#[pavane::data]
+pub struct First(usize);
+
+impl Join for First {
+    fn join(self, _: Self) -> Self {
+        self
+    }
+}
+
+choreography! {
+    protocol OpenBugs;
+
+    role Front { has_heartbeat: bool, is_expired: bool, timer: Timer }
+    role Peer[] {}
+
+    node front { Front }
+    node peer { Peer }
+
+    on timer send_heartbeat at front: Front every (PERIOD) {
+        front.{ self.has_heartbeat = true; }
+    }
+
+    on request await_silence() at front: Front {
+        while front.(!self.is_expired) { call await_heartbeat() at front; }
+    }
+
+    procedure await_heartbeat() at front: Front {
+        wait front.(self.has_heartbeat) timeout (TIMEOUT) else { front.{ self.is_expired = true; } }
+        front.{ self.has_heartbeat = false; }
+    }
+
+    on request poll_timer() at front: Front {
+        let mut count: u32 = front.(0);
+        while front.(!self.is_expired) {
+            front.{
+                if count == 0 { self.timer.set(TIMEOUT, context); }
+                count = (count + 1) % 1_000;
+            }
+            sleep front.(PERIOD);
+        }
+    }
+
+    on timer expire at front: Front from self.timer {
+        front.{ self.is_expired = true; }
+    }
+
+    on request gather_first() at front: Front {
+        let peers: [Peer] = front.(context.list_members::<Peer>());
+        peers.(First(context.choose(2))) -> front._: join First until all;
+    }
+
+    on request compare_index(forbidden_index: u32) at peer: Peer {
+        let mut count: u32 = peer.(0);
+        while peer.(count < 400) {
+            peer.{
+                let counter = std::cell::Cell::new(0);
+                let indices = context.list_members::<Peer>().map_members(|_| counter.replace(counter.get() + 1));
+                count += 1;
+                assert!(count != 399 || indices[peer] != forbidden_index);
+            }
+            yield peer;
+        }
+    }
+}
+
+fn create_scenario() -> Scenario {
+    Scenario::new("open").add_nodes(nodes::front(), 1)
+}
+
+/// Each call has a new frame, so its timeout does not count as the same one.
+#[test]
+#[should_panic(expected = "open: passed")]
+fn a_timeout_that_a_new_frame_restarts_never_expires() {
+    let scenario = create_scenario().add_request("front", await_silence::Request {});
+    assert_fails(describe_system(), scenario, ViolationKind::Deadlock);
+}
+
+/// Beside an endless loop, only the last 250 steps for each node can postpone a timer.
+#[test]
+#[should_panic(expected = "open: passed")]
+fn a_timer_that_a_loop_seldom_renews_never_expires() {
+    let scenario = create_scenario().add_request("front", poll_timer::Request {});
+    assert_fails(describe_system(), scenario, ViolationKind::Livelock);
+}
+
+/// The messages of the setup are not interned.
+#[test]
+#[should_panic(expected = "open: passed")]
+fn the_laws_of_a_join_in_the_setup_are_verified() {
+    let step = Setup::request("front", gather_first::Request {});
+    let scenario = create_scenario()
+        .add_nodes(nodes::peer(), 2)
+        .add_setup(step);
+    assert_fails(describe_system(), scenario, ViolationKind::JoinLaw);
+}
+
+/// Such a closure sees the order of the members without exposing them.
+#[test]
+#[should_panic(expected = "open: passed")]
+fn a_closure_with_interior_mutability_refutes_symmetry() {
+    for forbidden_index in 0..13 {
+        let scenario = create_scenario()
+            .add_nodes(nodes::peer(), 13)
+            .add_request("peer", compare_index::Request { forbidden_index });
+        assert_fails(describe_system(), scenario, ViolationKind::Panic);
+    }
+}

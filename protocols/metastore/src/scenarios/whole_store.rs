@@ -76,9 +76,10 @@ fn create_groups(name: &str, shard_size: usize, timeout_limit: u64) -> Scenario 
         .add_nodes(nodes::sequencer(), SEQUENCER_SIZE)
         .add_nodes(nodes::gateway(), 1)
         .add_setup(bootstrap_log(Target::group("sequencer", 0)));
-    (0..SHARD_COUNT).fold(scenario, |scenario, index| {
-        scenario.add_setup(bootstrap_log(Target::group("shard", index)))
-    })
+    let shards = (0..SHARD_COUNT).map(|index| Target::group("shard", index));
+    // The sequencer grants no session until every shard has claimed one.
+    let reports = (shards.clone()).map(|shard| Setup::start("report_term", shard));
+    (shards.map(bootstrap_log).chain(reports)).fold(scenario, Scenario::add_setup)
 }
 
 /// The elections may be in any groups. Every replica may restart, but does not rejoin. The
@@ -89,6 +90,7 @@ fn create_whole_store(name: &str, shard_size: usize, election_count: usize) -> S
         .set_engine(Engine::Decoupled)
         .limit_timeouts(0)
         .limit_starts("elect", election_count)
+        .limit_starts("report_term", election_count)
         .limit_starts("catch_up", 0)
         .limit_starts("rejoin", 0)
         .allow_restarts_per_node("shard", 1, disks)
@@ -130,6 +132,7 @@ fn create_random_scenario() -> Scenario {
         .set_parameter("busy_limit", 3)
         .limit_timeouts(4)
         .limit_starts("elect", 3)
+        .limit_starts("report_term", 4)
         .limit_starts("catch_up", 8)
         .limit_starts("rejoin", 4)
         .limit_starts("send_heartbeat", 6)

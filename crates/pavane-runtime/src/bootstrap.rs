@@ -1,5 +1,6 @@
 //! Delivers the permits of a data directory to the running nodes that await them (docs/lost-data.md).
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use tokio::task::JoinSet;
 
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, PermitScope};
 use crate::control::{ControlClient, ControlRequest};
+use crate::network::find_listening_user;
 
 const MIN_DELIVERY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -26,11 +28,22 @@ struct Delivery {
     cluster_id: ClusterId,
     scope: PermitScope,
     client: ControlClient,
+    /// The owner of `directory`, if only that user and root may run its nodes.
+    owner_id: Option<u32>,
 }
 
 impl Delivery {
     /// Returns the reason for which the permit of `node` remains, if it does.
     async fn deliver_permit(&self, node: &NodeEntry) -> Result<Option<String>, ConfigError> {
+        if let Some(owner_id) = self.owner_id
+            && let Some(user_id) = find_listening_user(&node.address)
+            && ![owner_id, 0, rustix::process::geteuid().as_raw()].contains(&user_id)
+        {
+            return Ok(Some(format!(
+                "user {user_id} listens on {}, and does not own the data directory",
+                node.address
+            )));
+        }
         let send_request = async |grant| {
             let request = ControlRequest::Bootstrap {
                 name: node.name.clone(),
@@ -97,11 +110,16 @@ pub async fn deliver_permits(
     if names.is_empty() {
         return Ok(Vec::new());
     }
+    let is_shared =
+        (manifest.nodes.iter()).any(|node| manifest.get_settings(&node.kind).allow_other_users);
     let delivery = Arc::new(Delivery {
         directory: directory.clone(),
         cluster_id: manifest.cluster_id,
         scope,
         client: ControlClient::new(directory, manifest)?,
+        owner_id: (directory.get_root().metadata().ok())
+            .filter(|_| !manifest.tls && !is_shared)
+            .map(|metadata| metadata.uid()),
     });
     let nodes = (manifest.nodes.iter()).filter(|node| names.binary_search(&node.name).is_ok());
     let tasks = JoinSet::from_iter(nodes.cloned().map(|node| {

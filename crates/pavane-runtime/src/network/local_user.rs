@@ -177,6 +177,17 @@ impl SocketTable {
     }
 }
 
+/// Returns the user whose socket listens on the loopback `address`, if there is one.
+pub(crate) fn find_listening_user(address: &str) -> Option<u32> {
+    let table = SocketTable::open_netlink().unwrap_or(SocketTable::Procfs);
+    let mut addresses = super::resolve_addresses(address).ok()?.into_iter();
+    Some(
+        addresses
+            .find_map(|address| table.find_listener(address).ok()?)?
+            .user_id,
+    )
+}
+
 /// Accepts the connections of the node's user and of root, who can both read its files.
 pub(crate) struct UserVerifier {
     user_id: u32,

@@ -147,6 +147,14 @@ impl Holder {
         }
     }
 
+    /// Renews `grant` for its recipient, until the caller removes it from `departing_grants`.
+    pub fn add_departing_grant(&mut self, grant: Grant, context: &Context) {
+        if !self.cycles.contains_key(&grant.ttl_ms) {
+            self.schedule_cycle(grant.ttl_ms, context);
+        }
+        self.departing_grants.insert(grant.key.clone(), grant);
+    }
+
     /// Like [`Self::add_grant`], for a `grant` that may expire before the next regular cycle. The delayed
     /// grants of one cycle share an early renewal, because each renewal lists every lease with their `ttl_ms`.
     pub fn add_delayed_grant(&mut self, grant: Grant, context: &mut Context) {

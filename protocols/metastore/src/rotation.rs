@@ -34,7 +34,7 @@ choreography! {
         while storage.(self.can_pass(attempt_count, &grant)) {
             storage.{ attempt_count += 1; }
             let successor: Storage = storage.(recipient);
-            storage.(self.begin_passing(&key, attempt_count, &grant)) -> successor.passed: PassedPolicy;
+            storage.(self.begin_passing(&key, attempt_count, &grant, context)) -> successor.passed: PassedPolicy;
             successor.{ self.receive_policy(passed, context); }
             successor.(()) -> storage._: () timeout (self.holder.coordinator_timeout / PASS_ATTEMPT_COUNT) else { continue; }
             storage.{ self.remove_passed_policy(&key); self.stop_renewing(&grant); }

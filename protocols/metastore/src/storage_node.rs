@@ -365,7 +365,10 @@ impl Storage {
     pub(crate) fn can_pass(&self, attempt_count: u32, grant: &Option<Grant>) -> bool {
         match grant {
             Some(grant) => {
-                attempt_count < self.count_attempts(grant.ttl_ms.max(MIN_GRANT_LIFETIME_MS))
+                attempt_count
+                    < self
+                        .count_attempts(grant.ttl_ms.max(MIN_GRANT_LIFETIME_MS))
+                        .max(PASS_ATTEMPT_COUNT)
             }
             None => attempt_count < PASS_ATTEMPT_COUNT,
         }
@@ -394,6 +397,7 @@ impl Storage {
         key: &Key,
         attempt_count: u32,
         grant: &Option<Grant>,
+        context: &Context,
     ) -> PassedPolicy {
         self.passed_keys.insert(key.clone());
         let remaining_count = self
@@ -404,9 +408,7 @@ impl Storage {
             .filter(|grant| self.count_attempts(grant.ttl_ms) <= remaining_count)
         {
             Some(grant) if attempt_count == 1 => {
-                self.holder
-                    .departing_grants
-                    .insert(key.clone(), grant.clone());
+                self.holder.add_departing_grant(grant.clone(), context)
             }
             Some(_) => {}
             None => self.stop_renewing(grant),

@@ -177,6 +177,10 @@ impl Leader {
 
     /// Ends the term, and returns the ballot of a successor that has this leader's whole log.
     pub(crate) fn resign(&mut self, context: &mut Context) -> VoteRequest {
+        assert!(
+            !context.get_port().has_batch(),
+            "a transfer would discard requests that the role has run"
+        );
         let state = std::mem::take(self.get_state());
         self.end_term(context);
         self.health.record_resignation(context);

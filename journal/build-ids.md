@@ -65,6 +65,18 @@ AMD EPYC with a load average of 58, so the times are noisy. Each cell has 0.5.0,
 The leader pays for finding again what the cut already said. If that limits a large cluster, a `Durable` type for the ledger that logs
 its rows and slices would avoid it.
 
+When the commit p99 of the fleet rose from about 40 ms to over 250 ms, the deltas were the first suspect. These runs used `fleet.toml`
+and 20 s of `reference.toml` at commit 51de36c1, on tmpfs and 32 cores of an AMD EPYC. Each cell has the p99 and the maximum, in ms.
+
+| Run | `allow_other_users` | Deltas | Patched to log each cut |
+|---|---|---|---|
+| 1 | true | 181; 384 | 67; 187 |
+| 2 | false | 314; 961 | 163; 890 |
+| 3 | true | 37; 117 | 41; 131 |
+
+The stalls of 900 ms follow the check of local users, with either ledger. Both first runs had a median of over 32 ms, against 21 to 23 ms
+in the others. They leave open whether deltas hurt when the processors are saturated.
+
 The first encoder compared byte by byte and hashed with XXH3. On encodings like the third row it took 213 µs for 23.0 KB. Stepping by 8 bytes with a
 multiplicative hash took 78 µs for 27.2 KB. Searching the index every 48 bytes instead of 16 took 41 µs for 28.2 KB, but every 32 or 64 bytes gave
 32.0 and 40.8 KB. That gain is an accident of the row length, so it was not taken.

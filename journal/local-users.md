@@ -24,3 +24,8 @@ message of 72 bytes, and a library would be compiled into every node. The cost o
 - A socket belongs to whoever calls `accept`, not to the listener's owner. The first version of the test accepted as root, and was admitted.
 
 `allow_other_users` is off by default. It exists for a pod whose containers run as different users, which worked before.
+
+## Scanning on another thread
+
+We first took the stalled gateways for a kernel without sock_diag, and moved the scan to another thread, with one scan for all waiting connections. The guess was wrong: netlink
+worked, and a wrong offset had disabled it. That version also made `incomplete_requests_share_a_bound` time out once, so it was dropped. A kernel without sock_diag still needs it.

@@ -173,3 +173,31 @@ fn a_lease_of_two_seconds_outlasts_a_broken_link_that_delays_its_grant() {
 fn a_lease_outlasts_a_broken_link_that_delays_its_grant_beyond_its_ttl() {
     assert_no_loss_with_delayed_grant(1000, 4 * RELAY_DELAY);
 }
+
+/// The sender of the handoff has no renewal cycle for the new `ttl_ms`.
+#[test]
+fn a_handoff_that_shortens_a_lease_outlasts_a_broken_link() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.broken_links = STORAGE_NODES
+        .iter()
+        .flat_map(|&sender| STORAGE_NODES.map(|receiver| (sender, receiver)))
+        .collect();
+    for (ttl_ms, handoff_interval_ms) in [(60_000, None), (TTL_MS, Some(500))] {
+        let request = assign_leases::Request {
+            names: vec!["disk".into()],
+            ttl_ms,
+            handoff_interval_ms,
+            generation: None,
+        };
+        cluster.call(&request).unwrap();
+        cluster.run_for(4 * TTL);
+    }
+    let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+    assert_eq!(
+        (statistics.acquisition_count, statistics.handoff_count),
+        (1, 1)
+    );
+    let name = "disk".into();
+    let lease = cluster.call(&get_lease::Request { name }).unwrap();
+    assert!(lease.is_some(), "the handed-off lease has expired");
+}

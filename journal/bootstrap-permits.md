@@ -29,6 +29,11 @@ For a move, an `import` command that trusts an export was the first plan. The ex
 host loses its disk. So an export gets a permit too, which names its lineage. The cost is that the old host must reach the new one once.
 
 An `init` with a stale manifest could add a node for the second time. It therefore needs a majority of the earlier nodes, running or as current directories.
+Issuing the permit after publishing the node left it without one after an interruption, and the opposite order would leave a second permit. So the permit comes first, and
+applies only to an entry with the same random `addition_id`.
+
+A wrong guess was that an unused permit is harmless. After `accept-loss` in place of `bootstrap`, it created the node again at its next loss. A machine cannot revoke
+a file elsewhere, so `accept-loss` refuses such a directory until the operator declares that no permit is left.
 
 ## A refused start must change nothing
 

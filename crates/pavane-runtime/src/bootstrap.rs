@@ -70,6 +70,9 @@ impl Delivery {
         else {
             return Ok(None);
         };
+        if !permit.applies_to(node) {
+            return permit.remove_file().map(|()| None);
+        }
         let grant = match description.permit_request {
             Some(request) => permit.grant_request(request)?,
             None if description.has_current_disk || !permit.is_for_export() => {

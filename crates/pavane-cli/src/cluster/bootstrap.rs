@@ -27,7 +27,7 @@ pub fn list_durable_nodes<'a>(nodes: &'a [NodeEntry], build: &Build) -> Vec<&'a 
 /// Verifies that the durable nodes that `manifest` adds are new, and not just missing from a stale `cluster.json`.
 ///
 /// Each addition is recorded by a majority of the earlier nodes, so any such majority knows all of them.
-pub fn verify_added_nodes(
+fn verify_added_nodes(
     previous: &Cluster,
     survey: &Survey,
     manifest: &Manifest,
@@ -71,7 +71,25 @@ pub fn verify_added_nodes(
     Ok(())
 }
 
-/// Issues a permit for each durable node that `previous` lacks.
+/// Issues the permits of the durable nodes that `manifest` adds. Call it before any node learns of them.
+pub fn issue_added_permits(
+    previous: &Cluster,
+    survey: &Survey,
+    manifest: &mut Manifest,
+    build: &Build,
+) -> Result<()> {
+    verify_added_nodes(previous, survey, manifest, build)?;
+    for node in &mut manifest.nodes[previous.manifest.nodes.len()..] {
+        if !list_durable_nodes(std::slice::from_ref(node), build).is_empty() {
+            previous
+                .directory
+                .issue_added_permit(manifest.cluster_id, node)?;
+        }
+    }
+    Ok(())
+}
+
+/// Issues the permits of a new cluster, or records the added durable nodes in the stopped nodes' directories.
 pub fn issue_permits(
     directory: &ClusterDirectory,
     previous: Option<&Manifest>,
@@ -89,7 +107,7 @@ pub fn issue_permits(
             directory.record_placement(&node.name, manifest)?;
         }
     }
-    for node in new_nodes {
+    for node in new_nodes.iter().filter(|_| previous.is_none()) {
         directory.issue_permit(manifest.cluster_id, &node.name, 0)?;
     }
     Ok(())

@@ -139,7 +139,7 @@ impl InstallArguments {
                 "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
             );
             relocation::record_new_hosts(previous, survey, &mut manifest, &build, false);
-            bootstrap::verify_added_nodes(previous, survey, &manifest, &build)?;
+            bootstrap::issue_added_permits(previous, survey, &mut manifest, &build)?;
             relocation::apply_new_addresses(previous, survey, &manifest, &build)?;
         }
 

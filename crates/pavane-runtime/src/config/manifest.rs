@@ -74,6 +74,9 @@ pub struct NodeEntry {
     /// Whether that move is an export. Release 0.5.0 and earlier did not disable the source.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_exported: bool,
+    /// The random id of the command that added this durable node to the cluster, or 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub addition_id: u64,
 }
 
 fn is_zero(value: &u64) -> bool {

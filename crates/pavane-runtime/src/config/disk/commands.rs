@@ -57,7 +57,9 @@ impl ClusterDirectory {
         let log_directory = Directory::lock(&self.get_node_directory(name), identity)?;
         let mut disk = NodeDisk::load(self, manifest, node)?;
         disk.mark_if_empty()?;
-        let mut permit = self.lock_permit(cluster_id, name, PermitScope::ThisBoot)?;
+        let mut permit = self
+            .lock_permit(cluster_id, name, PermitScope::ThisBoot)?
+            .filter(|permit| permit.applies_to(node));
         if permit.is_none() && grant.is_none() {
             return Ok(log_directory);
         }
@@ -195,7 +197,8 @@ impl ClusterDirectory {
         } else if verdict == Verdict::Current {
             // No directory can use the permit before the source is disabled.
             superblock.lineage_id = draw_lineage_id();
-            let permit = self.create_permit(cluster_id, name, 0, Some(superblock.lineage_id))?;
+            let permit =
+                self.create_permit(cluster_id, name, 0, Some(superblock.lineage_id), None)?;
             permit.sync_file()?;
             permit
         } else {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::file_id::{read_boot_id, read_file_id};
 use crate::config::checksummed_file::{decode_checksummed, encode_checksummed};
-use crate::config::{ClusterDirectory, ClusterId, ConfigError};
+use crate::config::{ClusterDirectory, ClusterId, ConfigError, NodeEntry};
 
 const PERMIT_VERSION: u32 = 1;
 
@@ -52,6 +52,8 @@ struct PermitContents {
     restore_time_ms: u64,
     export_id: Option<u64>,
     directory_id: Option<u64>,
+    /// The [`NodeEntry::addition_id`] that the node must have.
+    addition_id: Option<u64>,
 }
 
 /// Identifies the boot and the device of the file at `path`.
@@ -79,6 +81,13 @@ impl Permit {
         (self.path.ancestors().take(3))
             .try_for_each(|path| File::open(path)?.sync_all())
             .map_err(|error| ConfigError::from_io(&self.path, error))
+    }
+
+    /// Returns false if the command that issued the permit was interrupted, and another one has added `node`.
+    pub fn applies_to(&self, node: &NodeEntry) -> bool {
+        self.contents
+            .addition_id
+            .is_none_or(|id| id == node.addition_id)
     }
 
     pub fn is_for_export(&self) -> bool {
@@ -128,8 +137,21 @@ impl ClusterDirectory {
         name: &str,
         restore_time_ms: u64,
     ) -> Result<(), ConfigError> {
-        self.create_permit(cluster_id, name, restore_time_ms, None)
+        self.create_permit(cluster_id, name, restore_time_ms, None, None)
             .map(drop)
+    }
+
+    /// Issues a permit that applies only once the cluster has the updated entry `node`. Call it before
+    /// publishing that entry, so that an interruption leaves no node without a permit.
+    pub fn issue_added_permit(
+        &self,
+        cluster_id: ClusterId,
+        node: &mut NodeEntry,
+    ) -> Result<(), ConfigError> {
+        // JSON tools keep 53 bits.
+        node.addition_id = rand::random_range(1..1 << 53);
+        self.create_permit(cluster_id, &node.name, 0, None, Some(node.addition_id))?
+            .sync_file()
     }
 
     pub(super) fn create_permit(
@@ -138,6 +160,7 @@ impl ClusterDirectory {
         name: &str,
         restore_time_ms: u64,
         export_id: Option<u64>,
+        addition_id: Option<u64>,
     ) -> Result<Permit, ConfigError> {
         let path = self.get_permit_directory().join(name);
         let create_file = || {
@@ -152,6 +175,7 @@ impl ClusterDirectory {
                     restore_time_ms,
                     export_id,
                     directory_id: None,
+                    addition_id,
                 },
                 path: path.clone(),
             };
@@ -231,7 +255,9 @@ mod tests {
     fn permit_of_another_boot_needs_the_explicit_command() {
         let temporary = tempfile::tempdir().unwrap();
         let directory = ClusterDirectory::new(temporary.path());
-        let mut permit = directory.create_permit(ClusterId(1), "a", 0, None).unwrap();
+        let mut permit = directory
+            .create_permit(ClusterId(1), "a", 0, None, None)
+            .unwrap();
         let count_permits = |cluster_id| {
             [PermitScope::ThisBoot, PermitScope::AnyBoot]
                 .map(|scope| directory.list_permits(cluster_id, scope).unwrap().len())

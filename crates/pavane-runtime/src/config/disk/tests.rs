@@ -130,6 +130,22 @@ fn permit_creates_a_node_once_and_no_copy_of_it_does() {
 }
 
 #[test]
+fn permit_of_an_addition_applies_only_if_that_addition_was_published() {
+    for is_published in [true, false] {
+        let mut machine = Machine::create(Durability::UNREPLICATED);
+        let Manifest {
+            cluster_id, nodes, ..
+        } = &mut machine.manifest;
+        machine
+            .directory
+            .issue_added_permit(*cluster_id, &mut nodes[0])
+            .unwrap();
+        nodes[0].addition_id += u64::from(!is_published);
+        assert_eq!(machine.is_lost_at_start(), !is_published);
+    }
+}
+
+#[test]
 fn hard_link_of_a_used_permit_creates_no_node() {
     let machine = Machine::create(REPLICA);
     machine.run_shell("cp -al data initial");

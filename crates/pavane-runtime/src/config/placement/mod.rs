@@ -109,6 +109,7 @@ fn create_nodes(spec: &GroupSpec) -> impl Iterator<Item = NodeEntry> {
             min_data_generation: 0,
             data_move_generation: 0,
             is_exported: false,
+            addition_id: 0,
         })
     })
 }

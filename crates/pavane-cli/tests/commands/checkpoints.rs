@@ -49,6 +49,13 @@ fn a_terminated_search_resumes_with_each_engine() {
         while !has_search_started(child.id()) && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(20));
         }
+        // A checkpoint belongs to one executable, and other tests build in the same target directory.
+        let checker_path = project.parent.path().join(format!("checker-{engine}"));
+        let executable_link = format!("/proc/{}/exe", child.id());
+        run_command(
+            Command::new("cp").arg(executable_link).arg(&checker_path),
+            0,
+        );
         kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
         let output = child.wait_with_output().unwrap();
         assert_contains(
@@ -56,7 +63,11 @@ fn a_terminated_search_resumes_with_each_engine() {
             "a signal has stopped the search",
         );
         assert_eq!(output.status.code(), Some(3));
-        let output = project.run_pavane(&format!("{arguments} --depth-limit 1"), 3);
+        let mut command = Command::new(checker_path);
+        command
+            .current_dir(&project.directory)
+            .args(arguments.split(' '));
+        let output = run_command(command.args(["--depth-limit", "1"]), 3);
         assert_contains(&output.stdout, "resumed from");
     }
 }

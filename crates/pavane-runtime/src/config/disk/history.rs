@@ -50,7 +50,7 @@ pub(crate) struct DiskHistory {
     /// See [`crate::config::Origin::max_start_time_ms`].
     min_start_time_ms: u64,
     /// See [`Recovery::lost_log_end`].
-    lost_log_end: Option<(u64, u64)>,
+    pub(super) lost_log_end: Option<(u64, u64)>,
 }
 
 impl DiskHistory {

@@ -361,3 +361,32 @@ fn copied_files_outlast_a_power_loss_after_the_start_as_root() {
     );
     assert!(!has_lost_disk);
 }
+
+#[test]
+fn end_of_a_lost_log_applies_to_each_start_until_the_replica_votes() {
+    let machine = Machine::create(REPLICA);
+    let load_history = |manifest: &Manifest| {
+        DiskHistory::load(&machine.directory, manifest, &manifest.nodes[0], REPLICA).unwrap()
+    };
+    let run_node = |start_offset, is_joining| {
+        let mut history = load_history(&machine.manifest);
+        let recovery = history.record_start(start_offset).unwrap();
+        history.record_sync(start_offset + 100, is_joining).unwrap();
+        recovery.lost_log_end
+    };
+    machine.start_node(None, 0);
+    assert_eq!(run_node(0, false), None);
+    load_history(&machine.manifest)
+        .save_lost_log_end((1, 5))
+        .unwrap();
+    assert_eq!(run_node(0, true), Some((1, 5)));
+
+    let mut moved_manifest = machine.manifest.clone();
+    moved_manifest.nodes[0].generation += 1;
+    assert_eq!(load_history(&moved_manifest).lost_log_end, None);
+
+    assert_eq!(run_node(100, false), Some((1, 5)));
+    // The directory is emptied or rolled back, except for the stored end.
+    assert_eq!(run_node(0, true), None);
+    assert_eq!(run_node(100, true), None);
+}

@@ -29,3 +29,12 @@ message of 72 bytes, and a library would be compiled into every node. The cost o
 
 We first took the stalled gateways for a kernel without sock_diag, and moved the scan to another thread, with one scan for all waiting connections. The guess was wrong: netlink
 worked, and a wrong offset had disabled it. That version also made `incomplete_requests_share_a_bound` time out once, so it was dropped. A kernel without sock_diag still needs it.
+
+## Effect on the fleet
+
+`fleet.toml` with the reference workload at 200,000 commits a second for 20 s, on tmpfs, on an idle 32-core AMD EPYC. Runs alternated with 0.5.0, and none had a failed commit or a wrong answer.
+
+| Build | p99, ms | 0.5.0's p99, ms |
+|---|---|---|
+| 51de36c1, which scans | 344, 255, 393 | 51, 36, 36 |
+| f9e32278, which uses netlink | 39, 37, 37 | 59, 38, 37 |

@@ -8,7 +8,7 @@ use pavane_semantics::trace::{Entry, History, Outline, Procedure, allows_instanc
 use serde::{Deserialize, Serialize};
 
 use crate::machine::NodeInput;
-use crate::random::list_schedule_steps;
+use crate::random::list_steps_without_continuation;
 use crate::search::SearchOptions;
 use crate::semantics::{Semantics, Step};
 use crate::system::SystemMachine;
@@ -208,7 +208,7 @@ pub fn check_conformance(
     for index in 0..options.schedule_count {
         report.schedule_count += 1;
         let transitions = Transitions::with_watchdog(machine.clone(), Arc::default(), 0);
-        let steps = match list_schedule_steps(&transitions, options, index) {
+        let steps = match list_steps_without_continuation(&transitions, options, index) {
             Ok(steps) => steps,
             Err(violation) => {
                 report.violation = Some(format!(

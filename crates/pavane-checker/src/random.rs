@@ -86,8 +86,22 @@ fn run_schedule(transitions: &Transitions, options: &SearchOptions, index: u64) 
         ..Semantics::new(transitions)
     };
     let mut schedule = Schedule::default();
-    schedule.violation = run_steps(&semantics, options, index, &mut schedule).err();
+    schedule.violation = run_steps(&semantics, options, index, &mut schedule)
+        .and_then(|state| quiescence::check_state(transitions, &state))
+        .err();
     schedule
+}
+
+/// Like [`list_schedule_steps`], without the continuation of the last state, which adds no step to the
+/// schedule. Its search for renewed timers has one budget for each `transitions`.
+pub(crate) fn list_steps_without_continuation(
+    transitions: &Transitions,
+    options: &SearchOptions,
+    index: u64,
+) -> Result<Vec<Step>, Violation> {
+    let mut schedule = Schedule::default();
+    run_steps(&Semantics::new(transitions), options, index, &mut schedule)?;
+    Ok(schedule.steps)
 }
 
 /// Returns the steps of the schedule number `index`, or its violation.
@@ -105,7 +119,7 @@ fn run_steps(
     options: &SearchOptions,
     index: u64,
     schedule: &mut Schedule,
-) -> Result<(), Violation> {
+) -> Result<GlobalState, Violation> {
     let transitions = semantics.transitions;
     let mut state = semantics.create_initial_state()?;
     let mut random = ChaCha8Rng::seed_from_u64(options.seed);
@@ -167,7 +181,7 @@ fn run_steps(
             schedule.peak = (semantics.count_in_flight(&state), schedule.steps.len());
         }
     }
-    quiescence::check_state(transitions, &state)
+    Ok(state)
 }
 
 /// Runs `options.schedule_count` schedules of at most `options.depth_limit` steps.

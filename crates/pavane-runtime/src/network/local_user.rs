@@ -254,6 +254,15 @@ mod tests {
 
             // The kernel attributes a closed socket to root.
             drop(client);
+            // Until its `exec`, the child process of another test still holds the socket.
+            let deadline = std::time::Instant::now() + std::time::Duration::from_secs(30);
+            while table.get_remote_user_id(&server, false).is_ok() {
+                assert!(
+                    std::time::Instant::now() < deadline,
+                    "the closed socket has an owner"
+                );
+                std::thread::yield_now();
+            }
             let error = table.get_remote_user_id(&server, false).unwrap_err();
             assert_eq!(error.kind(), ErrorKind::NotConnected);
         }

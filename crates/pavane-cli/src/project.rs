@@ -62,12 +62,12 @@ struct Arm {
 struct InformedName {
     name: String,
     role: String,
-    by: Means,
+    by: BranchNotification,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Means {
+enum BranchNotification {
     Label,
     Message,
     Start,
@@ -76,9 +76,9 @@ enum Means {
 fn format_arm(arm: &Arm) -> String {
     let format_informed = |InformedName { name, role, by }: &InformedName| {
         let means = match by {
-            Means::Label => "a label",
-            Means::Message => "its next message",
-            Means::Start => "the message that starts it",
+            BranchNotification::Label => "a label",
+            BranchNotification::Message => "its next message",
+            BranchNotification::Start => "the message that starts it",
         };
         format!("{name} ({role}) learns from {means}")
     };

@@ -76,7 +76,7 @@ pub use message::{Delivery, Event, Header, Iteration, Message, Output, SequenceN
 pub use node::{Node, Write};
 pub use pacing::{BatchCounts, BatchSchedule};
 pub use parameters::{Parameter, ParameterInfo, ParameterValue, Parameters};
-pub use port::{DroppedEvents, Port};
+pub use port::{DroppedEvents, ReplicatedStateMachine};
 pub use prefetch::{prefetch_range, prefetch_value};
 pub use program::{
     Arrival, Frame, FrameDecoder, GatherStatus, HeaderExpression, PartInfo, PointInfo,

@@ -1,6 +1,6 @@
 //! The interface through which a replicated log drives the role that it stores.
 
-use crate::host::Host;
+use crate::host::RoleExecutor;
 use crate::{BatchCounts, Recovery};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -17,8 +17,8 @@ pub struct DroppedEvents {
 ///
 /// On a follower the log applies committed entries. On the leader it starts the role, replicates
 /// the role's batches, and confirms each. Entry indices start at 1.
-pub struct Port {
-    pub(crate) host: Host,
+pub struct ReplicatedStateMachine {
+    pub(crate) host: RoleExecutor,
     pub(crate) applied_index: u64,
     pub(crate) first_index: u64,
     last_batch_bytes: usize,
@@ -29,8 +29,8 @@ pub struct Port {
     pub(crate) batch_counts: BatchCounts,
 }
 
-impl Port {
-    pub(crate) fn new(mut host: Host) -> Self {
+impl ReplicatedStateMachine {
+    pub(crate) fn new(mut host: RoleExecutor) -> Self {
         host.has_replicated_log = true;
         Self {
             host,

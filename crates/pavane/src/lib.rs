@@ -45,9 +45,9 @@ pub use pavane_core::exposure::{encode, encode_into};
 pub use pavane_core::{
     BootNonce, ByteString, Call, Cell, Changeable, Condition, Context, DamageReport, Data, Durable,
     DurableSchema, EncodeAs, Event, Gauge, Gauges, Join, Joined, Logged, Max, Member, MemberMap,
-    MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Port, Recovery, RecoveryId, Refusal,
-    RefusalKind, Replies, Responder, Role, Schema, Sequence, Signal, SpillSequence, System, Table,
-    Timer, Timers, UndoMethod, borsh, bytes, convert_stored, decode, prefetch_range,
+    MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Recovery, RecoveryId, Refusal, RefusalKind,
+    ReplicatedStateMachine, Replies, Responder, Role, Schema, Sequence, Signal, SpillSequence,
+    System, Table, Timer, Timers, UndoMethod, borsh, bytes, convert_stored, decode, prefetch_range,
     prefetch_value, read_slice, serde, write_slice,
 };
 pub use pavane_macros::*;

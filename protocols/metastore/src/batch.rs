@@ -10,7 +10,7 @@ use crate::{CommitResponse, Gateway, ReadResponse};
 use pavane::prelude::*;
 use std::collections::VecDeque;
 use two_phase_commit::{
-    Action, Attempt, Batch, BatchReply, Commit, DirectPart, Item, Key, Outcome, Receipt, Reply,
+    Action, Attempt, Batch, BatchReply, Commit, CommitReply, DirectPart, Item, Key, Outcome, Reply,
 };
 
 /// A batch takes no more operations once it has this many, or this many bytes of keys and values.
@@ -213,7 +213,7 @@ impl Gateway {
                 // It met a lock or a shard that does not serve yet, and had no effect.
                 Some(
                     None
-                    | Some(Receipt {
+                    | Some(CommitReply {
                         reply: Reply::TimedOut,
                         ..
                     }),

@@ -8,7 +8,7 @@ use pavane::prelude::*;
 use sequencer::Verdict;
 use std::mem::take;
 use two_phase_commit::{
-    Attempt, BatchReply, Commit, Item, Key, KeyQuery, Mark, Reply, convert_verdict,
+    Attempt, BatchReply, Commit, Item, Key, KeyQuery, PrepareSequenceNumber, Reply, convert_verdict,
 };
 
 pub type PreparedCommits = Vec<(Commit, Responder<CommitResponse>)>;
@@ -41,7 +41,7 @@ impl Requests {
     }
 }
 
-pub(crate) fn create_query(reads: &DelayedReads, mark: Mark) -> KeyQuery {
+pub(crate) fn create_query(reads: &DelayedReads, mark: PrepareSequenceNumber) -> KeyQuery {
     KeyQuery {
         keys: reads.iter().map(|read| read.0.clone()).collect(),
         mark,

@@ -2,7 +2,7 @@
 
 use crate::generations::Generations;
 use crate::responses::refuse_as_unavailable;
-use crate::storage_node::{Instruction, StorageReply, Survey};
+use crate::storage_node::{HolderReports, Instruction, StorageReply};
 use crate::{HolderStatistics, generations};
 use pavane::prelude::*;
 use std::collections::VecDeque;
@@ -18,7 +18,7 @@ choreography! {
     procedure change_assignment(instruction: Instruction, max_generation: Option<u64>)
         -> Result<(HolderStatistics, u64), Refusal> at gateway: Gateway
     {
-        let mut survey: Survey = call instruct_storage(instruction.create_survey().address_all(context), 0) at gateway;
+        let mut survey: HolderReports = call instruct_storage(instruction.create_survey().address_all(context), 0) at gateway;
         let stored: Option<u64> =
             call generations::find_last_generation(survey.has_stored_generations.then_some(survey.generation)) at gateway;
         if gateway.(stored.is_none()) { return gateway.(Err(refuse_as_unavailable())); }
@@ -30,7 +30,7 @@ choreography! {
         if gateway.(!is_stored) { return gateway.(Err(refuse_as_unavailable())); }
         if gateway.(instruction == Instruction::Release) {
             // A new process applies a release that only some groups have stored, so every later request must exceed it.
-            let informed: Survey = call instruct_storage(Instruction::Report.split_shares(&survey, context), generation) at gateway;
+            let informed: HolderReports = call instruct_storage(Instruction::Report.split_shares(&survey, context), generation) at gateway;
             gateway.{ survey = informed; }
             if gateway.(survey.count_missing_nodes(context) == 0) {
                 let is_recorded: bool =
@@ -40,14 +40,14 @@ choreography! {
                 }
             }
         }
-        let result: Survey = call instruct_storage(instruction.split_shares(&survey, context), generation) at gateway;
+        let result: HolderReports = call instruct_storage(instruction.split_shares(&survey, context), generation) at gateway;
         return gateway.(result.require_all(kind, context).map(|complete| (complete.statistics, generation)));
     }
 
     /// Sends `instructions` to their storage nodes, and again to those that do not answer.
-    procedure instruct_storage(instructions: MemberMap<Instruction>, generation: u64) -> Survey at gateway: Gateway {
+    procedure instruct_storage(instructions: MemberMap<Instruction>, generation: u64) -> HolderReports at gateway: Gateway {
         let mut pending: MemberMap<Instruction> = gateway.(instructions);
-        let mut survey: Survey = gateway.(Survey::default());
+        let mut survey: HolderReports = gateway.(HolderReports::default());
         let mut timeouts: VecDeque<u32> = gateway.(self.list_instruction_timeouts());
         gateway.{ self.other_request_count += 1; }
         while gateway.(!pending.is_empty() && !timeouts.is_empty()) {

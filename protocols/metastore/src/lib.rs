@@ -52,10 +52,11 @@ use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
 use snapshots::{Share, Snapshots};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use storage_node::{Instruction, Policy, Survey};
+use storage_node::{HolderReports, Instruction, Policy};
 use transactions::{RequestIds, Transactions};
 use two_phase_commit::{
-    Action, Attempt, Batch, BatchReply, Commit, DirectPart, Failures, Mark, Outcome, Plan,
+    Action, Attempt, Batch, BatchReply, Commit, DirectPart, Failures, Outcome, Plan,
+    PrepareSequenceNumber,
 };
 
 choreography! {
@@ -297,7 +298,7 @@ choreography! {
     }
 
     /// Repeats the `reads` of one batch, which wait at the shard for the transactions before `mark`.
-    procedure continue_reads(shard_index: usize, reads: DelayedReads, mark: Mark) at gateway: Gateway {
+    procedure continue_reads(shard_index: usize, reads: DelayedReads, mark: PrepareSequenceNumber) at gateway: Gateway {
         let shard: Member = gateway.(context.get_member_at::<Shard>(shard_index));
         let items: Option<Vec<Option<Item>>> =
             call two_phase_commit::read_keys(shard, create_query(&reads, mark)) at gateway;
@@ -665,7 +666,7 @@ choreography! {
 
     /// Returns the lease activity of the storage nodes.
     on request get_holder_statistics() -> HolderStatistics at gateway: Gateway limit (self.page_limit) {
-        let survey: Survey = call instructions::instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
+        let survey: HolderReports = call instructions::instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
         match gateway.(survey.require_all(RefusalKind::Unavailable, context)) {
             Ok(complete) => { return gateway.(complete.statistics); }
             Err(refusal) => { refuse gateway.(refusal); }

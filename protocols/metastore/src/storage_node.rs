@@ -86,7 +86,7 @@ pub(crate) enum Rotation {
 /// The sum of the storage nodes' answers to an instruction.
 #[pavane::data]
 #[derive(Default)]
-pub(crate) struct Survey {
+pub(crate) struct HolderReports {
     /// [`StorageReply::key_hashes`] of each node that has answered.
     key_hashes: MemberMap<Vec<u64>>,
     pub statistics: HolderStatistics,
@@ -137,7 +137,11 @@ impl Instruction {
 
     /// Returns the share of each node that has answered `survey`. A lease goes to the nodes that have a
     /// policy for it, so that its new terms replace the old ones. The others are dealt round-robin.
-    pub(crate) fn split_shares(&self, survey: &Survey, context: &Context) -> MemberMap<Self> {
+    pub(crate) fn split_shares(
+        &self,
+        survey: &HolderReports,
+        context: &Context,
+    ) -> MemberMap<Self> {
         let Self::Assign(keys, policy) = self else {
             return survey.key_hashes.map_values(|_, _| self.clone());
         };
@@ -161,7 +165,7 @@ impl Instruction {
     }
 }
 
-impl Survey {
+impl HolderReports {
     /// Adds `replies`, and removes their senders from `pending`.
     pub(crate) fn add_replies(
         &mut self,

@@ -2,7 +2,7 @@
 
 use crate::Leader;
 use crate::messages::{
-    Append, Ballot, Entry, Epoch, Generations, LeaderMessage, Position, Term, VoteRequest,
+    Append, Ballot, Entry, EntryId, Epoch, Generations, LeaderMessage, Term, VoteRequest,
 };
 use pavane::prelude::*;
 
@@ -28,9 +28,9 @@ pub struct LeaderState {
     /// Those of the elected replica, and of each replica that has asked for admission.
     generations: Generations,
     /// The end of the leader's log.
-    last: Position,
+    last: EntryId,
     /// The last entry that this leader has committed.
-    committed: Option<Position>,
+    committed: Option<EntryId>,
     /// The number of batches that the role has produced.
     batch_count: u64,
     /// Whether the last batch, or the first entry, still needs a majority.
@@ -115,12 +115,12 @@ impl Leader {
     }
 
     /// Returns the last entry that this leader has committed.
-    pub fn get_committed_entry(&self) -> Option<Position> {
+    pub fn get_committed_entry(&self) -> Option<EntryId> {
         self.state.as_ref()?.committed
     }
 
     /// Whether this node leads the term of `entry` and has committed it.
-    pub(crate) fn has_committed(&self, entry: Position) -> bool {
+    pub(crate) fn has_committed(&self, entry: EntryId) -> bool {
         self.get_term() == entry.term && self.get_committed_entry() >= Some(entry)
     }
 
@@ -260,7 +260,7 @@ impl Leader {
 
     /// Makes the next batch an entry even if it is empty, and returns its position. Its rounds carry
     /// `generations`, so the joiner's earlier process does not acknowledge it.
-    pub(crate) fn request_entry(&mut self, generations: Generations) -> Position {
+    pub(crate) fn request_entry(&mut self, generations: Generations) -> EntryId {
         let state = self.get_state();
         state.generations = generations.join(state.generations.clone());
         state.needs_entry = true;

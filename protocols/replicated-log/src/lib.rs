@@ -24,7 +24,7 @@ pub mod register;
 mod replica;
 mod scenarios;
 
-pub use messages::{Elected, Position, Term};
+pub use messages::{Elected, EntryId, Term};
 pub use protocol::{
     Leader, Replica, ReplicatedLog, confirm_backup_hold, export_backup_entries, hold_for_backup,
     import_backup_entries, pin_backup_entries,

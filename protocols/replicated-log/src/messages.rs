@@ -10,14 +10,14 @@ pub type Term = u64;
 /// the one with the greater last position is more up to date.
 #[pavane::data]
 #[derive(Copy, Default, PartialOrd, Ord)]
-pub struct Position {
+pub struct EntryId {
     /// The term of the leader that created the entry.
     pub term: Term,
     /// The index of the entry, from 1. An empty log ends at term 0, index 0.
     pub index: u64,
 }
 
-impl Position {
+impl EntryId {
     /// Returns the position of an entry of `term` that follows this one.
     pub fn get_next(self, term: Term) -> Self {
         Self {
@@ -30,7 +30,7 @@ impl Position {
 /// The earliest known position of a log, and then its last entry of each term, ascending.
 #[pavane::data]
 #[derive(Default, PartialOrd, Ord)]
-pub struct TermEnds(pub Vec<Position>);
+pub struct TermEnds(pub Vec<EntryId>);
 
 /// One batch of changes of the replicated role.
 #[pavane::data]
@@ -83,7 +83,7 @@ pub struct Ballot {
     /// The term that the candidate wants to lead.
     pub term: Term,
     /// The end of the candidate's log.
-    pub last: Position,
+    pub last: EntryId,
     /// The latest epoch that the candidate knows.
     pub epoch: Epoch,
 }
@@ -98,7 +98,7 @@ pub struct Epoch {
     /// Distinguishes epochs even if old disks repeat `term`.
     pub id: RecoveryId,
     /// The end of the log from which it began.
-    pub previous: Position,
+    pub previous: EntryId,
     /// The latest time at or after which a majority had started.
     pub start_time_ms: u64,
     pub operator_time_ms: u64,
@@ -108,7 +108,7 @@ pub struct Epoch {
 }
 
 /// The `term` and `previous` of earlier epochs, ascending.
-pub type EpochStarts = BTreeMap<Term, Position>;
+pub type EpochStarts = BTreeMap<Term, EntryId>;
 
 impl From<Epoch> for Recovery {
     fn from(epoch: Epoch) -> Self {
@@ -132,9 +132,9 @@ impl From<Epoch> for Recovery {
 pub struct RecoveryProposal {
     pub request: VoteRequest,
     /// The last entry that the candidate's log shows to be committed.
-    pub commit: Position,
+    pub commit: EntryId,
     /// The last commit that each other replica has announced to the candidate.
-    pub stored_commits: MemberMap<Position>,
+    pub stored_commits: MemberMap<EntryId>,
     /// Whether the candidate is voting.
     pub is_voting: bool,
 }
@@ -204,7 +204,7 @@ pub type LeaderMessage = (Append, Generations, Epoch);
 pub struct Append {
     pub term: Term,
     /// The entry before `entries`.
-    pub previous: Position,
+    pub previous: EntryId,
     pub entries: Vec<Entry>,
     pub commit_index: u64,
     /// Whether no majority has answered the leader's latest rounds.
@@ -215,8 +215,8 @@ pub struct Append {
 
 impl Append {
     /// Returns the position at which the segment ends.
-    pub fn get_last(&self) -> Position {
-        Position {
+    pub fn get_last(&self) -> EntryId {
+        EntryId {
             term: (self.entries.last()).map_or(self.previous.term, |entry| entry.term),
             index: self.previous.index + self.entries.len() as u64,
         }
@@ -228,7 +228,7 @@ impl Append {
 pub struct Pull {
     pub term: Term,
     /// The replica's last entry of each term, newest first.
-    pub term_ends: Vec<Position>,
+    pub term_ends: Vec<EntryId>,
     /// Whether the replica is on the leader's node.
     pub is_elected: bool,
     /// Whether a pull has timed out, so that every replica with a longer log answers.
@@ -260,5 +260,5 @@ pub struct Elected {
     /// The term that it leads.
     pub term: Term,
     /// The end of the log that it inherits.
-    pub last: Position,
+    pub last: EntryId,
 }

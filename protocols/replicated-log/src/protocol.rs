@@ -8,8 +8,8 @@ use crate::health::{Health, HealthReport};
 use crate::hold::Hold;
 use crate::leader::{LeaderState, Round};
 use crate::messages::{
-    Append, Ballot, Chunk, DiskReport, Elected, Epoch, EpochStarts, Generations, LeaderMessage,
-    Position, Pull, RecoveryProposal, Term, TermEnds, VoteRequest,
+    Append, Ballot, Chunk, DiskReport, Elected, EntryId, Epoch, EpochStarts, Generations,
+    LeaderMessage, Pull, RecoveryProposal, Term, TermEnds, VoteRequest,
 };
 use crate::replica::{
     Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, Pin, PullBackoff, Rebuild, Restore,
@@ -36,11 +36,11 @@ choreography! {
         /// The term and payload of each entry.
         durable log: SpillSequence<Term>,
         /// The last entry of `log`. Each record that changes it holds it whole, so it outlasts damage of earlier ones.
-        durable log_end: Cell<Position>,
+        durable log_end: Cell<EntryId>,
         /// [`Recovery::lost_log_end`] of this node, until it is voting.
-        lost_log_end: Option<Position>,
+        lost_log_end: Option<EntryId>,
         /// The payloads that replace damaged ones of `log`.
-        durable repaired_payloads: SpillSequence<Position>,
+        durable repaired_payloads: SpillSequence<EntryId>,
         /// The entries of `log` that are damaged or repaired.
         damage: Damage,
         /// The index before the role's checkpoint, if `log` was kept from an earlier one. A rebuild starts after it.
@@ -56,7 +56,7 @@ choreography! {
         /// The latest recoveries that precede an entry of `log`.
         durable epoch_starts: Cell<EpochStarts>,
         /// The last commit that each other member has announced.
-        durable stored_commits: Cell<MemberMap<Position>>,
+        durable stored_commits: Cell<MemberMap<EntryId>>,
         /// The index of this process's last announcement.
         announced_index: u64,
         /// The consecutive attempts at a recovery that this replica has left to others.
@@ -450,9 +450,9 @@ choreography! {
     {
         let leaders: [Leader] = joiner.(context.list_group());
         joiner.((*self.generations).clone()) -> leaders.generations: Generations when (self.state.is_some());
-        let entry: Position = leaders.(self.request_entry(generations));
+        let entry: EntryId = leaders.(self.request_entry(generations));
         wait leaders.(self.has_committed(entry) || self.get_term() != entry.term);
-        leaders.(self.has_committed(entry).then_some(Min(entry)))? -> joiner.admission: join Min<Position>
+        leaders.(self.has_committed(entry).then_some(Min(entry)))? -> joiner.admission: join Min<EntryId>
             until count(1) or timeout (self.quorum_timeout);
         if let Some(Min(entry)) = joiner.(admission.into_value()) {
             joiner.{ self.admit(entry, context); }
@@ -462,7 +462,7 @@ choreography! {
     /// Lets a recovery recognize an old disk or backup of this replica.
     on timer announce_commit at replica: Replica from self.announcement_timer {
         let witnesses: [Replica] = replica.(context.list_group().exclude(replica));
-        replica.(self.begin_announcement()) -> witnesses.commit: Position when (self.can_witness());
+        replica.(self.begin_announcement()) -> witnesses.commit: EntryId when (self.can_witness());
         witnesses.{ self.record_announcement(replica, commit); }
     }
 
@@ -493,7 +493,7 @@ choreography! {
             return;
         }
 
-        candidate.(ballot.last.get_next(ballot.term)) -> voters.first_entry: Position;
+        candidate.(ballot.last.get_next(ballot.term)) -> voters.first_entry: EntryId;
         voters.{ self.admit(first_entry, context); }
         call become_leader(ballot) at candidate;
     }

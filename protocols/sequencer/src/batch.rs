@@ -2,8 +2,8 @@
 
 use crate::ledger::{Boundary, SourceRecord};
 use crate::{
-    Cut, Decision, DirectVote, Ledger, Notice, Progress, Report, Run, Sequencer, Slice,
-    Transaction, TransactionId, Verdict,
+    Cut, CutNotification, Decision, DirectVote, Progress, Report, Run, Sequencer, SequencerState,
+    Slice, Transaction, TransactionId, Verdict,
 };
 use pavane::prelude::*;
 
@@ -54,7 +54,7 @@ impl Batch {
             .map_or(&[], |update| &update.decisions)
     }
 
-    pub(crate) fn get_count(&self, ledger: &Ledger, source: Member) -> u64 {
+    pub(crate) fn get_count(&self, ledger: &SequencerState, source: Member) -> u64 {
         let stored = ledger
             .sources
             .get(source)
@@ -66,7 +66,7 @@ impl Batch {
         )
     }
 
-    pub(crate) fn get_abort_floor(&self, ledger: &Ledger, source: Member) -> u64 {
+    pub(crate) fn get_abort_floor(&self, ledger: &SequencerState, source: Member) -> u64 {
         let stored = ledger
             .sources
             .get(source)
@@ -78,7 +78,7 @@ impl Batch {
         )
     }
 
-    fn add_progress(&mut self, ledger: &Ledger, source: Member, progress: Progress) {
+    fn add_progress(&mut self, ledger: &SequencerState, source: Member, progress: Progress) {
         if progress.count > self.get_count(ledger, source) {
             let update = self.updates.get_or_default(source);
             if update.progress.count == 0 {
@@ -88,7 +88,7 @@ impl Batch {
         }
     }
 
-    pub(crate) fn add_report(&mut self, ledger: &Ledger, source: Member, report: &Report) {
+    pub(crate) fn add_report(&mut self, ledger: &SequencerState, source: Member, report: &Report) {
         self.add_progress(ledger, source, report.progress);
         if report.abort_floor > self.get_abort_floor(ledger, source) {
             self.updates.get_or_default(source).abort_floor = report.abort_floor;
@@ -105,7 +105,7 @@ impl Batch {
 
     pub(crate) fn add_transaction(
         &mut self,
-        ledger: &Ledger,
+        ledger: &SequencerState,
         subscriber: Member,
         transaction: &Transaction,
         context: &mut Context,
@@ -145,7 +145,7 @@ impl Batch {
         self.refused.push((subscriber, id));
     }
 
-    fn is_aborted(&self, ledger: &Ledger, base_cut: u64, sources: &MemberSet) -> bool {
+    fn is_aborted(&self, ledger: &SequencerState, base_cut: u64, sources: &MemberSet) -> bool {
         let aborted =
             sources.select_members(|source| base_cut < self.get_abort_floor(ledger, source));
         !aborted.is_empty()
@@ -154,7 +154,7 @@ impl Batch {
     /// Commits the transaction for which all of its `sources` have cast `vote`, unless one has aborted it.
     pub(crate) fn decide_transaction(
         &mut self,
-        ledger: &Ledger,
+        ledger: &SequencerState,
         vote: &DirectVote,
         sources: &MemberSet,
     ) {
@@ -176,7 +176,7 @@ impl Batch {
 
     pub(crate) fn build_cut(
         &self,
-        ledger: &Ledger,
+        ledger: &SequencerState,
         retained_bytes: u64,
         version_offset: u64,
     ) -> Cut {
@@ -248,7 +248,7 @@ impl Batch {
         cut: &Cut,
         subscriber: Member,
         sequencer: &Sequencer,
-    ) -> Notice {
+    ) -> CutNotification {
         let positions = cut.end.position - self.accepted.len() as u64..;
         let create_verdict = |position| Verdict::Committed {
             position,
@@ -266,7 +266,7 @@ impl Batch {
                 cut.slices[source].run,
             )
         };
-        Notice {
+        CutNotification {
             cut: cut.number,
             watermark: sequencer.get_watermark(),
             runs: self.appenders.iter().map(get_run).collect(),

@@ -2,7 +2,7 @@
 
 use crate::epochs::compute_watermark_count;
 use crate::ledger::{Boundary, SourceRecord};
-use crate::session::{Claim, Grant, Session, compute_version_floor};
+use crate::session::{Grant, HistorySummary, Session, compute_version_floor};
 use crate::{
     Batch, Cut, Decision, Health, Report, Run, Sequencer, SessionId, Slice, Source, Transaction,
     format_members,
@@ -220,7 +220,12 @@ impl Sequencer {
         sources.select_members(|source| !self.is_serving() && self.claims.get(source).is_none())
     }
 
-    pub(crate) fn add_claim(&mut self, source: Member, claim: &Claim, context: &mut Context) {
+    pub(crate) fn add_claim(
+        &mut self,
+        source: Member,
+        claim: &HistorySummary,
+        context: &mut Context,
+    ) {
         if self.is_serving() {
             if self.find_session(source, claim).is_none()
                 && self.compare_claim(source, claim).is_match()
@@ -281,7 +286,7 @@ impl Sequencer {
             .merge(&records, |record, new| *record = *new);
     }
 
-    fn open_session(&mut self, source: Member, claim: &Claim) {
+    fn open_session(&mut self, source: Member, claim: &HistorySummary) {
         // The source may have lost the parts that it voted for.
         self.refuse_votes(source, u64::MAX);
         let record = self.create_record(source, claim);
@@ -289,7 +294,7 @@ impl Sequencer {
         self.source_terms.remove(source);
     }
 
-    fn create_record(&self, source: Member, claim: &Claim) -> SessionRecord {
+    fn create_record(&self, source: Member, claim: &HistorySummary) -> SessionRecord {
         SessionRecord {
             session: Session {
                 id: RecoveryId::hash_parts(&(self.recovery_id, claim.recovery_id)),
@@ -322,7 +327,7 @@ impl Sequencer {
 
     /// Within one session each side's history only grows, so counts decide. Equal counts in unrelated
     /// sessions may stand for different entries.
-    fn compare_claim(&self, source: Member, claim: &Claim) -> Comparison {
+    fn compare_claim(&self, source: Member, claim: &HistorySummary) -> Comparison {
         let (record, last_session) = (self.get_record(source), claim.last_session);
         let count = self.batch.get_count(&self.ledger, source);
         let is_related = last_session.id == record.session.id
@@ -340,12 +345,12 @@ impl Sequencer {
         }
     }
 
-    fn has_source_lost_term(&self, source: Member, claim: &Claim) -> bool {
+    fn has_source_lost_term(&self, source: Member, claim: &HistorySummary) -> bool {
         claim.terms.source < self.get_source_term(source)
     }
 
     /// Until it stores its grant, a source repeats the term of a history whose loss was accepted.
-    fn has_sequencer_lost_term(&self, source: Member, claim: &Claim) -> bool {
+    fn has_sequencer_lost_term(&self, source: Member, claim: &HistorySummary) -> bool {
         let record = self.get_record(source);
         let is_accepted = claim.last_session.id == record.previous_id
             && claim.terms.sequencer <= record.previous_term;
@@ -353,7 +358,7 @@ impl Sequencer {
     }
 
     /// Whether every slice after the claim's cut is retained, and decides only prepared transactions.
-    fn can_continue_slices(&self, source: Member, claim: &Claim) -> bool {
+    fn can_continue_slices(&self, source: Member, claim: &HistorySummary) -> bool {
         let empty_record = SourceRecord::default();
         let record = self.ledger.sources.get(source).unwrap_or(&empty_record);
         let forgotten_cut = record
@@ -372,7 +377,7 @@ impl Sequencer {
     fn describe_mismatch(
         &self,
         source: Member,
-        claim: &Claim,
+        claim: &HistorySummary,
         context: &Context,
     ) -> Option<String> {
         let comparison = self.compare_claim(source, claim);
@@ -412,7 +417,7 @@ impl Sequencer {
         ))
     }
 
-    fn find_session(&self, source: Member, claim: &Claim) -> Option<Session> {
+    fn find_session(&self, source: Member, claim: &HistorySummary) -> Option<Session> {
         let session = self.get_record(source).session;
         (self.is_current(source, session.id) && session.source_recovery == claim.recovery_id)
             .then_some(session)
@@ -422,7 +427,7 @@ impl Sequencer {
     pub(crate) fn answer_claim(
         &self,
         source: Member,
-        claim: &Claim,
+        claim: &HistorySummary,
         context: &Context,
     ) -> Option<Result<Grant, String>> {
         let Some(session) = self.find_session(source, claim) else {
@@ -443,7 +448,7 @@ impl Sequencer {
 
     /// Makes the ledger agree with every claim. If one differed, the global log has gaps, so it is
     /// trimmed to its end.
-    fn adopt_claims(&mut self, claims: &MemberMap<Claim>) {
+    fn adopt_claims(&mut self, claims: &MemberMap<HistorySummary>) {
         let mut differing = claims.clone();
         differing.retain(|source, claim| !self.compare_claim(source, claim).is_match());
         let Some((Max(cut), Max(position))) =

@@ -12,7 +12,7 @@ const MAX_ROUND_TRIP_COUNT: u64 = 10;
 /// The pings of one subscriber.
 #[pavane::data]
 #[derive(Default)]
-pub struct Contact {
+pub struct FailureDetector {
     pub(crate) ping_count: u64,
     /// The `ping_count` when a source or the sequencer last answered.
     pub(crate) answered_count: u64,
@@ -29,7 +29,7 @@ pub struct Contact {
     pub stalled_members: MemberSet,
 }
 
-impl Contact {
+impl FailureDetector {
     /// Returns whether a ping before the current one is unanswered.
     pub(crate) fn is_in_doubt(&self) -> bool {
         self.ping_count > self.answered_count + 1

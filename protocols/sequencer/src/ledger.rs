@@ -20,7 +20,7 @@ pub struct Boundary {
     pub(crate) byte_count: u64,
 }
 
-/// One change of the [`Ledger`].
+/// One change of the [`SequencerState`].
 #[pavane::data]
 pub struct Cut {
     pub(crate) number: u64,
@@ -74,7 +74,7 @@ impl SourceRecord {
 
 /// The sum of all cuts. Its size depends on the number of sources, not on the length of the log.
 #[pavane::data]
-pub struct Ledger {
+pub struct SequencerState {
     pub(crate) cut_number: u64,
     pub(crate) end: Boundary,
     /// Never empty. The first is the start of the retained log.
@@ -82,7 +82,7 @@ pub struct Ledger {
     pub(crate) sources: MemberMap<SourceRecord>,
 }
 
-impl Default for Ledger {
+impl Default for SequencerState {
     fn default() -> Self {
         let start = Boundary {
             position: 1,
@@ -97,7 +97,7 @@ impl Default for Ledger {
     }
 }
 
-impl Ledger {
+impl SequencerState {
     /// Returns the current end of the global log, without a watermark.
     pub fn get_snapshot(&self) -> Snapshot {
         Snapshot {
@@ -142,7 +142,7 @@ impl Ledger {
     }
 }
 
-impl Changeable for Ledger {
+impl Changeable for SequencerState {
     type Change = Cut;
 
     /// The store's tests open the data of its releases.
@@ -173,7 +173,12 @@ mod tests {
     use std::time::Instant;
 
     /// Returns a cut with a slice for a pseudorandom `active_percent` of the sources, which apply it `lag` cuts later.
-    fn create_cut(ledger: &Ledger, source_count: usize, active_percent: u64, lag: u64) -> Cut {
+    fn create_cut(
+        ledger: &SequencerState,
+        source_count: usize,
+        active_percent: u64,
+        lag: u64,
+    ) -> Cut {
         let mut cut = Cut {
             number: ledger.cut_number + 1,
             end: ledger.end,
@@ -227,7 +232,8 @@ mod tests {
             (200, 20, 3),
             (200, 100, 50),
         ] {
-            let (mut leader, mut follower) = <(Logged<Ledger>, Logged<Ledger>)>::default();
+            let (mut leader, mut follower) =
+                <(Logged<SequencerState>, Logged<SequencerState>)>::default();
             let (mut leader_time, mut follower_time, mut byte_count) =
                 (Duration::ZERO, Duration::ZERO, 0);
             for _ in 0..CUT_COUNT {

@@ -29,12 +29,12 @@ mod votes;
 
 pub use batch::Batch;
 pub use comparison::Sessions;
-pub use contact::Contact;
+pub use contact::FailureDetector;
 pub use epochs::{Epochs, HistoryResponse, HistoryStatus};
 pub use health::Health;
-pub use ledger::{Cut, Ledger};
+pub use ledger::{Cut, SequencerState};
 pub use scenarios::{describe_system, list_scenarios, nodes};
-pub use session::{Claim, Grant, Session, SessionId, Terms, TransactionIds};
+pub use session::{Grant, HistorySummary, Session, SessionId, Terms, TransactionIds};
 pub use source::AppliedState;
 pub use subscriber::RecentRuns;
 pub use types::*;
@@ -60,7 +60,7 @@ choreography! {
     /// Assigns global positions and decides transactions.
     role Sequencer {
         /// The sum of all cuts.
-        durable ledger: Logged<Ledger>,
+        durable ledger: Logged<SequencerState>,
         /// The latest session of each source.
         durable sessions: Cell<Sessions>,
         /// The term of the last cut or recovery. See [`Terms`].
@@ -86,7 +86,7 @@ choreography! {
         /// [`Recovery::has_unproven_entry`].
         has_unproven_entry: bool,
         /// The claims since the recovery, until every source has made one.
-        claims: MemberMap<Claim>,
+        claims: MemberMap<HistorySummary>,
         /// How one of `claims` shows that the ledger is old.
         mismatch: Option<String>,
         /// What has arrived since the last cut. Sources repeat their reports if it is lost.
@@ -195,7 +195,7 @@ choreography! {
         /// What it last reported because of a probe.
         probe_problem: Option<String>,
         /// Whether it can reach the cluster.
-        contact: Contact,
+        contact: FailureDetector,
         /// The time between two calls of `check_contact`.
         parameter contact_interval: Duration = Duration::from_millis(100),
         /// The number of unanswered pings after which it refuses requests.
@@ -232,7 +232,7 @@ choreography! {
         sequencer.{ self.ledger.apply_change(cut.clone()); }
 
         let subscribers: [Subscriber] = sequencer.(context.list_members::<Subscriber>());
-        sequencer.(|subscriber| batch.build_notice(&cut, subscriber, self)) -> subscribers.notice: Notice;
+        sequencer.(|subscriber| batch.build_notice(&cut, subscriber, self)) -> subscribers.notice: CutNotification;
         subscribers.{ self.handle_notice(&notice, context); }
 
         let sources: [Source] = sequencer.(cut.slices.list_members());
@@ -352,7 +352,7 @@ choreography! {
         let session: SessionId = sequencer.(self.get_session_id(source));
         sequencer.(()) -> source._: () timeout (CLAIM_TIMEOUT) else { return; }
 
-        source.(self.create_claim()) -> sequencer.claim: Claim;
+        source.(self.create_claim()) -> sequencer.claim: HistorySummary;
         sequencer.{
             // Otherwise the claim may be from a process that a later one has replaced.
             if session == self.get_session_id(source) {

@@ -3,7 +3,7 @@
 //! Copies of a group's disks can end with an entry that was never committed, and no recovery can always tell. Another
 //! entry has then had its versions. An entry is known to be committed once another role has heard of it.
 
-use crate::session::{Claim, SERVING};
+use crate::session::{HistorySummary, SERVING};
 use crate::{Cut, Sequencer, Slice, Source};
 use pavane::prelude::*;
 
@@ -39,7 +39,7 @@ impl Source {
 impl Sequencer {
     /// Takes new versions from the floor for the transactions of the cuts that no source has received.
     pub(crate) fn renumber_unproven_cuts(&mut self) {
-        let get_cut = |claim: &Claim| Max(claim.cut);
+        let get_cut = |claim: &HistorySummary| Max(claim.cut);
         let proven_cut = self.claims.join_values(get_cut).map_or(0, |cut| cut.0);
         let first_position = self.ledger.sources.join_values(|record| {
             let slices = record.slices.iter().filter(|slice| slice.cut > proven_cut);

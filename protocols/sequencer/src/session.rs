@@ -70,7 +70,7 @@ impl TransactionIds {
 
 /// What a source without a session has stored or received.
 #[pavane::data]
-pub struct Claim {
+pub struct HistorySummary {
     pub(crate) recovery_id: RecoveryId,
     pub(crate) last_session: Session,
     pub(crate) terms: Terms,
@@ -86,7 +86,7 @@ pub struct Claim {
     pub(crate) prepared: Option<TransactionIds>,
 }
 
-/// The sequencer's answer to a [`Claim`] that agrees with its own history.
+/// The sequencer's answer to a [`HistorySummary`] that agrees with its own history.
 #[pavane::data]
 pub struct Grant {
     pub(crate) session: Session,
@@ -197,7 +197,7 @@ impl Source {
         self.terms.sequencer.max(self.pending_terms.sequencer)
     }
 
-    pub(crate) fn create_claim(&self) -> Claim {
+    pub(crate) fn create_claim(&self) -> HistorySummary {
         let last_slice = self.inbox.back();
         let runs = self
             .runs
@@ -206,7 +206,7 @@ impl Source {
             .chain(self.inbox.iter().map(|slice| &slice.run));
         let first_position =
             last_slice.map_or(self.applied.first_position, |slice| slice.first_position);
-        Claim {
+        HistorySummary {
             recovery_id: self.recovery_id,
             last_session: *self.session,
             terms: Terms {

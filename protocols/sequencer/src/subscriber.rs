@@ -1,6 +1,6 @@
 //! The local code of a [`Subscriber`].
 
-use crate::{Notice, Run, SessionId, Subscriber, TransactionId, Verdict};
+use crate::{CutNotification, Run, SessionId, Subscriber, TransactionId, Verdict};
 use pavane::{Watermark, prelude::*};
 use std::collections::VecDeque;
 
@@ -79,7 +79,7 @@ impl Subscriber {
         }
     }
 
-    pub(crate) fn handle_notice(&mut self, notice: &Notice, context: &mut Context) {
+    pub(crate) fn handle_notice(&mut self, notice: &CutNotification, context: &mut Context) {
         context.raise_watermark(notice.watermark);
         self.cut_number = self.cut_number.max(notice.cut);
         for &(source, session, run) in &notice.runs {

@@ -143,7 +143,7 @@ pub struct Slice {
 
 /// A cut as one subscriber receives it.
 #[pavane::data]
-pub struct Notice {
+pub struct CutNotification {
     /// The number of the cut.
     pub cut: u64,
     /// The history up to this cut.

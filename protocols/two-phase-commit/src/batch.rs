@@ -4,9 +4,10 @@
 //! and its coordinator runs it again. Such a part continues in `continue_parts`.
 
 use crate::direct::{DirectPart, PartReply};
-use crate::participant::Obstacle;
+use crate::participant::BlockReason;
 use crate::{
-    Action, Attempt, Commit, Coordinator, Key, Mark, Outcome, Participant, Reading, Reply, Waiter,
+    Action, Attempt, Commit, Coordinator, Key, Outcome, Participant, PrepareSequenceNumber,
+    ReadResult, Reply, Waiter,
 };
 use pavane::prelude::*;
 use sequencer::{SessionId, Transaction};
@@ -30,14 +31,14 @@ pub struct Batch {
 /// The answer to one commit of a [`Batch`].
 #[pavane::data]
 #[derive(Copy)]
-pub struct Receipt {
+pub struct CommitReply {
     /// The answer.
     pub reply: Reply,
     /// It may be revealed once this many entries of the shard's log have positions.
     pub required_count: u64,
 }
 
-impl Receipt {
+impl CommitReply {
     pub(crate) fn create_conflict(required_count: u64) -> Self {
         Self {
             reply: Reply::Finished(Outcome::Conflict),
@@ -46,7 +47,7 @@ impl Receipt {
     }
 }
 
-impl From<Reply> for Receipt {
+impl From<Reply> for CommitReply {
     fn from(reply: Reply) -> Self {
         let required_count = match reply {
             Reply::Appended { index, .. } => index + 1,
@@ -68,17 +69,17 @@ pub struct BatchReply {
     /// Covers the positions that the shard knew.
     pub watermark: pavane::Watermark,
     /// One for each key.
-    pub readings: Vec<Option<Reading<Range<u32>>>>,
+    pub readings: Vec<Option<ReadResult<Range<u32>>>>,
     /// The values of `readings`, which therefore need no allocation of their own.
     pub values: Vec<u8>,
     /// One for each commit.
-    pub receipts: Vec<Option<Receipt>>,
+    pub receipts: Vec<Option<CommitReply>>,
     /// One for each receipt with [`Reply::Prepared`], to be passed to `sequencer::decide`.
     pub prepared: Vec<Transaction>,
     /// One for each part, for [`Coordinator::add_part_replies`].
     pub(crate) parts: Vec<PartReply>,
     /// If a key has no reading, the mark with which [`read_keys`](crate::read_keys) continues.
-    pub read_mark: Option<Mark>,
+    pub read_mark: Option<PrepareSequenceNumber>,
 }
 
 impl Participant {
@@ -105,13 +106,17 @@ impl Participant {
             self.apply_slices(context);
         }
         let mut values = Vec::with_capacity(batch.keys.len() * EXPECTED_VALUE_BYTES);
-        let readings = self.read_current_keys_with(&batch.keys, Mark::LATEST, |value| {
-            let start = values.len() as u32;
-            values.extend_from_slice(value);
-            start..values.len() as u32
-        });
+        let readings =
+            self.read_current_keys_with(&batch.keys, PrepareSequenceNumber::LATEST, |value| {
+                let start = values.len() as u32;
+                values.extend_from_slice(value);
+                start..values.len() as u32
+            });
         let is_incomplete = readings.iter().any(Option::is_none);
-        let read_mark = is_incomplete.then(|| self.locks.mark_read(&batch.keys, Mark::LATEST));
+        let read_mark = is_incomplete.then(|| {
+            self.locks
+                .mark_read(&batch.keys, PrepareSequenceNumber::LATEST)
+        });
         let mut prepared = Vec::new();
         let commits = batch.commits.into_iter();
         let receipts = commits.map(|commit| self.try_commit(commit, &mut prepared, context));
@@ -140,7 +145,7 @@ impl Participant {
         commit: Commit,
         prepared: &mut Vec<Transaction>,
         context: &mut Context,
-    ) -> Option<Receipt> {
+    ) -> Option<CommitReply> {
         if !self.can_check(&commit).is_ready() {
             return None;
         }
@@ -152,11 +157,13 @@ impl Participant {
                     .into(),
             ),
             // In a further attempt, the coordinator could not rule out that this one has committed.
-            Some(Obstacle::Answered(receipt)) if self.is_position_forgotten(receipt.reply) => {
+            Some(BlockReason::Answered(receipt)) if self.is_position_forgotten(receipt.reply) => {
                 Some(Reply::Finished(Outcome::Expired).into())
             }
-            Some(Obstacle::Answered(receipt)) => Some(receipt),
-            Some(Obstacle::Blocked(_) | Obstacle::Full | Obstacle::UnconfirmedTerm) => None,
+            Some(BlockReason::Answered(receipt)) => Some(receipt),
+            Some(BlockReason::Blocked(_) | BlockReason::Full | BlockReason::UnconfirmedTerm) => {
+                None
+            }
         }
     }
 }
@@ -167,7 +174,7 @@ impl Coordinator {
         &self,
         shard: Member,
         session: SessionId,
-        receipt: Receipt,
+        receipt: CommitReply,
     ) -> Option<Outcome> {
         match receipt.reply {
             Reply::Appended { index, version } => {

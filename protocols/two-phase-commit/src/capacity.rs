@@ -1,8 +1,8 @@
 //! The attempts that wait until a [`Participant`] has fewer undecided parts, or has time for a large one.
 
 use crate::locks::compute_weight;
-use crate::participant::Obstacle;
-use crate::{Attempt, Commit, Participant, Receipt, Reply, Waiter};
+use crate::participant::BlockReason;
+use crate::{Attempt, Commit, CommitReply, Participant, Reply, Waiter};
 use pavane::prelude::*;
 use sequencer::{Frontier, TransactionId};
 
@@ -33,7 +33,7 @@ impl Participant {
         &mut self,
         attempt: &Attempt,
         context: &mut Context,
-    ) -> Option<Receipt> {
+    ) -> Option<CommitReply> {
         if !self.can_check(&attempt.commit).is_ready() {
             return Some(Reply::TimedOut.into());
         }
@@ -43,8 +43,8 @@ impl Participant {
             Waiter::default(),
             context,
         )? {
-            Obstacle::Answered(receipt) => Some(receipt),
-            Obstacle::Blocked(_) | Obstacle::Full | Obstacle::UnconfirmedTerm => {
+            BlockReason::Answered(receipt) => Some(receipt),
+            BlockReason::Blocked(_) | BlockReason::Full | BlockReason::UnconfirmedTerm => {
                 Some(Reply::TimedOut.into())
             }
         }

@@ -1,7 +1,7 @@
 //! The held locks of a shard, behind a counting filter. Every read and write looks for a holder,
 //! and nearly always finds none.
 
-use crate::locks::{Lock, Mark};
+use crate::locks::{Lock, PrepareSequenceNumber};
 use pavane::borsh::{BorshDeserialize, BorshSerialize};
 use sequencer::TransactionId;
 use std::{collections::BTreeSet, fmt, io};
@@ -9,11 +9,11 @@ use std::{collections::BTreeSet, fmt, io};
 const BUCKET_COUNT: usize = 1024;
 
 /// A lock, the mark at the prepare of its holder, and that holder.
-type Claim = (Lock, Mark, TransactionId);
+type HeldLock = (Lock, PrepareSequenceNumber, TransactionId);
 
 #[derive(Clone, Default, Eq)]
 pub(crate) struct Claims {
-    claims: BTreeSet<Claim>,
+    claims: BTreeSet<HeldLock>,
     /// The number of claims in each bucket. Empty until the first claim.
     counts: Vec<u32>,
 }
@@ -27,24 +27,31 @@ impl Claims {
         self.claims.is_empty()
     }
 
-    pub fn insert_claim(&mut self, claim: Claim) {
+    pub fn insert_claim(&mut self, claim: HeldLock) {
         self.counts.resize(BUCKET_COUNT, 0);
         self.counts[find_bucket(claim.0)] += u32::from(self.claims.insert(claim));
     }
 
-    pub fn remove_claim(&mut self, claim: Claim) {
+    pub fn remove_claim(&mut self, claim: HeldLock) {
         if self.claims.remove(&claim) {
             self.counts[find_bucket(claim.0)] -= 1;
         }
     }
 
     /// Iterates over the holders of `lock`, by their marks.
-    pub fn iter_holders(&self, lock: Lock) -> impl Iterator<Item = (Mark, TransactionId)> {
+    pub fn iter_holders(
+        &self,
+        lock: Lock,
+    ) -> impl Iterator<Item = (PrepareSequenceNumber, TransactionId)> {
         let claims = match self.counts.get(find_bucket(lock)) {
             None | Some(0) => Default::default(),
-            Some(_) => self
-                .claims
-                .range((lock, Mark::default(), TransactionId::default())..),
+            Some(_) => self.claims.range(
+                (
+                    lock,
+                    PrepareSequenceNumber::default(),
+                    TransactionId::default(),
+                )..,
+            ),
         };
         claims
             .take_while(move |claim| claim.0 == lock)
@@ -88,7 +95,7 @@ mod tests {
     fn a_removed_claim_leaves_the_filter() {
         let claim = (
             (7, crate::locks::Mode::Write),
-            Mark::default(),
+            PrepareSequenceNumber::default(),
             TransactionId::default(),
         );
         let mut claims = Claims::default();

@@ -4,8 +4,8 @@
 //! The sequencer can commit it without the coordinator, which may therefore abort it only after a shard
 //! or the sequencer has refused it.
 
-use crate::participant::Obstacle;
-use crate::transaction::{Retries, Tally, Vote};
+use crate::participant::BlockReason;
+use crate::transaction::{Retries, Vote, VoteOutcome};
 use crate::{Attempt, Batch, BatchReply, Coordinator, Participant, Plan, Reply, Waiter};
 use pavane::prelude::*;
 use sequencer::{DirectVote, TransactionId, Verdict};
@@ -143,7 +143,8 @@ impl Coordinator {
         let replies =
             replies.filter(|replies| replies.missing_count == 0 && !replies.has_lost_reply);
         let vote = replies.map(|replies| {
-            let mut vote = (replies.rejection).map_or(Vote::new(Tally::Prepared), |vote| *vote);
+            let mut vote =
+                (replies.rejection).map_or(Vote::new(VoteOutcome::Prepared), |vote| *vote);
             vote.needs_confirmation |= replies.needs_confirmation;
             vote
         });
@@ -167,7 +168,7 @@ impl Participant {
         let obstacle = self.check_attempt(&part.attempt, content_hash, Waiter::default(), context);
         let rejection = match obstacle {
             None => None,
-            Some(Obstacle::Answered(receipt))
+            Some(BlockReason::Answered(receipt))
                 if receipt.required_count <= self.source.get_covered_count() =>
             {
                 Some(self.resolve_position(receipt.reply))

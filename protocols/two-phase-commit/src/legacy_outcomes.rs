@@ -1,7 +1,7 @@
 //! Retries of transactions whose outcomes a version before 0.3.0 recorded. Such an outcome has no
 //! content hash, and may be at any shard of its transaction. See journal/deduplication.md.
 
-use crate::transaction::Tally;
+use crate::transaction::VoteOutcome;
 use crate::{Action, Attempt, Commit, Outcome, Participant, Waiter, Write};
 use shard_store::{EarlyBlock, Location, RequestStatus};
 
@@ -133,16 +133,20 @@ impl Participant {
     }
 
     /// Returns the vote for `outcome`, if that comes from an old outcome or from a comparison with one.
-    pub(crate) fn find_legacy_tally(&self, attempt: &Attempt, outcome: Outcome) -> Option<Tally> {
+    pub(crate) fn find_legacy_tally(
+        &self,
+        attempt: &Attempt,
+        outcome: Outcome,
+    ) -> Option<VoteOutcome> {
         if matches!(attempt.action, Action::CompareWrites { .. }) {
-            return Some(Tally::Rejected(outcome));
+            return Some(VoteOutcome::Rejected(outcome));
         }
         self.store.find_legacy_status(&attempt.commit)?;
         match outcome {
-            Outcome::Conflict => Some(Tally::LegacyConflict),
-            Outcome::Expired => Some(Tally::UnconfirmedConflict),
+            Outcome::Conflict => Some(VoteOutcome::LegacyConflict),
+            Outcome::Expired => Some(VoteOutcome::UnconfirmedConflict),
             Outcome::Committed { position, version } => {
-                Some(Tally::LegacyCommit { position, version })
+                Some(VoteOutcome::LegacyCommit { position, version })
             }
             _ => None,
         }

@@ -27,11 +27,11 @@ mod uncovered;
 mod undo;
 
 pub use backoff::Failures;
-pub use batch::{Batch, BatchReply, Receipt};
+pub use batch::{Batch, BatchReply, CommitReply};
 pub use direct::{DirectPart, PartReplies};
-pub use locks::{Blocker, Locks, Mark, Waiter};
+pub use locks::{Blocker, Locks, PrepareSequenceNumber, Waiter};
 pub use participant::Counters;
-pub use reads::{KeyQuery, Page, PageLimit, Reading};
+pub use reads::{KeyQuery, Page, PageLimit, ReadResult};
 pub use reply::{Reply, convert_verdict};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use shard_store::{
@@ -45,7 +45,7 @@ pub use undo::UndoQueue;
 
 use capacity::count_waiting_bytes;
 use direct::PartReply;
-use participant::{OUTCOME_MARK_COUNT, Obstacle};
+use participant::{BlockReason, OUTCOME_MARK_COUNT};
 use pavane::{Watermark, prelude::*};
 use reads::get_required_count;
 use reply::convert_expiry;
@@ -53,7 +53,7 @@ use reply_limit::REPLY_INTERVAL;
 use sequencer::{Decision, DirectVote, SessionId, Transaction, TransactionId, Verdict};
 use shard_store::{Archive, ArchiveReader, ArchiveWriter, EarlyBlock};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use transaction::{Retries, Tally, Vote};
+use transaction::{Retries, Vote, VoteOutcome};
 
 choreography! {
     protocol TwoPhaseCommit;
@@ -182,7 +182,7 @@ choreography! {
         }
         participant.{ self.shorten_earlier_attempt(&attempt, context); }
         let mut waiter: Waiter = participant.(Waiter::default());
-        let mut rejection: Option<Receipt> = participant.(None);
+        let mut rejection: Option<CommitReply> = participant.(None);
         while participant.(rejection.is_none()) {
             wait participant.(self.can_check(&attempt.commit)) timeout (self.wait_timeout) else {
                 participant.{ rejection = Some(Reply::TimedOut.into()); }
@@ -191,13 +191,13 @@ choreography! {
             match participant.(self.check_attempt(&attempt, attempt.get_content_hash(), waiter, context)) {
                 None => { break; }
                 // A condition has failed, or the request already has an outcome.
-                Some(Obstacle::Answered(receipt)) => { participant.{ rejection = Some(receipt); } }
+                Some(BlockReason::Answered(receipt)) => { participant.{ rejection = Some(receipt); } }
                 // A transaction waits only for younger ones ("wait-die", Rosenkrantz et al., 1978), so
                 // waits form no cycle. A commit on one shard holds no lock, and may always wait.
-                Some(Obstacle::Blocked(Blocker { is_older: true, .. })) => {
+                Some(BlockReason::Blocked(Blocker { is_older: true, .. })) => {
                     participant.{ rejection = Some(Reply::Busy.into()); }
                 }
-                Some(Obstacle::Blocked(blocker)) => {
+                Some(BlockReason::Blocked(blocker)) => {
                     let blocker: Blocker = participant.(blocker);
                     participant.{ waiter.set_age(&attempt, self.source.get_base_cut()); }
                     participant.{ self.locks.add_waiter(&attempt, &mut waiter); }
@@ -205,13 +205,13 @@ choreography! {
                         participant.{ rejection = Some(Reply::TimedOut.into()); }
                     }
                 }
-                Some(Obstacle::UnconfirmedTerm) => {
+                Some(BlockReason::UnconfirmedTerm) => {
                     wait participant.(self.source.await_confirmation()) timeout (self.wait_timeout) else {
                         participant.{ rejection = Some(Reply::TimedOut.into()); }
                     }
                 }
                 // Transactions that wait for each other's capacity end with `prepare_timeout`.
-                Some(Obstacle::Full) => {
+                Some(BlockReason::Full) => {
                     let ticket: u64 = participant.(self.join_capacity_queue());
                     wait participant.(self.await_capacity(ticket)) timeout (self.wait_timeout) else {
                         participant.{ rejection = Some(Reply::TimedOut.into()); }
@@ -230,9 +230,9 @@ choreography! {
 
     /// Like `admit_attempt`. An attempt that would have to wait drops its keys and values, and times out.
     procedure admit_without_waiting(attempt: Attempt) -> (Attempt, Option<Reply>) at participant: Participant {
-        let rejection: Option<Receipt> = participant.(self.check_without_waiting(&attempt, context));
+        let rejection: Option<CommitReply> = participant.(self.check_without_waiting(&attempt, context));
         if participant.(rejection.is_none()) { return participant.((attempt, None)); }
-        let receipt: Receipt = participant.(rejection.expect("the attempt is rejected"));
+        let receipt: CommitReply = participant.(rejection.expect("the attempt is rejected"));
         let rejected: Attempt = participant.(Attempt { commit: attempt.commit.clone_ids(), ..attempt });
         if participant.(receipt.reply == Reply::TimedOut) { sleep participant.(self.wait_timeout); }
         let reply: Reply = call await_position(receipt) at participant;
@@ -240,7 +240,7 @@ choreography! {
     }
 
     /// Returns the reply of `receipt` once the entries that it reveals have positions.
-    procedure await_position(receipt: Receipt) -> Reply at participant: Participant {
+    procedure await_position(receipt: CommitReply) -> Reply at participant: Participant {
         wait participant.(self.source.is_covered(receipt.required_count)) timeout (self.wait_timeout) else {
             return participant.(Reply::TimedOut);
         }
@@ -352,10 +352,10 @@ choreography! {
                 continue;
             }
             let is_answered: bool = coordinator.(vote.is_some());
-            let joined: Vote = coordinator.(vote.unwrap_or(Vote::new(Tally::TimedOut)));
+            let joined: Vote = coordinator.(vote.unwrap_or(Vote::new(VoteOutcome::TimedOut)));
             let needs_confirmation: bool = coordinator.(joined.needs_confirmation);
             // No watermark covers the answers of shards in two epochs.
-            let tally: Tally = coordinator.(joined.watermark.map_or(Tally::TimedOut, |_| joined.tally));
+            let tally: VoteOutcome = coordinator.(joined.watermark.map_or(VoteOutcome::TimedOut, |_| joined.tally));
             let watermark: Watermark = coordinator.(joined.watermark.unwrap_or_default());
             coordinator.{ context.raise_watermark(watermark); }
             coordinator.{ retries.min_base_cut = retries.min_base_cut.max(joined.abort_floor); }
@@ -369,7 +369,7 @@ choreography! {
             if let Some(outcome) = coordinator.(tally.get_outcome(needs_confirmation)) {
                 return coordinator.(convert_expiry(outcome, retries.may_have_committed));
             }
-            if coordinator.(matches!(tally, Tally::Conflict | Tally::Rejected(Outcome::Conflict))) {
+            if coordinator.(matches!(tally, VoteOutcome::Conflict | VoteOutcome::Rejected(Outcome::Conflict))) {
                 // Unless the home shard records it, a delayed attempt could still commit.
                 let outcome: Outcome =
                     call commit_on_shard(plan.home, plan.create_conflict_attempt(needs_confirmation)) at coordinator;
@@ -378,9 +378,9 @@ choreography! {
             }
             coordinator.{
                 match tally {
-                    Tally::TimedOut if is_answered => retries.failures.count_failure(),
-                    Tally::TimedOut => retries.failures.count_missing_reply(),
-                    Tally::LegacyCommit { position, version } => retries.legacy_commit = Some((position, version)),
+                    VoteOutcome::TimedOut if is_answered => retries.failures.count_failure(),
+                    VoteOutcome::TimedOut => retries.failures.count_missing_reply(),
+                    VoteOutcome::LegacyCommit { position, version } => retries.legacy_commit = Some((position, version)),
                     _ => self.count_busy_attempt(&mut retries, tally),
                 }
             }
@@ -474,9 +474,9 @@ choreography! {
         }
 
         // A prepared write may already be acknowledged. Those after the mark can follow the reads.
-        let mark: Mark = participant.(self.locks.mark_read(&query.keys, query.mark));
+        let mark: PrepareSequenceNumber = participant.(self.locks.mark_read(&query.keys, query.mark));
         wait participant.(self.locks.are_current(&query.keys, mark)) timeout (self.wait_timeout) else {}
-        let readings: Vec<Option<Reading>> = participant.(self.read_current_keys(&query.keys, mark));
+        let readings: Vec<Option<ReadResult>> = participant.(self.read_current_keys(&query.keys, mark));
 
         // A value is revealed only once it has a position.
         if participant.(query.is_retry) {
@@ -484,7 +484,7 @@ choreography! {
                 timeout (self.wait_timeout) else {}
         }
         participant.((self.source.get_session_id(), self.confirm_coverage(readings), self.source.get_watermark()))
-            -> coordinator.answer: (SessionId, Vec<Option<Reading>>, Watermark)
+            -> coordinator.answer: (SessionId, Vec<Option<ReadResult>>, Watermark)
             timeout (self.get_reply_timeout(Failures::count_before(query.is_retry))) else {
                 return coordinator.(None);
             }
@@ -499,7 +499,7 @@ choreography! {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
             let query: KeyQuery =
-                coordinator.(KeyQuery { keys: vec![key.clone()], mark: Mark::LATEST, is_retry: failures.is_retry() });
+                coordinator.(KeyQuery { keys: vec![key.clone()], mark: PrepareSequenceNumber::LATEST, is_retry: failures.is_retry() });
             let items: Option<Vec<Option<Item>>> = call read_keys(shard, query) at coordinator;
             coordinator.{ if items.is_some() { failures.count_failure() } else { failures.count_missing_reply() } }
             if let Some(item) = coordinator.(items.and_then(|mut items| items.remove(0))) {

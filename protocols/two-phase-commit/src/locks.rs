@@ -89,9 +89,9 @@ impl From<&Attempt> for Rank {
 /// It stays valid at a later leader, which counts the parts that it restores as earlier than any mark.
 #[pavane::data]
 #[derive(Copy, Default, PartialOrd, Ord)]
-pub struct Mark(u64);
+pub struct PrepareSequenceNumber(u64);
 
-impl Mark {
+impl PrepareSequenceNumber {
     /// Follows all parts.
     pub const LATEST: Self = Self(u64::MAX - 1);
 }
@@ -113,7 +113,7 @@ enum Cause {
     /// The undecided writers of a condition's key, which has this hash.
     Writers(u64),
     /// The reservation of a lock by the waiter that arrived at this mark.
-    Reservation(Lock, Mark),
+    Reservation(Lock, PrepareSequenceNumber),
 }
 
 /// The waits of one attempt so far.
@@ -122,8 +122,8 @@ enum Cause {
 pub struct Waiter {
     wait_count: u32,
     /// Taken before its first wait, and unique among waiters.
-    pub(crate) first_mark: Mark,
-    last_mark: Mark,
+    pub(crate) first_mark: PrepareSequenceNumber,
+    last_mark: PrepareSequenceNumber,
     /// The age with which a commit on one shard reserves the keys of its conditions.
     start_cut: u64,
 }
@@ -142,8 +142,8 @@ impl Default for Waiter {
     fn default() -> Self {
         Self {
             wait_count: 0,
-            first_mark: Mark::LATEST,
-            last_mark: Mark::LATEST,
+            first_mark: PrepareSequenceNumber::LATEST,
+            last_mark: PrepareSequenceNumber::LATEST,
             start_cut: 0,
         }
     }
@@ -155,17 +155,17 @@ impl Default for Waiter {
 pub struct Locks {
     /// Each held lock, with `next_mark` at the prepare of its holder.
     claims: Claims,
-    holders: BTreeMap<TransactionId, (Mark, Rank)>,
+    holders: BTreeMap<TransactionId, (PrepareSequenceNumber, Rank)>,
     /// The total weight of the holders.
     weight: usize,
     /// The locks that waiters need, by [`Waiter::first_mark`]. Later attempts do not take conflicting
     /// ones, so overlapping holders cannot starve a waiter.
-    reservations: BTreeMap<(Lock, Mark), Rank>,
-    next_mark: Mark,
+    reservations: BTreeMap<(Lock, PrepareSequenceNumber), Rank>,
+    next_mark: PrepareSequenceNumber,
     /// The highest mark of a holder that has committed.
-    committed_mark: Mark,
+    committed_mark: PrepareSequenceNumber,
     /// The hashes of the keys whose writers may have a waiter, each with the highest such mark.
-    awaited_keys: BTreeMap<u64, Mark>,
+    awaited_keys: BTreeMap<u64, PrepareSequenceNumber>,
 }
 
 impl Locks {
@@ -175,10 +175,10 @@ impl Locks {
 
     /// Takes the locks of a part that an earlier leader prepared. A read may already have taken a mark.
     pub(crate) fn restore_locks(&mut self, id: TransactionId, attempt: &Attempt) {
-        self.add_holder(id, attempt, Mark::default());
+        self.add_holder(id, attempt, PrepareSequenceNumber::default());
     }
 
-    fn add_holder(&mut self, id: TransactionId, attempt: &Attempt, mark: Mark) {
+    fn add_holder(&mut self, id: TransactionId, attempt: &Attempt, mark: PrepareSequenceNumber) {
         for lock in iter_locks(&attempt.commit) {
             self.claims.insert_claim((lock, mark, id));
         }
@@ -235,7 +235,7 @@ impl Locks {
         }
     }
 
-    fn add_awaited_key(&mut self, key: &[u8], mark: Mark) {
+    fn add_awaited_key(&mut self, key: &[u8], mark: PrepareSequenceNumber) {
         if !self.is_current(key, mark) {
             let highest = self.awaited_keys.entry(xxh3_64(key)).or_default();
             *highest = mark.max(*highest);
@@ -245,17 +245,21 @@ impl Locks {
     /// Whether an undecided transaction writes a key that `commit` writes.
     pub(crate) fn has_concurrent_writer(&self, commit: &Commit) -> bool {
         let mut keys = commit.writes.iter().map(|write| &write.key);
-        keys.any(|key| !self.is_current(key, Mark::LATEST))
+        keys.any(|key| !self.is_current(key, PrepareSequenceNumber::LATEST))
     }
 
-    fn take_mark(&mut self) -> Mark {
+    fn take_mark(&mut self) -> PrepareSequenceNumber {
         let mark = self.next_mark;
         self.next_mark.0 += 1;
         mark
     }
 
     /// Returns the mark for a read of `keys`, which may already have `mark` from this or an earlier leader.
-    pub(crate) fn mark_read(&mut self, keys: &[Key], mark: Mark) -> Mark {
+    pub(crate) fn mark_read(
+        &mut self,
+        keys: &[Key],
+        mark: PrepareSequenceNumber,
+    ) -> PrepareSequenceNumber {
         if self.are_current(keys, mark).is_ready() {
             return mark;
         }
@@ -269,7 +273,7 @@ impl Locks {
     }
 
     /// Whether the shard has applied every write of `key` that had committed at `mark`.
-    pub(crate) fn is_current(&self, key: &[u8], mark: Mark) -> bool {
+    pub(crate) fn is_current(&self, key: &[u8], mark: PrepareSequenceNumber) -> bool {
         self.claims.is_empty() || self.is_hash_current(xxh3_64(key), mark).is_ready()
     }
 
@@ -277,19 +281,21 @@ impl Locks {
     ///
     /// A part that was prepared after a mark committed after it, and slices apply in order. So on a
     /// busy shard no read waits for a transaction whose coordinator is slow or lost.
-    fn get_current_end(&self, hash: u64) -> Mark {
+    fn get_current_end(&self, hash: u64) -> PrepareSequenceNumber {
         let first_writer = self.claims.iter_holders((hash, Mode::Write)).next();
-        first_writer.map_or(Mark(u64::MAX), |writer| writer.0.max(self.committed_mark))
+        first_writer.map_or(PrepareSequenceNumber(u64::MAX), |writer| {
+            writer.0.max(self.committed_mark)
+        })
     }
 
-    fn is_hash_current(&self, hash: u64, mark: Mark) -> Condition {
+    fn is_hash_current(&self, hash: u64, mark: PrepareSequenceNumber) -> Condition {
         CURRENT
             .with(&hash)
             .until_level(self.get_current_end(hash).0, mark.0 + 1)
     }
 
     /// Holds once [`Self::is_current`] does for all `keys`, for which [`Self::mark_read`] returned `mark`.
-    pub(crate) fn are_current(&self, keys: &[Key], mark: Mark) -> Condition {
+    pub(crate) fn are_current(&self, keys: &[Key], mark: PrepareSequenceNumber) -> Condition {
         let key = keys.iter().find(|key| !self.is_current(key, mark));
         key.map_or(Condition::Ready, |key| {
             self.is_hash_current(xxh3_64(key), mark)
@@ -330,14 +336,14 @@ impl Locks {
         let (rank, is_part) = (Rank::from(attempt), attempt.get_part().is_some());
         // A commit that is appended takes no lock, and so delays no waiter.
         let end_mark = match is_part {
-            true => Mark::LATEST,
+            true => PrepareSequenceNumber::LATEST,
             false if self.has_concurrent_writer(&attempt.commit) => waiter.first_mark,
-            false => Mark::default(),
+            false => PrepareSequenceNumber::default(),
         };
         let iter_blocking_waiters = |lock: Lock| {
             let reservations = self
                 .reservations
-                .range((lock, Mark::default())..(lock, end_mark));
+                .range((lock, PrepareSequenceNumber::default())..(lock, end_mark));
             let preceding = reservations.filter(move |&(_, &other)| !is_part || other < rank);
             // A commit on one shard holds no lock, and waits only for earlier marks, so it forms no cycle.
             preceding.map(|(&(lock, mark), _)| Blocker {

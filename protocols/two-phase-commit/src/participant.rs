@@ -1,9 +1,9 @@
 //! The local code of a [`Participant`] for commits.
 
 use crate::locks::compute_weight;
-use crate::transaction::{Tally, Vote};
+use crate::transaction::{Vote, VoteOutcome};
 use crate::{
-    Action, Attempt, Blocker, Commit, Header, Outcome, Part, Participant, Receipt, Reply,
+    Action, Attempt, Blocker, Commit, CommitReply, Header, Outcome, Part, Participant, Reply,
     UndoQueue, Waiter, Write,
 };
 use pavane::prelude::*;
@@ -38,9 +38,9 @@ pub struct Counters {
 
 /// Why an attempt cannot take effect now.
 #[pavane::data]
-pub(crate) enum Obstacle {
+pub(crate) enum BlockReason {
     /// It has this answer instead.
-    Answered(Receipt),
+    Answered(CommitReply),
     Blocked(Blocker),
     /// It must be prepared, and the undecided parts have reached `prepared_weight_limit`; or the entries
     /// without a position have reached `unordered_bytes_limit`.
@@ -88,49 +88,51 @@ impl Participant {
         content_hash: u64,
         waiter: Waiter,
         context: &mut Context,
-    ) -> Option<Obstacle> {
+    ) -> Option<BlockReason> {
         if !self.source.is_serving() {
-            return Some(Obstacle::Answered(Reply::TimedOut.into()));
+            return Some(BlockReason::Answered(Reply::TimedOut.into()));
         }
         self.count_weight(compute_weight(&attempt.commit));
         self.apply_slices(context);
         if let Some(blocker) = self.locks.find_earlier_attempt(attempt) {
             // A client's retry can overlap its first request, so that coordinator may still be
             // running. If the two aborted each other, neither would commit.
-            return Some(Obstacle::Blocked(blocker));
+            return Some(BlockReason::Blocked(blocker));
         }
         if let Some(receipt) = self.find_recorded_outcome(attempt, content_hash) {
             if receipt.reply == Reply::Finished(Outcome::Conflict) {
                 self.confirm_conflict(attempt);
             }
-            return Some(Obstacle::Answered(receipt));
+            return Some(BlockReason::Answered(receipt));
         }
         if attempt
             .get_part()
             .is_some_and(|part| part.header.base_cut < self.source.applied.abort_floor)
         {
-            return Some(Obstacle::Answered(Reply::Busy.into()));
+            return Some(BlockReason::Answered(Reply::Busy.into()));
         }
         if let Some(required_count) = self.find_conflict(attempt, waiter) {
             if attempt.is_home() {
                 if !self.source.is_confirmed() {
-                    return Some(Obstacle::UnconfirmedTerm);
+                    return Some(BlockReason::UnconfirmedTerm);
                 }
                 self.detect_first_outcome();
                 self.store
                     .record_conflict(&attempt.commit, content_hash, self.get_retry_limits());
                 self.confirm_conflict(attempt);
             }
-            return Some(Obstacle::Answered(Receipt::create_conflict(required_count)));
+            return Some(BlockReason::Answered(CommitReply::create_conflict(
+                required_count,
+            )));
         }
         if let Some(blocker) = self.locks.find_blocker(attempt, waiter) {
-            return Some(Obstacle::Blocked(blocker));
+            return Some(BlockReason::Blocked(blocker));
         }
         let is_full = !self.has_capacity()
             && (attempt.get_part().is_some()
                 || !self.can_append()
                 || self.locks.has_concurrent_writer(&attempt.commit));
-        is_full.then_some(Obstacle::Full)
+        is_full.then_some(BlockReason::Full)
     }
 
     /// Runs a commit on this shard alone, which has passed [`Self::check_attempt`] in this step.
@@ -190,7 +192,7 @@ impl Participant {
 
     /// Every shard of a transaction looks, because before version 0.3.0 the home depended on the
     /// order of the writes.
-    fn find_recorded_outcome(&self, attempt: &Attempt, content_hash: u64) -> Option<Receipt> {
+    fn find_recorded_outcome(&self, attempt: &Attempt, content_hash: u64) -> Option<CommitReply> {
         if let Action::CompareWrites { position, version } = attempt.action {
             let outcome = self.compare_writes(&attempt.commit.writes, position, version);
             return Some(Reply::Finished(outcome).into());
@@ -205,7 +207,7 @@ impl Participant {
                 return None;
             }
             RequestStatus::Expired => Reply::Finished(Outcome::Expired).into(),
-            RequestStatus::Conflict => Receipt::create_conflict(self.counters.progress.count),
+            RequestStatus::Conflict => CommitReply::create_conflict(self.counters.progress.count),
             RequestStatus::Committed {
                 location: Location::Index(index),
                 version,
@@ -349,25 +351,25 @@ impl Participant {
                 Vote {
                     sessions: self.source.list_vote_sessions(context),
                     uncovered: self.list_uncovered(context),
-                    ..Vote::new(Tally::Prepared)
+                    ..Vote::new(VoteOutcome::Prepared)
                 }
             }
             Some(Reply::Busy) => Vote {
                 abort_floor: self.source.applied.abort_floor,
                 ..Vote::new(match self.locks.find_earlier_attempt(&attempt) {
-                    Some(_) => Tally::Undecided,
-                    None => Tally::Busy,
+                    Some(_) => VoteOutcome::Undecided,
+                    None => VoteOutcome::Busy,
                 })
             },
             Some(Reply::Finished(outcome)) => {
                 let tally = match outcome {
-                    Outcome::Conflict if !attempt.is_home() => Tally::Conflict,
+                    Outcome::Conflict if !attempt.is_home() => VoteOutcome::Conflict,
                     Outcome::Conflict if self.has_confirmation(&attempt) => {
-                        Tally::ConfirmedConflict
+                        VoteOutcome::ConfirmedConflict
                     }
-                    Outcome::Conflict | Outcome::Expired => Tally::Rejected(outcome),
-                    Outcome::Reused => Tally::Reused,
-                    _ => Tally::Finished(outcome),
+                    Outcome::Conflict | Outcome::Expired => VoteOutcome::Rejected(outcome),
+                    Outcome::Reused => VoteOutcome::Reused,
+                    _ => VoteOutcome::Finished(outcome),
                 };
                 Vote {
                     watermark: Some(self.source.get_watermark()),
@@ -375,7 +377,7 @@ impl Participant {
                 }
             }
             Some(Reply::Appended { .. } | Reply::Prepared | Reply::TimedOut) => {
-                Vote::new(Tally::TimedOut)
+                Vote::new(VoteOutcome::TimedOut)
             }
         };
         Vote {

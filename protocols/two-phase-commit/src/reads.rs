@@ -2,7 +2,7 @@
 
 use crate::participant::TRANSACTION_APPLIED;
 use crate::undo::Selection;
-use crate::{Coordinator, Item, Key, Mark, Participant, Value};
+use crate::{Coordinator, Item, Key, Participant, PrepareSequenceNumber, Value};
 use pavane::prelude::*;
 use sequencer::{Frontier, SessionId};
 use shard_store::Entry;
@@ -15,15 +15,15 @@ const BATCH_BYTES: usize = 1 << 20;
 pub struct KeyQuery {
     /// The keys.
     pub keys: Vec<Key>,
-    /// The shard's mark from an earlier attempt of the same reads, or [`Mark::LATEST`].
-    pub mark: Mark,
+    /// The shard's mark from an earlier attempt of the same reads, or [`PrepareSequenceNumber::LATEST`].
+    pub mark: PrepareSequenceNumber,
     /// The coordinator may have missed the cut, so the participant must wait for it itself.
     pub is_retry: bool,
 }
 
 /// The newest value of a key. `V` is the value, or its location.
 #[pavane::data]
-pub struct Reading<V = Value> {
+pub struct ReadResult<V = Value> {
     /// The value.
     pub value: Option<V>,
     /// Its version.
@@ -32,7 +32,7 @@ pub struct Reading<V = Value> {
     pub required_count: u64,
 }
 
-impl Reading {
+impl ReadResult {
     /// Returns the item of `key`, which must be the key that was read.
     pub fn into_item(self, key: Key) -> Item {
         Item {
@@ -44,7 +44,7 @@ impl Reading {
 }
 
 /// Returns the number of entries that need positions before all `readings` may be revealed.
-pub(crate) fn get_required_count(readings: &[Option<Reading>]) -> u64 {
+pub(crate) fn get_required_count(readings: &[Option<ReadResult>]) -> u64 {
     let counts = readings
         .iter()
         .flatten()
@@ -58,9 +58,9 @@ impl Coordinator {
         &self,
         shard: Member,
         keys: Vec<Key>,
-        (session, readings): (SessionId, Vec<Option<Reading>>),
+        (session, readings): (SessionId, Vec<Option<ReadResult>>),
     ) -> Vec<Option<Item>> {
-        let is_covered = |reading: &Reading| {
+        let is_covered = |reading: &ReadResult| {
             self.subscriber
                 .is_covered(shard, session, reading.required_count)
                 .is_ready()
@@ -155,8 +155,8 @@ impl Participant {
     /// Clears the required counts that this shard knows to be covered.
     pub(crate) fn confirm_coverage(
         &self,
-        mut readings: Vec<Option<Reading>>,
-    ) -> Vec<Option<Reading>> {
+        mut readings: Vec<Option<ReadResult>>,
+    ) -> Vec<Option<ReadResult>> {
         for reading in readings.iter_mut().flatten() {
             if reading.required_count <= self.source.get_covered_count() {
                 reading.required_count = 0;
@@ -165,10 +165,10 @@ impl Participant {
         readings
     }
 
-    fn create_reading<V>(&self, key: &[u8], copy_value: impl FnOnce(&[u8]) -> V) -> Reading<V> {
+    fn create_reading<V>(&self, key: &[u8], copy_value: impl FnOnce(&[u8]) -> V) -> ReadResult<V> {
         let entry = self.store.get_entry(key);
         let count = self.get_required_count(entry);
-        Reading {
+        ReadResult {
             value: entry.get_version().map(|_| copy_value(entry.value)),
             version: entry.get_version(),
             required_count: if count > self.source.get_covered_count() {
@@ -182,7 +182,11 @@ impl Participant {
     /// Reads the newest value of each key without waiting. A key has no reading if a write that had
     /// committed at `mark` may be missing, if the values before it exceed 1 MiB, or if its value must
     /// wait for `reply_bytes_per_second`.
-    pub(crate) fn read_current_keys(&mut self, keys: &[Key], mark: Mark) -> Vec<Option<Reading>> {
+    pub(crate) fn read_current_keys(
+        &mut self,
+        keys: &[Key],
+        mark: PrepareSequenceNumber,
+    ) -> Vec<Option<ReadResult>> {
         self.read_current_keys_with(keys, mark, |value| value.into())
     }
 
@@ -190,9 +194,9 @@ impl Participant {
     pub(crate) fn read_current_keys_with<V>(
         &mut self,
         keys: &[Key],
-        mark: Mark,
+        mark: PrepareSequenceNumber,
         mut copy_value: impl FnMut(&[u8]) -> V,
-    ) -> Vec<Option<Reading<V>>> {
+    ) -> Vec<Option<ReadResult<V>>> {
         let (is_serving, mut byte_count) = (self.source.is_serving(), 0);
         let read_key = |key: &Key| {
             let is_readable =

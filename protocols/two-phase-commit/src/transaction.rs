@@ -16,7 +16,7 @@ const EXCUSED_COUNT_FACTOR: u32 = 12;
 /// of such an attempt.
 #[pavane::data]
 #[derive(Copy, PartialOrd, Ord)]
-pub(crate) enum Tally {
+pub(crate) enum VoteOutcome {
     Prepared,
     Busy,
     /// A version before 0.3.0 recorded a conflict under these ids, and the conditions at that shard hold.
@@ -45,7 +45,7 @@ pub(crate) enum Tally {
     Finished(Outcome),
 }
 
-impl Tally {
+impl VoteOutcome {
     /// Returns the outcome, if it needs no further attempt.
     pub fn get_outcome(self, needs_confirmation: bool) -> Option<Outcome> {
         match self {
@@ -63,7 +63,7 @@ impl Tally {
 /// without a position, so the checker need not distinguish who voted what (journal/store-checking.md).
 #[pavane::data]
 pub(crate) struct Vote {
-    pub tally: Tally,
+    pub tally: VoteOutcome,
     pub uncovered: MemberMap<Progress>,
     pub sessions: MemberMap<SessionId>,
     /// The least base cut that the next attempt needs, or 0.
@@ -75,7 +75,7 @@ pub(crate) struct Vote {
 }
 
 impl Vote {
-    pub fn new(tally: Tally) -> Self {
+    pub fn new(tally: VoteOutcome) -> Self {
         Self {
             tally,
             uncovered: MemberMap::new(),
@@ -94,7 +94,7 @@ impl Join for Vote {
             self.abort_floor.max(other.abort_floor),
         );
         self.needs_confirmation |= other.needs_confirmation;
-        if tally != Tally::Prepared {
+        if tally != VoteOutcome::Prepared {
             return Self {
                 needs_confirmation: self.needs_confirmation,
                 abort_floor,
@@ -229,7 +229,9 @@ impl Plan {
         header: Header,
         vote: &mut Option<Vote>,
     ) -> Option<Transaction> {
-        let vote = vote.as_mut().filter(|vote| vote.tally == Tally::Prepared)?;
+        let vote = vote
+            .as_mut()
+            .filter(|vote| vote.tally == VoteOutcome::Prepared)?;
         let (uncovered, sessions) = (
             std::mem::take(&mut vote.uncovered),
             std::mem::take(&mut vote.sessions),
@@ -259,7 +261,7 @@ pub(crate) struct Retries {
     /// Whether an attempt has ended without a verdict.
     pub may_have_committed: bool,
     pub min_base_cut: u64,
-    /// The position and version of a [`Tally::LegacyCommit`].
+    /// The position and version of a [`VoteOutcome::LegacyCommit`].
     pub legacy_commit: Option<(u64, u64)>,
     start_cut: Option<u64>,
 }
@@ -308,13 +310,13 @@ impl Coordinator {
     ///
     /// Until the cuts have reached its `start_cut`, a wider transaction that starts later is older. It
     /// is not given up for those, within a bound, because the cuts may stop.
-    pub(crate) fn count_busy_attempt(&self, retries: &mut Retries, tally: Tally) {
-        let is_excused = tally == Tally::Busy
+    pub(crate) fn count_busy_attempt(&self, retries: &mut Retries, tally: VoteOutcome) {
+        let is_excused = tally == VoteOutcome::Busy
             && retries.start_cut > Some(self.subscriber.cut_number)
             && retries.excused_count < self.busy_limit / 4 * EXCUSED_COUNT_FACTOR;
         retries.busy_count += 1;
         retries.excused_count += u32::from(is_excused);
-        retries.has_expired |= tally == Tally::Prepared;
+        retries.has_expired |= tally == VoteOutcome::Prepared;
     }
 
     pub(crate) fn create_header(

@@ -131,7 +131,7 @@ impl<'c, 'a> Closure<'c, 'a> {
                     (&mut *entry, model.is_dead(state, reply))
                 }
                 Item::Reply(reply) => (&mut self.common, !(self.is_open)(reply)),
-                Item::Waiver(..) => {
+                Item::RelaxedConstraint(..) => {
                     self.common.effective.insert(index);
                     (&mut self.common, false)
                 }
@@ -215,7 +215,7 @@ impl<'c, 'a> Closure<'c, 'a> {
                 },
             );
             for waiver in source.items.intersect(&self.common.effective).iterate() {
-                let Item::Waiver(value, count) = self.dictionary.get_item(waiver) else {
+                let Item::RelaxedConstraint(value, count) = self.dictionary.get_item(waiver) else {
                     unreachable!("only waivers are effective in every state")
                 };
                 let end = OptionalEnd { value, count };

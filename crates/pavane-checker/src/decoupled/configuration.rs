@@ -40,7 +40,7 @@ pub enum Item {
     Witness(MessageId),
     /// The member has not taken the optional end of the gather with this join and threshold, so the
     /// constraint on its quorum is waived.
-    Waiver(MessageId, u8),
+    RelaxedConstraint(MessageId, u8),
 }
 
 impl Item {
@@ -52,7 +52,7 @@ impl Item {
             Self::Reply(message) => (2, message),
             Self::Quorum(message) => (3, message),
             Self::Witness(message) => (4, message),
-            Self::Waiver(message, count) => (5 + u64::from(count), message),
+            Self::RelaxedConstraint(message, count) => (5 + u64::from(count), message),
         };
         kind << 32 | u64::from(message.0)
     }

@@ -9,7 +9,7 @@ use super::constraints::MAX_CONSTRAINT_COUNT;
 use super::model::{Model, SessionId};
 use super::optional_ends::OptionalEnd;
 use super::settings::has_defect;
-use super::state::{Draft, State};
+use super::state::{CandidateState, State};
 use super::successors::{Engine, Expansion, Repliers};
 use super::transforms::{Selection, Transform};
 use crate::transitions::MessageId;
@@ -26,7 +26,7 @@ impl Engine<'_> {
     pub fn add_gather_steps(
         &self,
         expansion: &mut Expansion,
-        source: &Draft,
+        source: &CandidateState,
         actor: usize,
         session: SessionId,
     ) {
@@ -101,7 +101,7 @@ impl Engine<'_> {
     fn add_counted_steps(
         &self,
         expansion: &mut Expansion,
-        source: &Draft,
+        source: &CandidateState,
         actor: usize,
         holders: &[Holder],
         values: &[MessageId],
@@ -182,7 +182,7 @@ impl Engine<'_> {
     fn add_listed_steps(
         &self,
         expansion: &mut Expansion,
-        source: &Draft,
+        source: &CandidateState,
         actor: usize,
         holders: &[Holder],
         offers: &[Offer],

@@ -6,7 +6,7 @@
 use super::configuration::{Cause, Item};
 use super::model::{Label, Model};
 use super::settings::Fallback;
-use super::state::{Draft, State};
+use super::state::{CandidateState, State};
 use super::successors::{Engine, Expansion, Repliers};
 use super::transforms::Transform;
 use crate::semantics::Step;
@@ -68,7 +68,7 @@ impl Engine<'_> {
     pub fn add_held_steps(
         &self,
         expansion: &mut Expansion,
-        source: &Draft,
+        source: &CandidateState,
         actor: usize,
         message: MessageId,
     ) {

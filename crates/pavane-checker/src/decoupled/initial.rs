@@ -4,7 +4,7 @@ use super::configuration::{Configuration, Dictionary};
 use super::locals::LocalId;
 use super::renaming::{Permutation, PermutationId, invert_permutation};
 use super::sets::Change;
-use super::state::{Center, Draft, SortKey, State};
+use super::state::{CandidateState, Center, SortKey, State};
 use super::successors::Engine;
 use super::symmetry::find_largest_class;
 use crate::machine::COUNTED_BUDGET_LIMIT;
@@ -45,7 +45,7 @@ impl Engine<'_> {
     }
 
     /// In each family, the largest class of members that the setup did not distinguish is anonymous.
-    pub fn create_initial_draft(&self, initial: &ConcreteState) -> Draft {
+    pub fn create_initial_draft(&self, initial: &ConcreteState) -> CandidateState {
         let model = &self.sets.model;
         let mut origins: Permutation = (0..initial.members.len() as u8).collect();
         let mut named_counts = SmallVec::new();
@@ -101,9 +101,9 @@ impl Engine<'_> {
         if model.members.get_group(0).is_none() {
             self.send_messages(&mut state, &renamed.network);
         }
-        Draft {
+        CandidateState {
             origins,
-            ..Draft::new(state)
+            ..CandidateState::new(state)
         }
     }
 

@@ -11,7 +11,7 @@ use super::constraints::MAX_CONSTRAINT_COUNT;
 use super::model::{CoverageId, LOCAL_LABEL, SessionId};
 use super::sets::{Change, SetId, SetStore};
 use super::settings::has_defect;
-use super::state::{Constraint, Draft, State};
+use super::state::{CandidateState, Constraint, State};
 use super::successors::Engine;
 use super::transforms::Transform;
 use crate::transitions::{Memo, MessageId};
@@ -28,7 +28,7 @@ pub struct OptionalEnd {
 
 impl OptionalEnd {
     pub fn get_waiver(self) -> Item {
-        Item::Waiver(self.value, self.count)
+        Item::RelaxedConstraint(self.value, self.count)
     }
 
     pub fn get_constraint(self) -> Constraint {
@@ -56,7 +56,7 @@ pub fn find_waiver(
     state: &State,
     constraint: Constraint,
 ) -> Option<(usize, Item)> {
-    let waiver @ Item::Waiver(value, _) = constraint.get_waiver()? else {
+    let waiver @ Item::RelaxedConstraint(value, _) = constraint.get_waiver()? else {
         return None;
     };
     let member = sets.model.get_route(value).member?;
@@ -162,7 +162,7 @@ impl Engine<'_> {
     }
 
     /// Adds to `draft` the silent ends of its gathers, as far as one state can hold them.
-    pub fn add_optional_ends(&self, draft: &mut Draft) {
+    pub fn add_optional_ends(&self, draft: &mut CandidateState) {
         let settings = &self.sets.model.settings;
         if !settings.optional_ends || !settings.counted_quorums {
             return;

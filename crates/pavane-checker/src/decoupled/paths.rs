@@ -2,12 +2,12 @@
 
 use super::checkpoint::{read_list, write_list};
 use super::interner::Interner;
-use super::state::{Draft, MarkedEnds, Origins};
+use super::state::{CandidateState, MarkedEnds, Origins};
 use super::successors::Transition;
 
 pub type PathId = u32;
 
-/// A global step, with what [`Draft`] recorded about its target.
+/// A global step, with what [`CandidateState`] recorded about its target.
 #[derive(Clone, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Edge {
     pub transition: Transition,
@@ -18,7 +18,7 @@ pub struct Edge {
 }
 
 impl Edge {
-    pub fn new(transition: Transition, target: &Draft) -> Self {
+    pub fn new(transition: Transition, target: &CandidateState) -> Self {
         Self {
             transition,
             origins: target.origins.clone(),

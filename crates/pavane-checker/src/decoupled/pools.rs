@@ -9,7 +9,7 @@ use super::constraints::MAX_CONSTRAINT_COUNT;
 use super::gathers::Holder;
 use super::sets::GlobalStep;
 use super::settings::has_defect;
-use super::state::{Constraint, Draft, State};
+use super::state::{CandidateState, Constraint, State};
 use super::successors::{Engine, Expansion, Repliers};
 use super::transforms::Transform;
 use crate::transitions::MessageId;
@@ -62,7 +62,7 @@ impl Engine<'_> {
     pub fn add_pooled_steps<'s>(
         &self,
         expansion: &mut Expansion,
-        source: &Draft,
+        source: &CandidateState,
         actor: usize,
         holders: &[Holder],
         list_subsets: impl Fn(&[Offer]) -> BTreeSet<&'s Subset>,
@@ -173,10 +173,10 @@ impl Engine<'_> {
     /// Removes the named replies of `subset` from `source`, and constrains the others.
     fn take_subset(
         &self,
-        source: &Draft,
+        source: &CandidateState,
         pooling: &Pooling,
         (pairs, end): &Subset,
-    ) -> (Draft, Cause, Repliers) {
+    ) -> (CandidateState, Cause, Repliers) {
         let (sets, mut draft, mut listed) = (&self.sets, source.clone(), Vec::new());
         let (
             State {

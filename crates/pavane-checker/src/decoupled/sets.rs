@@ -195,7 +195,10 @@ impl<'a> SetStore<'a> {
                     budget_masks.extend(model.get_route(message).duplicate_budgets)
                 }
                 Item::Reply(reply) => sessions.push(model.get_session(reply)),
-                Item::Answered(_) | Item::Quorum(_) | Item::Witness(_) | Item::Waiver(..) => {}
+                Item::Answered(_)
+                | Item::Quorum(_)
+                | Item::Witness(_)
+                | Item::RelaxedConstraint(..) => {}
             }
         }
         budget_masks.sort_unstable();

@@ -32,7 +32,7 @@ impl Constraint {
     /// Returns the item that satisfies the constraint by itself.
     pub fn get_waiver(self) -> Option<Item> {
         match self.token {
-            Item::Quorum(value) => Some(Item::Waiver(value, self.count)),
+            Item::Quorum(value) => Some(Item::RelaxedConstraint(value, self.count)),
             _ => None,
         }
     }
@@ -125,7 +125,7 @@ impl SortKey {
 
 /// A state whose members may have moved since it was copied from its parent.
 #[derive(Clone)]
-pub struct Draft {
+pub struct CandidateState {
     pub state: State,
     /// The index in the parent of each member.
     pub origins: Origins,
@@ -137,7 +137,7 @@ pub type MarkedEnds = SmallVec<[OptionalEnd; 2]>;
 
 pub type Origins = SmallVec<[u8; 16]>;
 
-impl Draft {
+impl CandidateState {
     pub fn new(state: State) -> Self {
         Self {
             origins: (0..state.members.len() as u8).collect(),

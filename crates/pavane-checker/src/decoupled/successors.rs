@@ -9,7 +9,7 @@ use super::pools::PooledRepliers;
 use super::properties::ViewChecker;
 use super::sets::{Change, SetId, SetStore};
 use super::settings::Fallback;
-use super::state::{Center, Draft, Origins, State};
+use super::state::{CandidateState, Center, Origins, State};
 use super::symmetry::{PendingStep, Symmetry};
 use super::transforms::{SelectionId, Transform};
 use crate::machine::BudgetMask;
@@ -55,7 +55,7 @@ pub struct Transition {
 pub struct Successor {
     pub transition: Transition,
     /// `None` if the step violates a property.
-    pub draft: Option<Draft>,
+    pub draft: Option<CandidateState>,
 }
 
 /// The steps of one merged group that form the moves for one input of the outer search.
@@ -113,7 +113,7 @@ impl<'a> Engine<'a> {
             scope,
             ..Expansion::default()
         };
-        let mut source = Draft::new(state.clone());
+        let mut source = CandidateState::new(state.clone());
         if self.has_asymmetric_reply(state) {
             self.symmetry.name_all_members(sets, &mut source);
         }
@@ -226,7 +226,7 @@ impl<'a> Engine<'a> {
     pub fn add_steps(
         &self,
         expansion: &mut Expansion,
-        source: &Draft,
+        source: &CandidateState,
         actor: usize,
         cause: Cause,
         repliers: &Repliers,
@@ -312,7 +312,7 @@ impl<'a> Engine<'a> {
     }
 
     /// Applies a symmetric, satisfiable step. Returns `None` if it violates a property.
-    fn apply_step(&self, mut draft: Draft, step: PendingStep) -> Option<Draft> {
+    fn apply_step(&self, mut draft: CandidateState, step: PendingStep) -> Option<CandidateState> {
         let model = &self.sets.model;
         let label = model.labels.get_value(step.label);
         if label.is_violation {

@@ -7,7 +7,7 @@ use super::model::LabelId;
 use super::renaming::{Permutation, PermutationId, invert_permutation};
 use super::sets::{GlobalStep, SetId, SetStore};
 use super::settings::has_defect;
-use super::state::{Center, Draft};
+use super::state::{CandidateState, Center};
 use super::transforms::Transform;
 use crate::transitions::{Memo, MessageId};
 use smallvec::SmallVec;
@@ -110,7 +110,7 @@ impl Symmetry {
             .all(|range| self.find_anonymous_class(sets, &step, range.clone()).len() == range.len())
     }
 
-    pub fn name_all_members(&self, sets: &SetStore, draft: &mut Draft) {
+    pub fn name_all_members(&self, sets: &SetStore, draft: &mut CandidateState) {
         for (index, range) in self.list_anonymous_ranges(&draft.state.center).enumerate() {
             for member in range.clone() {
                 draft.state.members[member] =
@@ -122,7 +122,12 @@ impl Symmetry {
 
     /// Names the members that `step` distinguishes, and rewrites `step` with their new indices. An
     /// anonymous actor must be the representative. The actor's set in `draft` becomes meaningless.
-    pub fn name_members(&self, sets: &SetStore, draft: &mut Draft, step: &mut PendingStep) {
+    pub fn name_members(
+        &self,
+        sets: &SetStore,
+        draft: &mut CandidateState,
+        step: &mut PendingStep,
+    ) {
         for (index, family) in self.families.iter().enumerate() {
             let range =
                 family.start + usize::from(draft.state.center.named_counts[index])..family.end;
@@ -156,7 +161,12 @@ impl Symmetry {
     }
 
     /// Adds `step` to the sort key of its actor, and sorts the named members of that family.
-    pub fn sort_named_members(&self, sets: &SetStore, draft: &mut Draft, step: &mut PendingStep) {
+    pub fn sort_named_members(
+        &self,
+        sets: &SetStore,
+        draft: &mut CandidateState,
+        step: &mut PendingStep,
+    ) {
         let (model, state) = (&sets.model, &mut draft.state);
         let mut named_ranges = self
             .families
@@ -203,7 +213,7 @@ impl Symmetry {
     }
 
     /// Sorts the anonymous members by their sets.
-    pub fn sort_members(&self, draft: &mut Draft) {
+    pub fn sort_members(&self, draft: &mut CandidateState) {
         for range in self.list_anonymous_ranges(&draft.state.center) {
             let mut pairs: SmallVec<[_; 16]> = range
                 .clone()

@@ -72,7 +72,7 @@ impl Rewrite {
                 let selection = model.selections.get_value(selection);
                 // The gather ends here, and not at its optional end.
                 rewrite.removed = dictionary.select_items(|item| {
-                    matches!(item, Item::Quorum(value) | Item::Waiver(value, _) if value == selection.result)
+                    matches!(item, Item::Quorum(value) | Item::RelaxedConstraint(value, _) if value == selection.result)
                 });
                 for (index, reply) in dictionary.list_replies(model, selection.session) {
                     let value = model

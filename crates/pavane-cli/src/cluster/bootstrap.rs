@@ -10,7 +10,7 @@ use pavane_runtime::control::ControlRequest;
 
 use super::builds::Build;
 use super::status::StatusClient;
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use super::{Cluster, summarize_items};
 use crate::output::{format_count, print_line};
 
@@ -29,7 +29,7 @@ pub fn list_durable_nodes<'a>(nodes: &'a [NodeEntry], build: &Build) -> Vec<&'a 
 /// Each addition is recorded by a majority of the earlier nodes, so any such majority knows all of them.
 fn verify_added_nodes(
     previous: &Cluster,
-    survey: &Survey,
+    survey: &ClusterStatus,
     manifest: &Manifest,
     build: &Build,
 ) -> Result<()> {
@@ -74,7 +74,7 @@ fn verify_added_nodes(
 /// Issues the permits of the durable nodes that `manifest` adds. Call it before any node learns of them.
 pub fn issue_added_permits(
     previous: &Cluster,
-    survey: &Survey,
+    survey: &ClusterStatus,
     manifest: &mut Manifest,
     build: &Build,
 ) -> Result<()> {
@@ -148,7 +148,7 @@ pub fn offer_permits(cluster: &Cluster, scope: PermitScope) -> Result<Vec<Pendin
 pub fn deliver_permits(cluster: &Cluster, timeout: Duration) -> Result<()> {
     let deadline = Instant::now() + timeout;
     let mut cluster = cluster.clone();
-    let survey = Survey::run(&mut cluster)?;
+    let survey = ClusterStatus::run(&mut cluster)?;
     let names =
         (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::AnyBoot)?;
     if names.is_empty() {
@@ -174,7 +174,7 @@ pub fn deliver_permits(cluster: &Cluster, timeout: Duration) -> Result<()> {
     }
 }
 
-fn verify_no_waiting_node(cluster: &Cluster, survey: &Survey) -> Result<()> {
+fn verify_no_waiting_node(cluster: &Cluster, survey: &ClusterStatus) -> Result<()> {
     let nodes = cluster.list_answering_nodes(survey);
     let responses = StatusClient::new(cluster)?.send_requests(&nodes, &ControlRequest::Describe)?;
     let mut names = (nodes.iter().zip(responses))

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 
 use super::build_directories::{BuildDirectories, DEPLOYED_MARKER};
 use super::status::{NodeReport, is_started_from_directory};
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use super::{Cluster, summarize_items};
 use crate::files::{lock_directory, read_bytes, save_file};
 use crate::legacy_build::verify_legacy_upgrade;
@@ -37,7 +37,7 @@ pub fn is_refused(conflict: &StorageConflict, manifest: &Manifest, kind: &str) -
 }
 
 /// Names the nodes in `reports` that have durable work, if there are any, and their durable procedures.
-pub fn describe_durable_work(survey: &Survey, reports: &[NodeReport]) -> Option<String> {
+pub fn describe_durable_work(survey: &ClusterStatus, reports: &[NodeReport]) -> Option<String> {
     let list_busy_nodes =
         || (reports.iter()).filter(|report| report.has_durable_work == Some(true));
     list_busy_nodes().next()?;
@@ -58,7 +58,7 @@ pub fn describe_durable_work(survey: &Survey, reports: &[NodeReport]) -> Option<
 
 /// Describes the builds, unless a node of `build` may take the messages and stored instances of `running`.
 pub fn describe_undeclared_pair(
-    survey: &Survey,
+    survey: &ClusterStatus,
     build: &BuildDescription,
     running: &BuildDescription,
 ) -> Option<String> {
@@ -193,7 +193,7 @@ impl Build {
     pub fn list_replicated_conflicts(
         &self,
         cluster: &Cluster,
-        survey: &Survey,
+        survey: &ClusterStatus,
     ) -> Result<Vec<String>> {
         let mut reasons = Vec::new();
         for (running, _) in &survey.builds {
@@ -235,7 +235,7 @@ impl Build {
 
     /// Fails unless nodes of this build, with the parameters of `cluster`, can replace the running ones
     /// one at a time.
-    pub fn verify_compatibility(&self, cluster: &Cluster, survey: &Survey) -> Result<()> {
+    pub fn verify_compatibility(&self, cluster: &Cluster, survey: &ClusterStatus) -> Result<()> {
         self.verify_executables()?;
         survey.verify_descriptions()?;
         let installed = cluster.inspect_build();
@@ -370,7 +370,7 @@ pub fn roll_back_build(mut cluster: Cluster) -> Result<()> {
         "the build in {} is from an earlier release of Pavane, which cannot read this directory",
         previous.directory.display()
     );
-    let survey = Survey::run(&mut cluster)?;
+    let survey = ClusterStatus::run(&mut cluster)?;
     previous.verify_compatibility(&cluster, &survey)?;
     previous.install(&cluster, true)?;
     print_line(

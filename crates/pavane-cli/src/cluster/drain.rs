@@ -8,7 +8,7 @@ use pavane_runtime::control::ControlRequest;
 use super::Cluster;
 use super::builds::describe_durable_work;
 use super::status::StatusClient;
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 
 /// The time after which nodes accept requests again if the command dies.
 const PAUSE_TTL: Duration = Duration::from_secs(10);
@@ -20,7 +20,7 @@ const IDLE_ROUND_COUNT: usize = 2;
 /// They then refuse for a further `timeout`, in which the other machines can be stopped.
 pub fn drain_cluster(cluster: &mut Cluster, timeout: Duration) -> Result<()> {
     let deadline = Instant::now() + timeout;
-    let survey = Survey::run(cluster)?;
+    let survey = ClusterStatus::run(cluster)?;
     if let Some(report) =
         (survey.reports.iter()).find(|report| report.is_active() && !report.has_answered())
     {

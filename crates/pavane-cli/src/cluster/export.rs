@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use pavane_runtime::config::{Manifest, Topology};
 
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use super::{Cluster, DirectoryArgument, relocation, signal, summarize_items};
 use crate::files::lock_directory;
 use crate::output::{format_count, print_line};
@@ -25,7 +25,7 @@ impl ExportArguments {
         let topology = Topology::load(&self.topology)?;
         let _lock = lock_directory(self.directory.open_cluster()?.directory.get_root())?;
         let mut previous = self.directory.open_cluster()?;
-        let survey = Survey::run(&mut previous)?;
+        let survey = ClusterStatus::run(&mut previous)?;
         survey.verify_agreement()?;
         let Manifest {
             nodes, machines, ..

@@ -10,7 +10,7 @@ use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
 use super::build_directories::BuildDirectories;
 use super::builds::Build;
 use super::status::is_started_from_directory;
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use super::{Cluster, bootstrap, relocation};
 use crate::files::{create_private_directory, lock_directory};
 use crate::harness::build_nodes;
@@ -173,7 +173,7 @@ impl InstallArguments {
     }
 }
 
-fn survey_stored_cluster(cluster: &mut Cluster) -> Result<Survey> {
+fn survey_stored_cluster(cluster: &mut Cluster) -> Result<ClusterStatus> {
     if cluster.manifest.tls && !cluster.directory.get_tls_directory().exists() {
         let running = super::signal::list_running_nodes(cluster, &cluster.manifest.nodes)?;
         ensure!(
@@ -187,7 +187,7 @@ fn survey_stored_cluster(cluster: &mut Cluster) -> Result<Survey> {
         );
         cluster.directory.install_manifest(&cluster.manifest)?;
     }
-    let survey = Survey::run(cluster)?;
+    let survey = ClusterStatus::run(cluster)?;
     survey.verify_agreement()?;
     Ok(survey)
 }

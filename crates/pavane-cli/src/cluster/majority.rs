@@ -11,7 +11,7 @@ use pavane_runtime::config::NodeEntry;
 use pavane_runtime::control::ControlRequest;
 
 use super::status::{NodeReport, StatusClient, is_same_group, list_problems};
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use super::{Cluster, summarize_items};
 
 /// The time for which an interrupted command blocks others. It exceeds the timeout of a renewal.
@@ -155,7 +155,7 @@ impl<'a> MaintenanceLocks<'a> {
 /// all its answering replicas if they are fewer.
 pub fn run_with_maintenance_locks<T>(
     cluster: &Cluster,
-    survey: &Survey,
+    survey: &ClusterStatus,
     nodes: &[&NodeEntry],
     timeout: Duration,
     action: impl FnOnce(&MaintenanceLocks) -> Result<T>,
@@ -265,9 +265,9 @@ mod tests {
             directory: ClusterDirectory::new(directory.path()),
             manifest: Manifest::resolve_topology(&topology, None).unwrap(),
         };
-        let mut survey = Survey::run(&mut cluster).unwrap();
+        let mut survey = ClusterStatus::run(&mut cluster).unwrap();
         let nodes = [&cluster.manifest.nodes[0]];
-        let run_action = |survey: &Survey| {
+        let run_action = |survey: &ClusterStatus| {
             run_with_maintenance_locks(&cluster, survey, &nodes, Duration::ZERO, |locks| {
                 locks.renew_locks()
             })

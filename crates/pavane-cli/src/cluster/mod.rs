@@ -36,7 +36,7 @@ use builds::Build;
 use install::InstallArguments;
 use process::{Lookup, Process};
 use relocation::MoveArguments;
-use survey::Survey;
+use survey::ClusterStatus;
 
 #[derive(clap::Args, Debug)]
 pub struct DirectoryArgument {
@@ -278,7 +278,7 @@ impl Cluster {
         Build::inspect(&self.directory.get_root().join("bin"), self.list_kinds())
     }
 
-    fn list_answering_nodes(&self, survey: &Survey) -> Vec<&NodeEntry> {
+    fn list_answering_nodes(&self, survey: &ClusterStatus) -> Vec<&NodeEntry> {
         let nodes = self.manifest.nodes.iter().zip(&survey.reports);
         nodes
             .filter_map(|(node, report)| report.has_answered().then_some(node))
@@ -468,10 +468,10 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             timeout,
         } => {
             let mut cluster = directory.open_cluster()?;
-            let mut survey = Survey::run(&mut cluster)?;
+            let mut survey = ClusterStatus::run(&mut cluster)?;
             if wait && !survey.list_problems().is_empty() {
                 start::wait_for_cluster(&mut cluster, timeout.get_duration())?;
-                survey = Survey::run(&mut cluster)?;
+                survey = ClusterStatus::run(&mut cluster)?;
                 survey.verify_uniformity()?;
             }
             status::print_status(survey, json)
@@ -526,7 +526,7 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
         } => {
             let timeout = timeout.get_duration();
             let mut cluster = directory.open_cluster()?;
-            let survey = Survey::run(&mut cluster)?;
+            let survey = ClusterStatus::run(&mut cluster)?;
             if names.is_empty() {
                 return restart::restart_running_nodes(&cluster, &survey, timeout);
             }

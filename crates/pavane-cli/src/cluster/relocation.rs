@@ -15,7 +15,7 @@ use super::majority::{
 use super::rebuilds::wait_for_peers;
 use super::start::{Goal, start_nodes};
 use super::status::{NodeReport, StatusClient, is_same_group};
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use super::{Cluster, DirectoryArgument, TimeoutArgument, signal};
 use crate::files::lock_directory;
 use crate::output::print_line;
@@ -44,7 +44,7 @@ pub struct MoveArguments {
 /// missing or for another platform.
 fn list_descriptions<'a>(
     build: &'a Build,
-    survey: &'a Survey,
+    survey: &'a ClusterStatus,
     kind: &str,
 ) -> Vec<&'a BuildDescription> {
     let running = survey.builds.iter().map(|(running, _)| running);
@@ -53,7 +53,7 @@ fn list_descriptions<'a>(
         .collect()
 }
 
-fn has_stored_data(build: &Build, survey: &Survey, kind: &str) -> bool {
+fn has_stored_data(build: &Build, survey: &ClusterStatus, kind: &str) -> bool {
     let descriptions = list_descriptions(build, survey, kind);
     descriptions.is_empty()
         || descriptions
@@ -62,7 +62,7 @@ fn has_stored_data(build: &Build, survey: &Survey, kind: &str) -> bool {
 }
 
 /// Returns whether a node of `replicas` that starts empty is known to get its data from the others.
-fn can_copy_data(build: &Build, survey: &Survey, replicas: &[NodeReport]) -> bool {
+fn can_copy_data(build: &Build, survey: &ClusterStatus, replicas: &[NodeReport]) -> bool {
     let descriptions = list_descriptions(build, survey, &replicas[0].kind);
     replicas.len() > 1
         && !descriptions.is_empty()
@@ -74,7 +74,7 @@ fn can_copy_data(build: &Build, survey: &Survey, replicas: &[NodeReport]) -> boo
 /// Records in `manifest` whether each node with another host than in `previous` has its data there.
 pub fn record_new_hosts(
     previous: &Cluster,
-    survey: &Survey,
+    survey: &ClusterStatus,
     manifest: &mut Manifest,
     build: &Build,
     is_exported: bool,
@@ -101,7 +101,7 @@ fn verify_new_addresses(
     reports: &[NodeReport],
     manifest: &Manifest,
     build: &Build,
-    survey: &Survey,
+    survey: &ClusterStatus,
 ) -> Result<()> {
     let (mut changed_names, mut empty_names) = (BTreeSet::new(), BTreeSet::new());
     for (old, new) in previous.nodes.iter().zip(&manifest.nodes) {
@@ -140,7 +140,7 @@ fn verify_new_addresses(
 /// later commands in other directories count with them. `survey` describes the nodes of `previous`.
 pub fn apply_new_addresses(
     previous: &Cluster,
-    survey: &Survey,
+    survey: &ClusterStatus,
     manifest: &Manifest,
     build: &Build,
 ) -> Result<()> {
@@ -211,7 +211,7 @@ impl MoveArguments {
     fn verify_move(
         &self,
         cluster: &Cluster,
-        survey: &Survey,
+        survey: &ClusterStatus,
         names: &BTreeSet<String>,
     ) -> Result<Goal> {
         let build = cluster.inspect_build();
@@ -254,7 +254,7 @@ impl MoveArguments {
         select_nodes: impl Fn(&Cluster) -> Result<Vec<&NodeEntry>>,
     ) -> Result<()> {
         let (mut cluster, timeout) = (self.directory.open_cluster()?, self.timeout.get_duration());
-        let survey = Survey::run(&mut cluster)?;
+        let survey = ClusterStatus::run(&mut cluster)?;
         survey.verify_agreement()?;
         survey.verify_known_moves()?;
         let nodes = select_nodes(&cluster)?;
@@ -274,7 +274,7 @@ impl MoveArguments {
     }
 
     /// Starts the nodes that an interrupted `replace` has moved.
-    fn complete_earlier_move(&self, cluster: &Cluster, survey: &Survey) -> Result<()> {
+    fn complete_earlier_move(&self, cluster: &Cluster, survey: &ClusterStatus) -> Result<()> {
         print_line("The machine has no node to move")?;
         let mut names = Vec::new();
         for (node, report) in cluster.manifest.nodes.iter().zip(&survey.reports) {
@@ -293,7 +293,7 @@ impl MoveArguments {
         locks: &MaintenanceLocks,
     ) -> Result<(Cluster, Vec<String>, Goal)> {
         let _lock = lock_directory(cluster.directory.get_root())?;
-        let survey = Survey::run(&mut cluster)?;
+        let survey = ClusterStatus::run(&mut cluster)?;
         survey.verify_agreement()?;
         let names: BTreeSet<_> = select_nodes(&cluster)?
             .into_iter()
@@ -360,7 +360,11 @@ impl MoveArguments {
 
 /// Sends `placement` to the running nodes. The first one refuses it if a concurrent command came
 /// earlier. The others would also learn it from their peers, so their failures are ignored.
-fn publish_placement(cluster: &Cluster, survey: &Survey, placement: Placement) -> Result<()> {
+fn publish_placement(
+    cluster: &Cluster,
+    survey: &ClusterStatus,
+    placement: Placement,
+) -> Result<()> {
     let nodes = cluster.list_answering_nodes(survey);
     let Some((first, others)) = nodes.split_first() else {
         return Ok(());

@@ -5,7 +5,7 @@ use pavane_runtime::Resolution;
 use pavane_runtime::control::ControlRequest;
 
 use super::status::StatusClient;
-use super::{DirectoryArgument, Survey};
+use super::{ClusterStatus, DirectoryArgument};
 use crate::output::print_line;
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug)]
@@ -31,7 +31,7 @@ pub struct ResolveArguments {
 impl ResolveArguments {
     pub fn resolve_instance(self) -> Result<()> {
         let (mut cluster, id) = (self.directory.open_cluster()?, self.instance);
-        let survey = Survey::run(&mut cluster)?;
+        let survey = ClusterStatus::run(&mut cluster)?;
         let nodes = cluster.manifest.nodes.iter().zip(&survey.reports);
         let nodes = Vec::from_iter(nodes.filter_map(|(node, report)| {
             report

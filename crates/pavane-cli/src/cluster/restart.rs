@@ -11,12 +11,16 @@ use super::process::is_locked;
 use super::rebuilds::{wait_for_peers, wait_for_rebuilds};
 use super::start::{Goal, spawn_nodes, wait_for_nodes};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use super::{Cluster, signal, summarize_items};
 use crate::output::print_line;
 
 /// Restarts the nodes that run on this host.
-pub fn restart_running_nodes(cluster: &Cluster, survey: &Survey, timeout: Duration) -> Result<()> {
+pub fn restart_running_nodes(
+    cluster: &Cluster,
+    survey: &ClusterStatus,
+    timeout: Duration,
+) -> Result<()> {
     let running = signal::list_running_nodes(cluster, &cluster.manifest.nodes)?;
     let nodes: Vec<_> = running.into_iter().map(|(node, _)| node).collect();
     if nodes.is_empty() {
@@ -54,7 +58,7 @@ fn verify_no_external_process<'a>(
 /// Ends at the first node that does not come back, so that a bad executable stops only one node.
 pub fn restart_nodes(
     cluster: &Cluster,
-    survey: &Survey,
+    survey: &ClusterStatus,
     nodes: &[&NodeEntry],
     timeout: Duration,
 ) -> Result<()> {

@@ -18,7 +18,7 @@ use super::build_directories::BuildDirectories;
 use super::process::spawn_process;
 use super::rebuilds::wait_for_rebuilds;
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use super::{Cluster, get_executable_path, summarize_items};
 use crate::files::{create_private_directory, lock_directory};
 use crate::output::{ProgressLine, format_count, print_line};
@@ -98,7 +98,7 @@ pub fn verify_deployment(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> 
     if build.is_deployed() && !StatusClient::new(cluster)?.has_other_deployment(&build, nodes)? {
         return Ok(());
     }
-    let survey = Survey::run(&mut cluster.clone())?;
+    let survey = ClusterStatus::run(&mut cluster.clone())?;
     survey.verify_no_discarded_move()?;
     if !build.is_deployed() {
         return build.verify_compatibility(cluster, &survey);
@@ -292,7 +292,7 @@ pub fn wait_for_cluster(cluster: &mut Cluster, timeout: Duration) -> Result<()> 
     wait_for_reports(&root, Goal::Serving, timeout, || {
         // A user without access to the permits can still wait.
         _ = offer_permits(cluster, PermitScope::ThisBoot);
-        Ok(Survey::run(cluster)?.reports)
+        Ok(ClusterStatus::run(cluster)?.reports)
     })?;
     wait_for_rebuilds(
         cluster,

@@ -22,7 +22,7 @@ use tokio::runtime::Runtime;
 
 use super::Cluster;
 use super::process::{Lookup, is_locked};
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use crate::output::{format_count, print_json, print_line, print_table};
 use broken_links::describe_broken_links;
 
@@ -423,7 +423,7 @@ fn count_leaders(reports: &[NodeReport]) -> BTreeMap<&str, usize> {
     counts
 }
 
-pub fn print_status(survey: Survey, as_json: bool) -> Result<()> {
+pub fn print_status(survey: ClusterStatus, as_json: bool) -> Result<()> {
     #[derive(Serialize)]
     struct ClusterReport<'a> {
         is_serving: bool,

@@ -15,7 +15,7 @@ use super::{Cluster, summarize_items};
 const MAX_ROUND_COUNT: usize = 3;
 
 /// The state of all nodes.
-pub struct Survey {
+pub struct ClusterStatus {
     /// One for each node of the manifest.
     pub reports: Vec<NodeReport>,
     /// The builds that run, each with one of its nodes.
@@ -149,12 +149,12 @@ pub fn find_current_address(mut cluster: Cluster, name: String) -> Result<String
     if reports
         .is_ok_and(|reports| !reports[0].has_answered() && reports[0].state != NodeState::Paused)
     {
-        Survey::run(&mut cluster)?;
+        ClusterStatus::run(&mut cluster)?;
     }
     Ok(cluster.find_nodes(&names)?[0].address.clone())
 }
 
-impl Survey {
+impl ClusterStatus {
     /// Queries all nodes, and adds the changes of the placement that they know to `cluster.manifest`.
     pub fn run(cluster: &mut Cluster) -> Result<Self> {
         for _ in 0..MAX_ROUND_COUNT {

@@ -21,7 +21,7 @@ pub(crate) use statement::format_statement;
 
 use crate::ast::Choreography;
 use crate::program::{ActionId, ActionKind, MessageKind};
-use crate::project::{Graph, Means, Projection};
+use crate::project::{BranchNotification, Graph, Projection};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
@@ -107,9 +107,9 @@ fn describe_choice(projection: &Projection, graph: &Graph, node: usize) -> Optio
             .flatten()
             .map(|&(name, means)| {
                 let by = match means {
-                    Means::Label => "label",
-                    Means::Message => "message",
-                    Means::Start => "start",
+                    BranchNotification::Label => "label",
+                    BranchNotification::Message => "message",
+                    BranchNotification::Start => "start",
                 };
                 let (name, role) = (&procedure[name].ident, procedure[name].get_role_name());
                 json!({ "name": name.to_string(), "role": role.to_string(), "by": by })

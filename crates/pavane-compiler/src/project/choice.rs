@@ -61,7 +61,7 @@ impl Options {
 
 /// How a name learns that an arm was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Means {
+pub(crate) enum BranchNotification {
     /// From a label that is sent for that purpose.
     Label,
     /// From the address of the next message that it receives anyway.
@@ -76,7 +76,7 @@ pub(super) struct Inference {
     /// The nodes after which the name needs a label that the graph does not have yet.
     pub new_labels: BTreeSet<usize>,
     /// The arms that the name learns of.
-    pub informed_arms: BTreeMap<usize, Means>,
+    pub informed_arms: BTreeMap<usize, BranchNotification>,
     /// The loops whose next iteration does not begin with a message that proves it.
     silent_loops: BTreeSet<LoopId>,
 }
@@ -327,9 +327,9 @@ impl Solver<'_> {
             };
             let means = match options.nodes.first() {
                 Some(&END) | None => continue,
-                Some(option) if is_own_label(option) => Means::Label,
-                Some(_) if is_started => Means::Message,
-                Some(_) => Means::Start,
+                Some(option) if is_own_label(option) => BranchNotification::Label,
+                Some(_) if is_started => BranchNotification::Message,
+                Some(_) => BranchNotification::Start,
             };
             self.result.informed_arms.insert(arm, means);
         }

@@ -33,7 +33,7 @@ mod timeout_paths;
 mod view;
 
 pub use budget::MAX_PROJECTION_STEP_COUNT;
-pub(crate) use choice::Means;
+pub(crate) use choice::BranchNotification;
 pub(crate) use early_timeout::{can_hold_removed_timeout, describe_conflict};
 pub(crate) use external_timeout::{describe_first_timeout, find_external_callees};
 pub(crate) use flow::{Flow, Instruction};
@@ -63,7 +63,7 @@ pub(crate) struct Projection {
     pub parts: Vec<Part>,
     pub points: Points,
     /// The names that learn of each arm.
-    pub informed_names: HashMap<ActionId, Vec<(NameId, Means)>>,
+    pub informed_names: HashMap<ActionId, Vec<(NameId, BranchNotification)>>,
     pub layout_hash: u64,
     pub fingerprint: u64,
     /// The procedure before any pass changed it, for `pavane check --conformance`.

@@ -12,8 +12,8 @@ use crate::environment::Environment;
 use crate::host::Services;
 use crate::timing::Hint;
 use crate::{
-    BootNonce, Data, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Port, Recovery,
-    Role, Signal,
+    BootNonce, Data, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Recovery,
+    ReplicatedStateMachine, Role, Signal,
 };
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use std::time::Duration;
 pub struct Context<'a> {
     pub(crate) environment: &'a mut Environment,
     pub(crate) services: &'a mut Services,
-    pub(crate) port: Option<&'a mut Port>,
+    pub(crate) port: Option<&'a mut ReplicatedStateMachine>,
     pub(crate) part: &'static PartInfo,
     pub(crate) frame: FrameId,
 }
@@ -190,14 +190,14 @@ impl Context<'_> {
     ///
     /// # Panics
     /// If the node has no replicated role, or this code runs in it.
-    pub fn get_port(&self) -> &Port {
+    pub fn get_port(&self) -> &ReplicatedStateMachine {
         self.port
             .as_deref()
             .expect("the node hosts a replicated role beside this one")
     }
 
     /// Like [`Self::get_port`], mutably.
-    pub fn get_port_mut(&mut self) -> &mut Port {
+    pub fn get_port_mut(&mut self) -> &mut ReplicatedStateMachine {
         self.port
             .as_deref_mut()
             .expect("the node hosts a replicated role beside this one")

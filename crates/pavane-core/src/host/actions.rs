@@ -1,6 +1,6 @@
 //! The steps that a role can take by itself, for the checker to choose from.
 
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::{
     Condition, Frame, FrameId, PartId, PartInfo, Readiness, SiteInfo, TriggerKind, Wait, Wake,
 };
@@ -111,7 +111,7 @@ impl FrameStatus<'_> {
     }
 }
 
-impl Host {
+impl RoleExecutor {
     pub fn list_frames(&self) -> impl Iterator<Item = FrameStatus<'_>> {
         let slots = self.entries.list_sorted_slots().into_iter();
         slots.map(|slot| self.get_frame_status(slot))
@@ -144,7 +144,7 @@ impl Host {
 
     pub fn list_actions(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         host_index: usize,
         actions: &mut Vec<Action>,
     ) {
@@ -155,7 +155,7 @@ impl Host {
             if self.is_paused(slot) {
                 continue;
             }
-            let is_condition_ready = self.evaluate_condition(surroundings, slot).is_ready();
+            let is_condition_ready = self.evaluate_condition(step_context, slot).is_ready();
             let entry = &self.entries.slots[slot];
             let site = entry.frame.as_ref().map(|frame| frame.get_site());
             let mut add_action = |kind, target| {
@@ -217,7 +217,7 @@ impl Host {
             }
         }
         for index in 0..self.triggers.len() {
-            if self.get_trigger_deadline(surroundings, index).is_none() {
+            if self.get_trigger_deadline(step_context, index).is_none() {
                 continue;
             }
             let trigger = &self.triggers[index];
@@ -239,7 +239,7 @@ impl Host {
                 });
             }
         }
-        for (part, counter) in self.list_expirable_requests(surroundings) {
+        for (part, counter) in self.list_expirable_requests(step_context) {
             let mut parts = self.triggers.iter().map(|trigger| trigger.part);
             let target = Target::Request { part, counter };
             actions.push(Action {
@@ -257,8 +257,8 @@ impl Host {
     }
 
     /// Records the timers that the current step has set. Decoding has made all others due.
-    pub fn observe_timers(&mut self, surroundings: &mut Surroundings) {
-        let environment = &mut surroundings.environment;
+    pub fn observe_timers(&mut self, step_context: &mut StepContext) {
+        let environment = &mut step_context.environment;
         for trigger in &self.triggers {
             if let TriggerKind::Timer(get_source) = trigger.info.kind {
                 let keys =
@@ -288,7 +288,7 @@ impl Host {
     /// See [`Node::get_start_interval`](crate::Node::get_start_interval).
     pub fn get_start_interval(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         start: &Action,
     ) -> Option<Duration> {
         let Target::Trigger { index, .. } = start.target else {
@@ -296,7 +296,7 @@ impl Host {
         };
         match self.triggers[index].info.kind {
             TriggerKind::Condition(interval) | TriggerKind::Periodic(interval) => {
-                Some(self.evaluate_header(surroundings, index, interval))
+                Some(self.evaluate_header(step_context, index, interval))
             }
             _ => None,
         }
@@ -309,21 +309,21 @@ impl Host {
         self.list_passive_leaves().next().map(create)
     }
 
-    pub fn run_action(&mut self, surroundings: &mut Surroundings, action: &Action) {
+    pub fn run_action(&mut self, step_context: &mut StepContext, action: &Action) {
         match action.target {
-            Target::Trigger { index, ref key } => self.fire_trigger(surroundings, index, key),
+            Target::Trigger { index, ref key } => self.fire_trigger(step_context, index, key),
             Target::Timeout { slot, timeout_slot } => {
-                self.fire_timeout(surroundings, slot, timeout_slot)
+                self.fire_timeout(step_context, slot, timeout_slot)
             }
-            Target::Frame { slot, wake } => self.wake_frame(surroundings, slot, wake),
+            Target::Frame { slot, wake } => self.wake_frame(step_context, slot, wake),
             Target::Message { slot, index } => {
                 let id = self.entries.slots[slot].list_mailbox().get_id(index);
-                self.consume_buffered_message(surroundings, slot, id)
+                self.consume_buffered_message(step_context, slot, id)
             }
             Target::Request { part, counter } => {
                 self.services.deferred.uncount_request(part, counter)
             }
-            Target::Collector => self.sweep_passive_entries(surroundings),
+            Target::Collector => self.sweep_passive_entries(step_context),
             Target::Channels => self
                 .services
                 .channels
@@ -333,9 +333,9 @@ impl Host {
 
     /// Indexes the notified frames again, and panics if a frame was not notified although its
     /// condition now holds or has another signal: the checker would notice that, but not the runtime.
-    pub fn verify_notifications(&mut self, surroundings: &mut Surroundings) {
+    pub fn verify_notifications(&mut self, step_context: &mut StepContext) {
         for (slot, signal, level) in self.services.waiters.list_indexed_waits() {
-            let defect = match self.evaluate_condition(surroundings, slot) {
+            let defect = match self.evaluate_condition(step_context, slot) {
                 Condition::Signal(next, next_level) if next == signal && next_level >= level => {
                     continue;
                 }
@@ -356,7 +356,7 @@ impl Host {
         self.services.waiters.yielded.clear();
         while let Some(slot) = self.services.waiters.ready.pop_front() {
             if self.entries.slots.contains(slot) {
-                self.register_condition(surroundings, slot);
+                self.register_condition(step_context, slot);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! The canonical encoding of a whole role, and its description, for the checker.
 
 use super::state::SavedEntry;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::responder::DeferredRequests;
 use crate::storage::DurableFields;
 use crate::{Field, encode_into};
@@ -14,7 +14,7 @@ fn keep_first_error(result: &mut io::Result<()>, run: impl FnOnce() -> io::Resul
     }
 }
 
-/// The last input of [`Host::decode_state`]. Most steps run in one role of a node, so the others need
+/// The last input of [`RoleExecutor::decode_state`]. Most steps run in one role of a node, so the others need
 /// neither a verification nor another decoding.
 #[derive(Default)]
 pub(super) struct DecodedState {
@@ -24,7 +24,7 @@ pub(super) struct DecodedState {
     pub is_current: bool,
 }
 
-impl Host {
+impl RoleExecutor {
     /// Must precede every input to this host, and every change through its port.
     #[inline]
     pub fn invalidate_decoded_state(&mut self) {
@@ -114,7 +114,7 @@ impl Host {
     /// Replaces the state with the output of [`Self::encode_state`].
     pub fn decode_state(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         input: &mut &[u8],
     ) -> io::Result<()> {
         let (start, DecodedState { bytes, is_current }) = (*input, &self.decoded);
@@ -129,7 +129,7 @@ impl Host {
         }
         self.decode_disk(Some(input))?;
         self.role.state.take_access_flag();
-        self.decode_volatile_state(surroundings, input)?;
+        self.decode_volatile_state(step_context, input)?;
         self.decoded.bytes.clear();
         if !self.role.state.take_access_flag() && self.services.waiters.yielded.is_empty() {
             (self.decoded.bytes).extend_from_slice(&start[..start.len() - input.len()]);
@@ -140,7 +140,7 @@ impl Host {
 
     fn decode_volatile_state(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         input: &mut &[u8],
     ) -> io::Result<()> {
         (self.storage, self.is_running) = BorshDeserialize::deserialize(input)?;
@@ -165,12 +165,12 @@ impl Host {
         services.deferred = DeferredRequests::decode_state(input)?;
         let saved_entries = Vec::<SavedEntry>::deserialize(input)?.into_iter();
         let mut restored: Vec<_> = saved_entries
-            .map(|saved| self.restore_entry(surroundings, saved))
+            .map(|saved| self.restore_entry(step_context, saved))
             .collect::<io::Result<_>>()?;
         for &(slot, _) in &restored {
-            self.watch_condition(surroundings, slot);
+            self.watch_condition(step_context, slot);
         }
-        if surroundings.environment.has_channels() {
+        if step_context.environment.has_channels() {
             (self.services.channels.windows, self.collector) =
                 BorshDeserialize::deserialize(input)?;
             for &(slot, _) in &restored {
@@ -182,7 +182,7 @@ impl Host {
         }
         self.restore_links(&mut restored);
         for (slot, _) in restored {
-            self.store_frame(surroundings, slot);
+            self.store_frame(step_context, slot);
         }
         self.stored_frames.update_messages(&self.entries);
         (self.stored_frames)

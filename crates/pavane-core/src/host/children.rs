@@ -1,25 +1,25 @@
 //! What a frame and its running calls and `par` blocks exchange before they return.
 
 use super::entry::Handle;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::Wake;
 use std::collections::BTreeSet;
 
 /// A keyed instance drops its former callers once they are this fraction of all, for a constant cost for each.
 const UNLINKED_DIVISOR: usize = 16;
 
-impl Host {
+impl RoleExecutor {
     /// If `wake` interrupts the frame at `slot`, abandons its descendants, innermost first, so that
     /// their cleanups precede its own. Returns the wake that selects the same interruption, even
     /// if a cleanup makes the condition of the scope hold again.
     pub(super) fn cancel_interrupted_children<'a>(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         wake: Wake<'a>,
     ) -> Wake<'a> {
         let entry = &self.entries.slots[slot];
-        let context = surroundings.create_context(&mut self.services, entry.part, entry.id);
+        let context = step_context.create_context(&mut self.services, entry.part, entry.id);
         let role = self.role.get_role(entry.part);
         let failed_scope =
             (entry.frame.as_ref()).and_then(|frame| frame.find_failed_scope(role, &context));
@@ -33,7 +33,7 @@ impl Host {
         for &handle in self.list_descendants(slot)[1..].iter().rev() {
             if let Some(slot) = self.entries.resolve_handle(handle) {
                 self.unlink_children(slot);
-                self.run_frame(surroundings, slot, Wake::Abandon)
+                self.run_frame(step_context, slot, Wake::Abandon)
                     .expect("only a payload can fail to decode");
             }
         }
@@ -95,7 +95,7 @@ impl Host {
     /// Copies the variables of the `par` block at `slot` to the frames that declared them.
     pub(super) fn publish_variables(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         mut slot: usize,
         payload: Vec<u8>,
     ) {
@@ -108,7 +108,7 @@ impl Host {
                 && let Some(frame) = &mut parent.frame
             {
                 pending = frame.update_variables(child.branch, &payload);
-                self.store_frame(surroundings, parent_slot);
+                self.store_frame(step_context, parent_slot);
             }
             slot = parent_slot;
         }

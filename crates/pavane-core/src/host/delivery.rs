@@ -3,7 +3,7 @@
 use super::channels::create_answer;
 use super::entry::Entry;
 use super::step::FrameStart;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::{Arrival, Delivery, Lineage, Message, PartInfo, Readiness, Wait, Wake};
 use std::io;
 
@@ -42,10 +42,10 @@ fn create_wake(Message { header, payload }: &Message) -> Wake<'_> {
     }
 }
 
-impl Host {
+impl RoleExecutor {
     #[inline]
-    pub(super) fn add_backlog_bytes(&mut self, surroundings: &Surroundings, payload: &[u8]) {
-        if !surroundings.environment.is_checked() {
+    pub(super) fn add_backlog_bytes(&mut self, step_context: &StepContext, payload: &[u8]) {
+        if !step_context.environment.is_checked() {
             self.held.add_backlog_bytes(payload.len());
         }
     }
@@ -111,7 +111,7 @@ impl Host {
     /// Delivers `message`, whose point is valid for `part`.
     pub fn handle_message(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         part: &'static PartInfo,
         mut message: Message,
     ) -> Result<(), Rejection> {
@@ -119,21 +119,21 @@ impl Host {
             Delivery::SequencedWithLineage(sequenced) => (**sequenced).clone(),
             Delivery::Sequenced(number) => (**number, Lineage::UNKNOWN),
             Delivery::Keepalive => {
-                self.handle_keepalive(surroundings, &message.header);
+                self.handle_keepalive(step_context, &message.header);
                 return Ok(());
             }
-            _ => return self.deliver_message(surroundings, part, message, None),
+            _ => return self.deliver_message(step_context, part, message, None),
         };
         let header = message.header.clone();
         let is_duplicate = self.services.channels.is_duplicate(&header, &number);
         if !is_duplicate {
             self.collector.note_message(&message);
             message.header.delivery = Delivery::Once;
-            self.deliver_message(surroundings, part, message, Some(&lineage))?;
+            self.deliver_message(step_context, part, message, Some(&lineage))?;
             self.services.channels.record_delivery(&header, &number);
             self.has_stepped = true;
         }
-        let delivery = if self.is_deferral_needed(surroundings, &header, is_duplicate) {
+        let delivery = if self.is_deferral_needed(step_context, &header, is_duplicate) {
             Delivery::Deferral(Box::new(number))
         } else {
             Delivery::Acknowledgement(Box::new(number))
@@ -144,7 +144,7 @@ impl Host {
 
     fn deliver_message(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         part: &'static PartInfo,
         message: Message,
         lineage: Option<&Lineage>,
@@ -171,7 +171,7 @@ impl Host {
                 && frame.classify(message.header.point, &message.header.iteration)
                     == Readiness::Ready =>
             {
-                self.add_backlog_bytes(surroundings, &message.payload);
+                self.add_backlog_bytes(step_context, &message.payload);
                 let start = FrameStart {
                     id: message.header.frame,
                     part,
@@ -179,7 +179,7 @@ impl Host {
                     token: None,
                     trigger_index: None,
                 };
-                let result = self.run_first_step(surroundings, start, create_wake(&message));
+                let result = self.run_first_step(step_context, start, create_wake(&message));
                 return result.map_err(create_rejection);
             }
             None => {
@@ -187,7 +187,7 @@ impl Host {
                     .insert(Entry::new(message.header.frame, part, None, Wait::Message))
             }
         };
-        self.add_backlog_bytes(surroundings, &message.payload);
+        self.add_backlog_bytes(step_context, &message.payload);
         let entry = &mut self.entries.slots[slot];
         if let Some(lineage) = lineage {
             entry.add_lineage(lineage);
@@ -200,7 +200,7 @@ impl Host {
             readiness => readiness,
         };
         let result = match readiness {
-            Readiness::Ready => self.consume_message(surroundings, slot, &message),
+            Readiness::Ready => self.consume_message(step_context, slot, &message),
             Readiness::Never if existing_slot.is_some() => Ok(()),
             Readiness::Never => Err(io::Error::other("the message cannot start its part")),
             Readiness::Later if existing_slot.is_some() && self.is_mailbox_full(slot) => {
@@ -213,8 +213,8 @@ impl Host {
                     ..message
                 });
                 self.entries.add_pending_call(slot);
-                self.block_frame(surroundings, slot);
-                self.store_frame(surroundings, slot);
+                self.block_frame(step_context, slot);
+                self.store_frame(step_context, slot);
             }),
         };
         if result.is_err() && existing_slot.is_none() {
@@ -225,22 +225,22 @@ impl Host {
 
     fn consume_message(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         message: &Message,
     ) -> io::Result<()> {
-        self.run_step(surroundings, slot, create_wake(message))
+        self.run_step(step_context, slot, create_wake(message))
     }
 
     /// Runs the frame at `slot` with the message `id` of its mailbox.
     pub(super) fn consume_buffered_message(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         id: usize,
     ) {
         let message = self.entries.slots[slot].get_extras().mailbox.remove(id);
-        self.consume_message(surroundings, slot, &message)
+        self.consume_message(step_context, slot, &message)
             .expect("the payload was validated on arrival");
     }
 }

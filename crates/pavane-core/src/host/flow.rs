@@ -6,7 +6,7 @@
 //! program order, never for another instance or `par` block. See `journal/durable-flow-control.md`.
 
 use super::channels::MessageKey;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::{FrameId, Header, Wait};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +28,7 @@ pub(super) struct Windows {
     /// The frames whose window has a deferred message or `unacknowledged_limit` messages, each with
     /// the children that it has started since. Older children may be what unblocks the receiver.
     congested: BTreeMap<FrameId, BTreeSet<FrameId>>,
-    /// The frames whose step was postponed. The checker asks [`Host::is_paused`] in each state instead.
+    /// The frames whose step was postponed. The checker asks [`RoleExecutor::is_paused`] in each state instead.
     #[borsh(skip)]
     paused_slots: BTreeSet<usize>,
 }
@@ -83,7 +83,7 @@ impl Windows {
     }
 }
 
-impl Host {
+impl RoleExecutor {
     /// Returns whether the frame at `slot` must postpone its step, because it is congested or a
     /// congested caller started it.
     #[inline]
@@ -169,14 +169,14 @@ impl Host {
     /// Returns whether the acknowledgement of the delivered message with `header` must wait.
     pub(super) fn is_deferral_needed(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         header: &Header,
         is_duplicate: bool,
     ) -> bool {
         // Messages for calls that have ended must not pause their sender until the next sweep.
         if !is_duplicate && self.find_excess(header) == Some(1) {
             let slots = self.entries.slots.iter().map(|(slot, _)| slot).collect();
-            self.abandon_passed_calls(surroundings, slots);
+            self.abandon_passed_calls(step_context, slots);
         }
         self.find_excess(header).is_some()
     }

@@ -4,7 +4,7 @@
 //! passes one on to its own names, which may wait for it in turn. Durable frames send and pass them on
 //! too, since a keyed instance can have volatile callers.
 
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::{Delivery, FrameId, Header, Iteration, Message, Name, Output, PartId};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -14,11 +14,11 @@ const KEEPALIVES_PER_TIMEOUT: u32 = 8;
 /// The number of names that pass one keepalive on. Names that wait for each other must not do so for ever.
 const MAX_HOP_COUNT: u64 = 16;
 
-impl Host {
+impl RoleExecutor {
     /// Must follow each step after which the frame at `slot` blocks.
     #[inline]
-    pub(super) fn send_keepalives_if_due(&mut self, surroundings: &Surroundings, slot: usize) {
-        let now = surroundings.environment.now;
+    pub(super) fn send_keepalives_if_due(&mut self, step_context: &StepContext, slot: usize) {
+        let now = step_context.environment.now;
         let entry = &mut self.entries.slots[slot];
         entry.keepalive_time = entry.keepalive_time.min(now);
         if self.is_keepalive_due(slot, now) {
@@ -70,11 +70,11 @@ impl Host {
     }
 
     /// Restarts the `abandon_timeout` of the frame with `header`, and of its calls.
-    pub(super) fn handle_keepalive(&mut self, surroundings: &Surroundings, header: &Header) {
+    pub(super) fn handle_keepalive(&mut self, step_context: &StepContext, header: &Header) {
         let Some(slot) = self.entries.find_keepalive_slot(header.frame) else {
             return;
         };
-        let now = surroundings.environment.now;
+        let now = step_context.environment.now;
         let entry = &mut self.entries.slots[slot];
         // A restored frame may have taken no step yet.
         if entry.id.is_durable() {

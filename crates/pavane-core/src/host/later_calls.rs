@@ -3,7 +3,7 @@
 //! Such a message has no frame yet, and its address shows only its instance. It may as well be late for a
 //! call that has ended, so an instance keeps a bounded number of them.
 
-use super::Host;
+use super::RoleExecutor;
 use crate::FrameId;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,7 +22,7 @@ pub(super) struct LaterCalls {
     period_end: Duration,
 }
 
-impl Host {
+impl RoleExecutor {
     /// Records that a loop runs in the frames at `slots`, or that they await the end of one.
     pub(super) fn note_running_loop(&mut self, slots: &[usize], now: Duration) {
         let (calls, deadline) = (

@@ -1,6 +1,6 @@
 //! Decides which frames a change of leader interrupts.
 
-use super::Host;
+use super::RoleExecutor;
 use super::entry::{Entry, STATEMENT_SLOT};
 use crate::{Header, Member, ProcedureInfo, Wait};
 use std::time::Duration;
@@ -41,7 +41,7 @@ fn has_request_of(entry: &Entry, requests: &[Header]) -> bool {
         })
 }
 
-impl Host {
+impl RoleExecutor {
     /// Expires the timeout of each receive or gather that lacks an answer from `group`, unless its request
     /// is among `delivered_headers`. The new leader answers those, and a timeout would run them twice.
     pub fn expire_timeouts_for(

@@ -43,8 +43,8 @@ use crate::environment::Environment;
 use crate::settings::Settings;
 use crate::storage::{DurableFields, RoleInstance, Storage};
 use crate::{
-    Context, Durable, Field, FrameId, Member, Output, Parameters, PartInfo, Port, RoleProgram,
-    RoleState,
+    Context, Durable, Field, FrameId, Member, Output, Parameters, PartInfo, ReplicatedStateMachine,
+    RoleProgram, RoleState,
 };
 use entry::Entries;
 use std::{any::Any, collections::VecDeque, io, sync::Arc, time::Duration};
@@ -53,12 +53,12 @@ use stored_frames::StoredFrames;
 use stored_keys::StoredKeys;
 
 /// What a step can reach outside its own role.
-pub(crate) struct Surroundings<'a> {
+pub(crate) struct StepContext<'a> {
     pub environment: &'a mut Environment,
-    pub port: Option<&'a mut Port>,
+    pub port: Option<&'a mut ReplicatedStateMachine>,
 }
 
-impl Surroundings<'_> {
+impl StepContext<'_> {
     fn create_context<'a>(
         &'a mut self,
         services: &'a mut Services,
@@ -98,12 +98,12 @@ impl RoleFields {
     }
 }
 
-pub(crate) struct Host {
+pub(crate) struct RoleExecutor {
     pub role: RoleFields,
     pub services: Services,
     pub storage: Storage,
     pub is_running: bool,
-    /// Whether a [`Port`] takes its records.
+    /// Whether a [`ReplicatedStateMachine`] takes its records.
     pub has_replicated_log: bool,
     /// Whether the fields had unlogged changes at the last `note_changes`.
     pub has_changes: bool,
@@ -177,7 +177,7 @@ impl DurableFields for AllFields<'_> {
     }
 }
 
-impl Host {
+impl RoleExecutor {
     pub fn new(program: RoleProgram, member: Member, environment: &Environment) -> Self {
         let parameters = environment.config.parameters.clone();
         Self {
@@ -292,37 +292,37 @@ impl Host {
     }
 
     /// Resumes the durable frames and runs the `on start` procedures. `services.nonce` is set.
-    pub fn start(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
+    pub fn start(&mut self, step_context: &mut StepContext) -> io::Result<()> {
         self.is_running = true;
-        self.open_values(surroundings)?;
-        let start_time = surroundings.environment.read_clock();
+        self.open_values(step_context)?;
+        let start_time = step_context.environment.read_clock();
         self.has_changes |= self.storage.open_fields(&mut self.role.state)?;
-        let elapsed_time = surroundings
+        let elapsed_time = step_context
             .environment
             .read_clock()
             .saturating_sub(start_time);
         self.storage.measured_migration_time =
             elapsed_time.max(self.storage.measured_migration_time);
-        let volatile_fields = &surroundings.environment.config.volatile_fields;
+        let volatile_fields = &step_context.environment.config.volatile_fields;
         if !volatile_fields.is_empty() {
             self.restore_defaults(|name| volatile_fields.iter().any(|listed| listed == name));
         }
-        self.begin_undo_log(surroundings.environment.is_checked());
-        self.uptime.start(surroundings.environment.read_clock());
-        let outdated_slots = self.load_stored_frames(surroundings)?;
+        self.begin_undo_log(step_context.environment.is_checked());
+        self.uptime.start(step_context.environment.read_clock());
+        let outdated_slots = self.load_stored_frames(step_context)?;
         (self.services.channels).verify_versions(&self.get_program().parts)?;
-        self.verify_stored_instances(surroundings)?;
+        self.verify_stored_instances(step_context)?;
         outdated_slots
             .into_iter()
-            .for_each(|slot| self.store_frame(surroundings, slot));
+            .for_each(|slot| self.store_frame(step_context, slot));
         // The conditions may read volatile fields that the `on start` procedures rebuild.
         let mut slots = Vec::from_iter(self.entries.slots.iter().map(|(slot, _)| slot));
         slots.sort_by_key(|&slot| self.entries.slots[slot].wait_sequence);
         let handles = Vec::from_iter(slots.iter().map(|&slot| self.entries.get_handle(slot)));
         let reserved_ticket = self.services.waiters.last_ticket;
         self.services.waiters.last_ticket += handles.len() as u64;
-        self.start_triggers(surroundings);
-        self.watch_recovered_frames(surroundings, &handles, reserved_ticket);
+        self.start_triggers(step_context);
+        self.watch_recovered_frames(step_context, &handles, reserved_ticket);
         Ok(())
     }
 
@@ -330,7 +330,7 @@ impl Host {
     /// of the tickets that were skipped after `reserved_ticket`.
     fn watch_recovered_frames(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         handles: &[entry::Handle],
         reserved_ticket: u64,
     ) {
@@ -339,7 +339,7 @@ impl Host {
         let later_slots = std::mem::take(&mut waiters.ready);
         for &handle in handles {
             if let Some(slot) = self.entries.resolve_handle(handle)
-                && self.register_condition(surroundings, slot)
+                && self.register_condition(step_context, slot)
             {
                 let (entry, waiters) = (&mut self.entries.slots[slot], &mut self.services.waiters);
                 waiters.ready.push_back(slot);

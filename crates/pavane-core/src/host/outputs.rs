@@ -1,6 +1,6 @@
 //! The rule that nothing leaves a role until its earlier durable writes are stored.
 
-use super::Host;
+use super::RoleExecutor;
 use crate::storage::{self, DurableFields, Markers};
 use crate::{DroppedEvents, Event, Output, Refusal, RefusalKind};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -53,7 +53,7 @@ impl HeldOutputs {
     }
 }
 
-impl Host {
+impl RoleExecutor {
     pub fn has_unsealed_outputs(&self) -> bool {
         !self.services.outputs.is_empty()
     }

@@ -3,7 +3,7 @@
 //! That caller stores the result, and is ready to continue with it once its suspension ends.
 
 use super::entry::Entry;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::codec::create_error;
 use crate::schema::suggest_legacy_id;
 use crate::{PartId, PartInfo, Wake};
@@ -26,12 +26,12 @@ impl Entry {
     }
 }
 
-impl Host {
+impl RoleExecutor {
     /// Stores the `result` of `callee` with its suspended caller at `slot`.
     #[cold]
     pub(super) fn store_pending_return(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         callee: &PartInfo,
         result: Option<&[u8]>,
@@ -41,15 +41,15 @@ impl Host {
             result_schema: callee.procedure.result_schema.get(),
             result: result.map(<[u8]>::to_vec),
         }));
-        self.watch_condition(surroundings, slot);
-        self.store_frame(surroundings, slot);
+        self.watch_condition(step_context, slot);
+        self.store_frame(step_context, slot);
     }
 
     /// Resumes the frame at `slot` with `pending`. The scopes of its callers have been tested.
     #[cold]
     pub(super) fn deliver_pending_return(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         pending: &PendingReturn,
     ) -> io::Result<()> {
@@ -57,8 +57,8 @@ impl Host {
             branch: 0,
             payload,
         });
-        let wake = self.cancel_interrupted_children(surroundings, slot, wake);
-        self.run_frame(surroundings, slot, wake)
+        let wake = self.cancel_interrupted_children(step_context, slot, wake);
+        self.run_frame(step_context, slot, wake)
     }
 
     /// Fails if this build would decode `pending`, which a frame of `procedure` has stored, as another type.

@@ -4,7 +4,7 @@
 //! nothing. A sweep instead looks for it in the encoding of the role, once its request is old.
 
 use super::state::SavedEntry;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::responder::list_responders;
 use crate::{BootNonce, Field, Output, PartId, Refusal, RefusalKind, encode};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -24,7 +24,7 @@ pub(super) struct ResponderSweeps {
     has_stored_responder: bool,
 }
 
-impl Host {
+impl RoleExecutor {
     fn encode_boot_nonce(&self) -> Vec<u8> {
         encode(&BootNonce::new(self.services.member, self.services.nonce))
     }
@@ -70,14 +70,14 @@ impl Host {
     }
 
     /// Lists the requests that a sweep could refuse, and whose procedure is at its limit.
-    pub(super) fn list_expirable_requests(&mut self, surroundings: &mut Surroundings) -> Requests {
+    pub(super) fn list_expirable_requests(&mut self, step_context: &mut StepContext) -> Requests {
         let mut requests = Requests::new();
         for (part, counter, _) in self.services.deferred.list_counted_requests() {
             let index = self
                 .triggers
                 .iter()
                 .position(|trigger| trigger.part.id == part);
-            if index.is_some_and(|index| !self.is_below_limit(surroundings, index)) {
+            if index.is_some_and(|index| !self.is_below_limit(step_context, index)) {
                 requests.insert((part, counter));
             }
         }

@@ -1,7 +1,7 @@
 //! The production scheduler: it runs, in one fixed order, the actions that the checker permutes.
 
 use super::entry::Entry;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::{TriggerKind, Wait, Wake, prefetch_value};
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,17 +23,17 @@ const VARIED_ROUND_PERIOD: u64 = 32;
 /// The number of queued frames whose entries are loaded ahead.
 const PREFETCH_DISTANCE: usize = 6;
 
-impl Host {
+impl RoleExecutor {
     /// Runs the frames whose condition was notified or whose buffered message has become ready.
     /// Frames that keep waking each other stay queued for [`Self::run_round`].
     #[inline]
-    pub fn run_woken_frames(&mut self, surroundings: &mut Surroundings) {
+    pub fn run_woken_frames(&mut self, step_context: &mut StepContext) {
         if !self.services.waiters.ready.is_empty() {
-            self.drain_ready_queue(surroundings);
+            self.drain_ready_queue(step_context);
         }
     }
 
-    fn drain_ready_queue(&mut self, surroundings: &mut Surroundings) {
+    fn drain_ready_queue(&mut self, step_context: &mut StepContext) {
         // The frames before these indices in the queue have had their entries, and states, prefetched.
         let (mut entry_count, mut state_count, mut step_count) = (0, 0, 0);
         for _ in 0..self.services.waiters.ready.len() + WAKE_CHAIN_LIMIT {
@@ -57,74 +57,74 @@ impl Host {
             if !self.entries.slots.contains(slot) || self.pause_if_congested(slot) {
                 continue;
             }
-            if self.register_condition(surroundings, slot) {
-                self.wake_frame(surroundings, slot, Wake::Condition);
+            if self.register_condition(step_context, slot) {
+                self.wake_frame(step_context, slot, Wake::Condition);
                 step_count += 1;
                 continue;
             }
             if let Some(id) = self.entries.slots[slot].find_ready_message() {
                 step_count += 1;
-                self.consume_buffered_message(surroundings, slot, id);
+                self.consume_buffered_message(step_context, slot, id);
             }
         }
     }
 
     /// Runs everything that is due once. Returns when to call again: now, if anything ran.
-    pub fn run_round(&mut self, surroundings: &mut Surroundings) -> Duration {
+    pub fn run_round(&mut self, step_context: &mut StepContext) -> Duration {
         if !self.is_running {
             return Duration::MAX;
         }
         self.note_changes();
         self.clear_idle_backlog();
-        self.apply_resolutions(surroundings);
+        self.apply_resolutions(step_context);
         self.services.waiters.round_count += 1;
         let hash = xxh3_64(&self.services.waiters.round_count.to_le_bytes());
         let rotation = hash
             .is_multiple_of(VARIED_ROUND_PERIOD)
             .then_some((hash >> 32) as usize);
         if rotation.is_none() && !self.services.waiters.yielded.is_empty() {
-            self.continue_yielded_frames(surroundings);
+            self.continue_yielded_frames(step_context);
         }
-        let has_backlog = !self.poll_conditions(surroundings);
+        let has_backlog = !self.poll_conditions(step_context);
         let deadlines = [
-            self.advance_leader_changes(surroundings.environment.now),
-            self.fire_expired_timeouts(surroundings),
-            self.fire_due_triggers(surroundings, rotation.unwrap_or(0)),
-            self.retransmit_if_due(surroundings),
-            self.run_collector(surroundings),
-            self.record_uptime_if_due(surroundings),
-            self.sweep_responders_if_due(surroundings.environment.now),
+            self.advance_leader_changes(step_context.environment.now),
+            self.fire_expired_timeouts(step_context),
+            self.fire_due_triggers(step_context, rotation.unwrap_or(0)),
+            self.retransmit_if_due(step_context),
+            self.run_collector(step_context),
+            self.record_uptime_if_due(step_context),
+            self.sweep_responders_if_due(step_context.environment.now),
         ];
-        self.run_woken_frames(surroundings);
+        self.run_woken_frames(step_context);
         let waiters = &self.services.waiters;
         if self.has_stepped
             || has_backlog
             || !waiters.ready.is_empty()
             || !waiters.yielded.is_empty()
         {
-            surroundings.environment.now
+            step_context.environment.now
         } else {
             deadlines.into_iter().fold(Duration::MAX, Duration::min)
         }
     }
 
-    fn continue_yielded_frames(&mut self, surroundings: &mut Surroundings) {
+    fn continue_yielded_frames(&mut self, step_context: &mut StepContext) {
         let yielded = &mut self.services.waiters.yielded;
         let later_slots = yielded.split_off(yielded.len().min(STEP_BATCH_SIZE));
         let slots = std::mem::replace(yielded, later_slots);
-        self.poll_after_steps(surroundings);
+        self.poll_after_steps(step_context);
         for slot in slots {
             let entry = self.entries.slots.get(slot);
             if entry.is_some_and(|entry| entry.wait == Wait::Yield)
                 && !self.pause_if_congested(slot)
             {
-                self.wake_frame(surroundings, slot, Wake::Continue);
+                self.wake_frame(step_context, slot, Wake::Continue);
             }
         }
     }
 
     /// Runs the woken frames, and those whose `bool` condition holds. Returns whether it has queued the latter.
-    fn poll_conditions(&mut self, surroundings: &mut Surroundings) -> bool {
+    fn poll_conditions(&mut self, step_context: &mut StepContext) -> bool {
         let waiters = &mut self.services.waiters;
         // A queue that takes several rounds would otherwise grow in each of them.
         let has_room = waiters.ready.len() <= waiters.polled.len().max(STEP_BATCH_SIZE);
@@ -132,21 +132,21 @@ impl Host {
             waiters.ready.extend(waiters.polled.values());
             waiters.is_poll_due = false;
         }
-        self.run_woken_frames(surroundings);
+        self.run_woken_frames(step_context);
         has_room
     }
 
     /// Evaluates the conditions that a step may have made true, before another makes them false again.
-    fn poll_after_steps(&mut self, surroundings: &mut Surroundings) {
+    fn poll_after_steps(&mut self, step_context: &mut StepContext) {
         if self.services.waiters.is_poll_due && !self.services.waiters.polled.is_empty() {
-            self.poll_conditions(surroundings);
+            self.poll_conditions(step_context);
         } else {
-            self.run_woken_frames(surroundings);
+            self.run_woken_frames(step_context);
         }
     }
 
-    fn fire_expired_timeouts(&mut self, surroundings: &mut Surroundings) -> Duration {
-        let now = surroundings.environment.now;
+    fn fire_expired_timeouts(&mut self, step_context: &mut StepContext) -> Duration {
+        let now = step_context.environment.now;
         if self.deadlines.expired_slots.is_empty()
             && now >= self.deadlines.get_earliest().max(self.next_scan)
         {
@@ -166,13 +166,13 @@ impl Host {
                 }
                 Some(&timeout) => {
                     if !self.pause_if_congested(slot) {
-                        self.fire_timeout(surroundings, slot, timeout.slot);
+                        self.fire_timeout(step_context, slot, timeout.slot);
                     }
                 }
                 None if entry.id.is_durable() => self.add_suspect(slot, now),
                 None => {
                     if !self.keep_for_later_call(slot, now) {
-                        self.wake_frame(surroundings, slot, Wake::Abandon);
+                        self.wake_frame(step_context, slot, Wake::Abandon);
                     }
                 }
             }
@@ -198,13 +198,13 @@ impl Host {
     }
 
     /// Begins with the trigger at the index `rotation`, modulo their number.
-    fn fire_due_triggers(&mut self, surroundings: &mut Surroundings, rotation: usize) -> Duration {
+    fn fire_due_triggers(&mut self, step_context: &mut StepContext, rotation: usize) -> Duration {
         // In a varied round, a guard precedes the waits too.
         let (mut next_deadline, mut follows_batch) = (Duration::MAX, rotation == 0);
         let start = rotation.checked_rem(self.triggers.len()).unwrap_or(0);
         for index in (start..self.triggers.len()).chain(0..start) {
             if std::mem::take(&mut follows_batch) {
-                self.poll_after_steps(surroundings);
+                self.poll_after_steps(step_context);
             }
             let is_timer = matches!(self.triggers[index].info.kind, TriggerKind::Timer(_));
             for _ in 0..if is_timer { TIMER_BATCH_SIZE } else { 1 } {
@@ -212,15 +212,15 @@ impl Host {
                 let deadline = self
                     .get_earliest_start(index)
                     .filter(|&time| {
-                        time < next_deadline && self.is_trigger_enabled(surroundings, index)
+                        time < next_deadline && self.is_trigger_enabled(step_context, index)
                     })
                     .unwrap_or(Duration::MAX);
-                if deadline > surroundings.environment.now {
+                if deadline > step_context.environment.now {
                     next_deadline = next_deadline.min(deadline);
                     break;
                 }
                 for key in self.list_trigger_keys(index, 1) {
-                    self.fire_trigger(surroundings, index, &key);
+                    self.fire_trigger(step_context, index, &key);
                     follows_batch = rotation == 0;
                 }
             }
@@ -228,10 +228,10 @@ impl Host {
         next_deadline
     }
 
-    fn record_uptime_if_due(&mut self, surroundings: &Surroundings) -> Duration {
+    fn record_uptime_if_due(&mut self, step_context: &StepContext) -> Duration {
         let (now, is_stopping) = (
-            surroundings.environment.now,
-            surroundings.environment.hints.is_stopping,
+            step_context.environment.now,
+            step_context.environment.hints.is_stopping,
         );
         self.uptime.now = now;
         let time = self.uptime.get_record_time(is_stopping);
@@ -242,8 +242,8 @@ impl Host {
         time
     }
 
-    fn retransmit_if_due(&mut self, surroundings: &mut Surroundings) -> Duration {
-        let (now, channels) = (surroundings.environment.now, &mut self.services.channels);
+    fn retransmit_if_due(&mut self, step_context: &mut StepContext) -> Duration {
+        let (now, channels) = (step_context.environment.now, &mut self.services.channels);
         if !channels.has_unacknowledged() {
             if channels.next_retransmission.take().is_some() {
                 channels.retransmission = Default::default();

@@ -2,7 +2,7 @@
 
 use super::entry::{Child, Entries, Entry, Timeout};
 use super::mailbox::Mailbox;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::codec::create_error;
 use crate::schema::suggest_part_id;
 use crate::{FrameId, Lineage, Message, PartId, PartInfo, Wait, decode, encode};
@@ -100,12 +100,12 @@ impl SavedEntry {
     }
 }
 
-impl Host {
+impl RoleExecutor {
     /// Logs the frame at `slot` if it is durable.
-    pub(super) fn store_frame(&mut self, surroundings: &Surroundings, slot: usize) {
+    pub(super) fn store_frame(&mut self, step_context: &StepContext, slot: usize) {
         let entry = &self.entries.slots[slot];
         if entry.id.is_durable() {
-            let is_canonical = surroundings.environment.is_checked();
+            let is_canonical = step_context.environment.is_checked();
             // The client's connection does not survive a restart.
             let mut saved = SavedEntry {
                 token: None,
@@ -146,7 +146,7 @@ impl Host {
 
     pub(super) fn load_stored_frames(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
     ) -> io::Result<Vec<usize>> {
         let (mut restored, mut outdated_slots) = (Vec::new(), Vec::new());
         let mut caller_indices = BTreeMap::new();
@@ -183,7 +183,7 @@ impl Host {
                 *deadline_us = self.uptime.restore_deadline(*deadline_us);
             }
             let stored_id = saved.part;
-            let entry = self.restore_entry(surroundings, saved).map_err(|error| {
+            let entry = self.restore_entry(step_context, saved).map_err(|error| {
 let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
                 create_error(format!(
                     "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure{suggestion}"
@@ -203,7 +203,7 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
             restored.push(entry);
         }
         self.restore_links(&mut restored);
-        let is_checked = surroundings.environment.is_checked();
+        let is_checked = step_context.environment.is_checked();
         for slot in self.link_keyed_callers(&caller_indices) {
             if self.entries.slots[slot].wait_sequence == 0 && !is_checked {
                 self.assign_wait_sequence(slot);
@@ -289,7 +289,7 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
     /// Returns the frame's slot for [`Self::watch_condition`], and its links for [`Self::restore_links`].
     pub(super) fn restore_entry(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         saved: SavedEntry,
     ) -> io::Result<(usize, SavedLinks)> {
         let part = self.find_part(saved.part).ok_or_else(|| {
@@ -302,7 +302,7 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
             entry.timeouts.push(Timeout {
                 slot,
                 duration,
-                deadline: surroundings.environment.get_deadline(duration),
+                deadline: step_context.environment.get_deadline(duration),
             });
         }
         entry.token = saved.token;
@@ -319,7 +319,7 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
             self.triggers[index].running_count += 1;
         }
         let slot = self.entries.insert(entry);
-        self.index_frame(surroundings, slot);
+        self.index_frame(step_context, slot);
         Ok((slot, saved.links))
     }
 }

@@ -4,7 +4,7 @@ use super::entry::{Child, Entry, Handle, Timeout};
 use super::services::StepLineage;
 use super::suspension::Attribution;
 use super::waiters::Registration;
-use super::{Effect, Host, Surroundings};
+use super::{Effect, RoleExecutor, StepContext};
 use crate::{
     Condition, Frame, FrameId, Lineage, Output, PartInfo, Refusal, RefusalKind, Wait, Wake,
 };
@@ -48,20 +48,20 @@ pub(super) struct FrameStart {
     pub trigger_index: Option<u16>,
 }
 
-impl Host {
+impl RoleExecutor {
     /// Runs a whole step that begins with `wake` at `slot`.
     pub(super) fn run_step(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         wake: Wake,
     ) -> io::Result<()> {
         let is_attributed = self.begin_attribution(slot);
-        let result = match self.find_failed_scope(surroundings, slot) {
-            Some(caller) => self.resume_frame(surroundings, caller, Wake::Condition),
-            None => self.resume_frame(surroundings, slot, wake),
+        let result = match self.find_failed_scope(step_context, slot) {
+            Some(caller) => self.resume_frame(step_context, caller, Wake::Condition),
+            None => self.resume_frame(step_context, slot, wake),
         };
-        self.run_tasks(surroundings);
+        self.run_tasks(step_context);
         self.end_attribution(is_attributed);
         result
     }
@@ -71,14 +71,14 @@ impl Host {
     #[inline]
     pub(super) fn run_first_step(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         mut start: FrameStart,
         wake: Wake,
     ) -> io::Result<()> {
         let (id, part) = (start.id, start.part);
         self.has_stepped = true;
         self.services.begin_step(start.token);
-        let mut context = surroundings.create_context(&mut self.services, part, id);
+        let mut context = step_context.create_context(&mut self.services, part, id);
         context.trace_wake(wake);
         let wait = start
             .frame
@@ -92,7 +92,7 @@ impl Host {
             }
             self.services.result = None;
         } else {
-            self.continue_first_step(surroundings, start, wait);
+            self.continue_first_step(step_context, start, wait);
         }
         Ok(())
     }
@@ -100,13 +100,13 @@ impl Host {
     #[inline(never)]
     fn continue_first_step(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         start: FrameStart,
         wait: Wait,
     ) {
         let slot = self.insert_frame(start);
-        self.complete_step(surroundings, slot, wait, false);
-        self.run_tasks(surroundings);
+        self.complete_step(step_context, slot, wait, false);
+        self.run_tasks(step_context);
     }
 
     /// Gives a frame its entry, and returns the slot.
@@ -125,7 +125,7 @@ impl Host {
         slot
     }
 
-    fn run_tasks(&mut self, surroundings: &mut Surroundings) {
+    fn run_tasks(&mut self, step_context: &mut StepContext) {
         // A restart forgets the volatile frames that are older than this step, so a panic in one of
         // them, or in what they call or spawn, would not repeat. No durable frame is blamed for it.
         let mut started_handles = Vec::new();
@@ -155,7 +155,7 @@ impl Host {
                 }
                 _ => {}
             }
-            self.run_task(surroundings, task)
+            self.run_task(step_context, task)
                 .expect("a frame decodes the result of its own call");
         }
     }
@@ -175,7 +175,7 @@ impl Host {
     /// steps instead and cancels the frame, so that no step of a call runs outside its scope.
     fn find_failed_scope(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         mut slot: usize,
     ) -> Option<usize> {
         let mut failed_slot = None;
@@ -183,7 +183,7 @@ impl Host {
             && let Some(parent_slot) = self.entries.find_caller(slot)
         {
             slot = parent_slot;
-            if self.evaluate_condition(surroundings, slot).is_ready() {
+            if self.evaluate_condition(step_context, slot).is_ready() {
                 failed_slot = Some(slot);
             }
         }
@@ -191,12 +191,12 @@ impl Host {
     }
 
     /// Like [`Self::run_step`], for a wake without a payload.
-    pub(super) fn wake_frame(&mut self, surroundings: &mut Surroundings, slot: usize, wake: Wake) {
-        self.run_step(surroundings, slot, wake)
+    pub(super) fn wake_frame(&mut self, step_context: &mut StepContext, slot: usize, wake: Wake) {
+        self.run_step(step_context, slot, wake)
             .expect("only a payload can fail to decode");
     }
 
-    fn run_task(&mut self, surroundings: &mut Surroundings, task: Task) -> io::Result<()> {
+    fn run_task(&mut self, step_context: &mut StepContext, task: Task) -> io::Result<()> {
         let (Task::Continue(handle)
         | Task::StartLaterBlock(handle)
         | Task::StartSpawned(handle, _)
@@ -211,8 +211,8 @@ impl Host {
         let wake = match &task {
             Task::Continue(_) | Task::StartSpawned(..) => Wake::Continue,
             Task::RestoreAttribution(_) => return Ok(()),
-            Task::StartLaterBlock(_) => match self.find_failed_scope(surroundings, slot) {
-                Some(caller) => return self.resume_frame(surroundings, caller, Wake::Condition),
+            Task::StartLaterBlock(_) => match self.find_failed_scope(step_context, slot) {
+                Some(caller) => return self.resume_frame(step_context, caller, Wake::Condition),
                 None => Wake::Continue,
             },
             Task::BlockCaller { child, .. } => {
@@ -237,25 +237,25 @@ impl Host {
                 if child.is_return_new_step {
                     if self.pause_if_suspended(slot) {
                         self.store_pending_return(
-                            surroundings,
+                            step_context,
                             slot,
                             child_part,
                             result.as_deref(),
                         );
                         return Ok(());
                     }
-                    return self.resume_keyed_caller(surroundings, slot, wake);
+                    return self.resume_keyed_caller(step_context, slot, wake);
                 }
                 wake
             }
         };
-        self.resume_frame(surroundings, slot, wake)
+        self.resume_frame(step_context, slot, wake)
     }
 
     /// The step began in another instance, so no scope around the caller at `slot` has been tested.
     fn resume_keyed_caller(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         wake: Wake,
     ) -> io::Result<()> {
@@ -264,17 +264,17 @@ impl Host {
             self.override_attribution(Attribution::default());
             self.begin_attribution(slot);
         }
-        if let Some(caller) = self.find_failed_scope(surroundings, slot) {
-            return self.resume_frame(surroundings, caller, Wake::Condition);
+        if let Some(caller) = self.find_failed_scope(step_context, slot) {
+            return self.resume_frame(step_context, caller, Wake::Condition);
         }
-        let wake = self.cancel_interrupted_children(surroundings, slot, wake);
-        self.run_frame(surroundings, slot, wake)
+        let wake = self.cancel_interrupted_children(step_context, slot, wake);
+        self.run_frame(step_context, slot, wake)
     }
 
     #[inline]
     fn resume_frame(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         mut wake: Wake,
     ) -> io::Result<()> {
@@ -283,17 +283,17 @@ impl Host {
             && let Some(pending) = extras.pending_return.take()
             && matches!(wake, Wake::Condition)
         {
-            return self.deliver_pending_return(surroundings, slot, &pending);
+            return self.deliver_pending_return(step_context, slot, &pending);
         }
         if !self.entries.slots[slot].children.is_empty() && !matches!(wake, Wake::Returned { .. }) {
-            wake = self.cancel_interrupted_children(surroundings, slot, wake);
+            wake = self.cancel_interrupted_children(step_context, slot, wake);
         }
-        self.run_frame(surroundings, slot, wake)
+        self.run_frame(step_context, slot, wake)
     }
 
     pub(super) fn run_frame(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         wake: Wake,
     ) -> io::Result<()> {
@@ -306,7 +306,7 @@ impl Host {
         {
             entry.awaited_groups.remove_reply(sender);
         }
-        if entry.id.is_durable() && surroundings.environment.has_channels() {
+        if entry.id.is_durable() && step_context.environment.has_channels() {
             self.services.step_lineage = Some(StepLineage {
                 id: entry.id,
                 frame: entry.get_lineage().clone(),
@@ -316,20 +316,20 @@ impl Host {
         let wait = match &mut entry.frame {
             Some(frame) => {
                 let mut context =
-                    surroundings.create_context(&mut self.services, entry.part, entry.id);
+                    step_context.create_context(&mut self.services, entry.part, entry.id);
                 context.trace_wake(wake);
                 frame.resume(self.role.get_role(entry.part), &mut context, wake)?
             }
             None => Wait::Done,
         };
-        self.complete_step(surroundings, slot, wait, is_abandoned);
+        self.complete_step(step_context, slot, wait, is_abandoned);
         Ok(())
     }
 
     /// Applies the effects of the frame at `slot`, which has returned `wait`, and blocks or ends it.
     fn complete_step(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         wait: Wait,
         is_abandoned: bool,
@@ -341,7 +341,7 @@ impl Host {
             let mut effects = std::mem::take(&mut self.services.effects);
             let mut call_count = 0;
             for effect in effects.drain(..) {
-                self.apply_effect(surroundings, slot, effect, &mut call_count);
+                self.apply_effect(step_context, slot, effect, &mut call_count);
             }
             self.services.effects = effects;
         }
@@ -354,8 +354,8 @@ impl Host {
                 tombstone.filter(|entry| self.entries.find_slot(entry.id).is_none())
             {
                 let slot = self.entries.insert(entry);
-                self.block_frame(surroundings, slot);
-                self.store_frame(surroundings, slot);
+                self.block_frame(step_context, slot);
+                self.store_frame(step_context, slot);
             }
         } else {
             // The next frame of the role to end would take the result.
@@ -364,10 +364,10 @@ impl Host {
                 "a frame of `{}` set its result before its last step",
                 self.entries.slots[slot].part.procedure.name
             );
-            if surroundings.environment.is_checked() {
+            if step_context.environment.is_checked() {
                 self.entries.slots[slot].verify_frame();
             } else {
-                self.send_keepalives_if_due(surroundings, slot);
+                self.send_keepalives_if_due(step_context, slot);
                 self.assign_wait_sequence(slot);
             }
             // A new wait follows all others, even if an earlier wait or a `scope` has left a ticket.
@@ -375,8 +375,8 @@ impl Host {
                 let registration = std::mem::take(&mut self.entries.slots[slot].registration);
                 self.services.waiters.remove(registration, slot);
             }
-            self.block_frame(surroundings, slot);
-            self.store_frame(surroundings, slot);
+            self.block_frame(step_context, slot);
+            self.store_frame(step_context, slot);
         }
     }
 
@@ -399,7 +399,7 @@ impl Host {
     /// `call_count` counts the calls and `par` blocks among the frame's effects.
     fn apply_effect(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         effect: Effect,
         call_count: &mut usize,
@@ -408,7 +408,7 @@ impl Host {
         match effect {
             Effect::StartTimeout(slot, duration) => {
                 entry.timeouts.retain(|timeout| timeout.slot != slot);
-                let deadline = surroundings.environment.get_deadline(duration);
+                let deadline = step_context.environment.get_deadline(duration);
                 entry.timeouts.push(Timeout {
                     slot,
                     duration,
@@ -418,7 +418,7 @@ impl Host {
             Effect::CancelTimeout(slot) => entry.timeouts.retain(|timeout| timeout.slot != slot),
             Effect::Interruption => entry.needs_tombstone |= entry.part.has_unbounded_input,
             Effect::PublishVariables(payload) => {
-                self.publish_variables(surroundings, slot, payload)
+                self.publish_variables(step_context, slot, payload)
             }
             Effect::Call {
                 part,
@@ -460,7 +460,7 @@ impl Host {
                     child_slot
                 });
                 self.link_child(slot, child_slot, 0, false, running_slot.is_some());
-                self.store_frame(surroundings, child_slot);
+                self.store_frame(step_context, child_slot);
             }
             Effect::Spawn { part, frame } => {
                 let child = self.create_root_entry(part, frame, part.procedure.is_durable);
@@ -577,32 +577,32 @@ impl Host {
     }
 
     /// Indexes the frame at `slot` under everything that can wake it.
-    pub(super) fn block_frame(&mut self, surroundings: &mut Surroundings, slot: usize) {
-        self.index_frame(surroundings, slot);
-        self.watch_condition(surroundings, slot);
+    pub(super) fn block_frame(&mut self, step_context: &mut StepContext, slot: usize) {
+        self.index_frame(step_context, slot);
+        self.watch_condition(step_context, slot);
     }
 
     /// Queues the frame at `slot` if its condition holds, and otherwise indexes it under that.
     #[inline]
-    pub(super) fn watch_condition(&mut self, surroundings: &mut Surroundings, slot: usize) {
+    pub(super) fn watch_condition(&mut self, step_context: &mut StepContext, slot: usize) {
         // The next poll evaluates a wait that has a ticket, after the older ones.
         let entry = &self.entries.slots[slot];
         if entry.wait == Wait::Condition && matches!(entry.registration, Registration::Polled) {
             return;
         }
-        if self.register_condition(surroundings, slot) {
+        if self.register_condition(step_context, slot) {
             self.services.waiters.ready.push_back(slot);
         }
     }
 
     /// Like [`Self::block_frame`] without [`Self::watch_condition`], so it runs no code of the frame.
     #[inline]
-    pub(super) fn index_frame(&mut self, surroundings: &mut Surroundings, slot: usize) {
+    pub(super) fn index_frame(&mut self, step_context: &mut StepContext, slot: usize) {
         self.entries.make_addressable(slot);
         let entry = &mut self.entries.slots[slot];
-        entry.step_time_seconds = surroundings.environment.now.as_secs() as u32;
+        entry.step_time_seconds = step_context.environment.now.as_secs() as u32;
         entry.abandon_deadline = if entry.is_abandonable() {
-            surroundings
+            step_context
                 .environment
                 .now
                 .saturating_add(self.settings.abandon_timeout)
@@ -624,7 +624,7 @@ impl Host {
     #[inline]
     pub(super) fn evaluate_condition(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
     ) -> Condition {
         // A polled frame is never passive, so the collector leaves it alone.
@@ -639,7 +639,7 @@ impl Host {
             return Condition::Ready;
         }
         let is_attributed = self.begin_attribution(slot);
-        let context = surroundings.create_context(&mut self.services, entry.part, entry.id);
+        let context = step_context.create_context(&mut self.services, entry.part, entry.id);
         let condition = frame.get_condition(self.role.get_role(entry.part), &context);
         self.end_attribution(is_attributed);
         condition
@@ -648,10 +648,10 @@ impl Host {
     /// Evaluates the condition of the frame at `slot`, and indexes the frame unless it holds.
     pub(super) fn register_condition(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
     ) -> bool {
-        let condition = self.evaluate_condition(surroundings, slot);
+        let condition = self.evaluate_condition(step_context, slot);
         let (entry, waiters) = (&mut self.entries.slots[slot], &mut self.services.waiters);
         self.has_scoped_calls |= entry.wait == Wait::Children && condition != Condition::Never;
         // The wait keeps its position among the others.
@@ -672,13 +672,13 @@ impl Host {
     /// Fires the timeout in `timeout_slot` of the frame at `slot`.
     pub(super) fn fire_timeout(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         slot: usize,
         timeout_slot: u8,
     ) {
         self.entries.slots[slot]
             .timeouts
             .retain(|timeout| timeout.slot != timeout_slot);
-        self.wake_frame(surroundings, slot, Wake::Timeout(timeout_slot));
+        self.wake_frame(step_context, slot, Wake::Timeout(timeout_slot));
     }
 }

@@ -1,6 +1,6 @@
 //! Keeps a build from resuming the instances and messages of one that is not declared compatible.
 
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::codec::create_error;
 use crate::{BuildIdentity, Cell, PartInfo, ProcedureInfo};
 use std::collections::BTreeSet;
@@ -21,7 +21,7 @@ pub(super) fn refuse_procedure(procedure: &ProcedureInfo, cause: &str) -> io::Er
     ))
 }
 
-impl Host {
+impl RoleExecutor {
     /// Notes that this build has run `part`, which may leave a durable frame or message.
     pub(super) fn record_procedure(&mut self, part: &PartInfo) {
         // The checker runs one build.
@@ -34,12 +34,12 @@ impl Host {
     }
 
     /// Calls [`crate::Durable::open_value`] on each field, and on those that migrations will consume.
-    pub(super) fn open_values(&mut self, surroundings: &Surroundings) -> io::Result<()> {
+    pub(super) fn open_values(&mut self, step_context: &StepContext) -> io::Result<()> {
         // `open_fields` reports a schema error.
         if self.storage.get_schema_error().is_some() || self.role.state.schema.is_none() {
             return Ok(());
         }
-        let build = surroundings.environment.config.membership.get_build();
+        let build = step_context.environment.config.membership.get_build();
         let mut first_error = None;
         let mut open_value = |name: &'static str, field: &mut dyn crate::Durable| {
             if let Err(cause) = field.open_value(build) {
@@ -54,10 +54,7 @@ impl Host {
     }
 
     /// Fails if an incompatible build has stored a loaded frame or an unacknowledged message.
-    pub(super) fn verify_stored_instances(
-        &mut self,
-        surroundings: &Surroundings,
-    ) -> io::Result<()> {
+    pub(super) fn verify_stored_instances(&mut self, step_context: &StepContext) -> io::Result<()> {
         if self.role.state.schema.is_none() {
             return Ok(());
         }
@@ -72,7 +69,7 @@ impl Host {
 
         // No declaration helps if a key type has changed, so that error takes precedence.
         let converted_keys = self.convert_keys()?;
-        let build = surroundings.environment.config.membership.get_build();
+        let build = step_context.environment.config.membership.get_build();
         let writer = &*self.stored_build.writer;
         if let Some(part) = stored_parts.first()
             && !build.is_compatible(writer)
@@ -92,7 +89,7 @@ impl Host {
         }
         for (slot, key) in converted_keys {
             self.entries.replace_key(slot, key);
-            self.store_frame(surroundings, slot);
+            self.store_frame(step_context, slot);
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! The types of the keys of stored instances. A role starts only if a call would still join each of them.
 
-use super::Host;
+use super::RoleExecutor;
 use super::stored_build::refuse_procedure;
 use crate::{KeyType, PartId, ProcedureInfo, Table, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -59,7 +59,7 @@ impl StoredKeys {
     }
 }
 
-impl Host {
+impl RoleExecutor {
     /// Returns the slot and the new key of each instance whose key has another encoding in this build.
     pub(super) fn convert_keys(&mut self) -> io::Result<Vec<(usize, Vec<u8>)>> {
         self.stored_keys.key_types = self.get_program().list_key_types();

@@ -7,7 +7,7 @@
 //! A step counts as one of its outermost caller, which could otherwise call it again.
 
 use super::entry::Entry;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::{FrameId, PartInfo, Wake, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
@@ -223,7 +223,7 @@ pub(crate) struct SuspendedFrames {
     slots: BTreeSet<usize>,
 }
 
-impl Host {
+impl RoleExecutor {
     /// Notes that code of the frame at `slot` is about to run. Returns the argument of the
     /// [`Self::end_attribution`] that must follow.
     #[inline]
@@ -329,7 +329,7 @@ impl Host {
                 })
     }
 
-    pub(super) fn apply_resolutions(&mut self, surroundings: &mut Surroundings) {
+    pub(super) fn apply_resolutions(&mut self, step_context: &mut StepContext) {
         for slot in std::mem::take(&mut self.suspended.slots) {
             let Some(id) = self.entries.slots.get(slot).map(|entry| entry.id) else {
                 continue;
@@ -342,7 +342,7 @@ impl Host {
                 .get(&id)
                 .and_then(|entry| entry.resolution);
             match resolution {
-                Some(Resolution::Abandon) => self.abandon_frame(surroundings, slot),
+                Some(Resolution::Abandon) => self.abandon_frame(step_context, slot),
                 Some(Resolution::Discard) => {
                     let root = self.list_callers(slot).last().unwrap_or(slot);
                     let slots = self.entries.slots.iter().map(|pair| pair.0);
@@ -351,16 +351,16 @@ impl Host {
                     ) {
                         self.entries.slots[slot].frame = None;
                     }
-                    self.abandon_frame(surroundings, root);
+                    self.abandon_frame(step_context, root);
                 }
                 _ if self.pause_if_suspended(slot) => {}
-                _ => self.block_frame(surroundings, slot),
+                _ => self.block_frame(step_context, slot),
             }
         }
     }
 
-    fn abandon_frame(&mut self, surroundings: &mut Surroundings, slot: usize) {
-        self.run_step(surroundings, slot, Wake::Abandon)
+    fn abandon_frame(&mut self, step_context: &mut StepContext, slot: usize) {
+        self.run_step(step_context, slot, Wake::Abandon)
             .expect("only a payload can fail to decode");
     }
 }

@@ -1,7 +1,7 @@
 //! The start of instances: on start, on requests, on conditions and on timers.
 
 use super::step::FrameStart;
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::{
     Context, FrameId, HeaderExpression, Output, PartInfo, Refusal, RefusalKind, TriggerInfo,
     TriggerKind, Wake,
@@ -34,7 +34,7 @@ pub(super) fn create_triggers(parts: &[&'static PartInfo]) -> Vec<Trigger> {
     parts.iter().filter_map(create).collect()
 }
 
-impl Host {
+impl RoleExecutor {
     /// Lists the index and description of each `on request` trigger.
     pub fn list_request_triggers(&self) -> impl Iterator<Item = (usize, crate::RequestInfo)> {
         self.triggers
@@ -49,7 +49,7 @@ impl Host {
     #[inline(always)]
     pub(super) fn evaluate_header<T>(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         index: usize,
         expression: impl FnOnce(&dyn Any, &Context) -> T,
     ) -> T {
@@ -62,30 +62,30 @@ impl Host {
         };
         expression(
             self.role.get_role(part),
-            &surroundings.create_context(&mut self.services, part, frame),
+            &step_context.create_context(&mut self.services, part, frame),
         )
     }
 
     #[inline(always)]
-    fn is_guard_true(&mut self, surroundings: &mut Surroundings, index: usize) -> bool {
-        self.evaluate_header(surroundings, index, self.triggers[index].info.guard)
+    fn is_guard_true(&mut self, step_context: &mut StepContext, index: usize) -> bool {
+        self.evaluate_header(step_context, index, self.triggers[index].info.guard)
     }
 
     #[inline(always)]
-    pub(super) fn is_below_limit(&mut self, surroundings: &mut Surroundings, index: usize) -> bool {
+    pub(super) fn is_below_limit(&mut self, step_context: &mut StepContext, index: usize) -> bool {
         let trigger = &self.triggers[index];
         trigger.running_count + self.services.deferred.count_requests(trigger.part.id)
-            < self.evaluate_header(surroundings, index, self.triggers[index].info.limit)
+            < self.evaluate_header(step_context, index, self.triggers[index].info.limit)
     }
 
     /// Returns the time from which the trigger at `index` starts an instance by itself, if any.
     pub(super) fn get_trigger_deadline(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         index: usize,
     ) -> Option<Duration> {
         self.get_earliest_start(index)
-            .filter(|_| self.is_trigger_enabled(surroundings, index))
+            .filter(|_| self.is_trigger_enabled(step_context, index))
     }
 
     /// Like [`Self::get_trigger_deadline`], whatever the trigger's guard and limit.
@@ -103,7 +103,7 @@ impl Host {
 
     pub(super) fn is_trigger_enabled(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         index: usize,
     ) -> bool {
         let Trigger {
@@ -112,10 +112,10 @@ impl Host {
             running_count,
             ..
         } = self.triggers[index];
-        let mut paused = surroundings.environment.hints.paused_triggers.iter();
+        let mut paused = step_context.environment.hints.paused_triggers.iter();
         !paused.any(|&procedure| std::ptr::eq(procedure, part.procedure))
             && !self.is_trigger_suspended(part)
-            && self.evaluate_header(surroundings, index, |role, context| {
+            && self.evaluate_header(step_context, index, |role, context| {
                 running_count < (info.limit)(role, context) && (info.guard)(role, context)
             })
     }
@@ -131,55 +131,55 @@ impl Host {
         }
     }
 
-    pub(super) fn start_triggers(&mut self, surroundings: &mut Surroundings) {
+    pub(super) fn start_triggers(&mut self, step_context: &mut StepContext) {
         for index in 0..self.triggers.len() {
             if let TriggerKind::Start = self.triggers[index].info.kind {
-                self.fire_trigger(surroundings, index, &[]);
+                self.fire_trigger(step_context, index, &[]);
             }
         }
         // A period may read a field that an `on start` procedure sets.
         for index in 0..self.triggers.len() {
             if let TriggerKind::Periodic(period) = self.triggers[index].info.kind {
-                self.delay_trigger(surroundings, index, period);
+                self.delay_trigger(step_context, index, period);
             }
         }
     }
 
     fn delay_trigger(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         index: usize,
         delay: HeaderExpression<Duration>,
     ) {
-        let delay = self.evaluate_header(surroundings, index, delay);
-        self.triggers[index].next_start = surroundings.environment.get_deadline(delay);
+        let delay = self.evaluate_header(step_context, index, delay);
+        self.triggers[index].next_start = step_context.environment.get_deadline(delay);
     }
 
     /// Starts an instance with a key that `list_trigger_keys` returned.
     pub(super) fn fire_trigger(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         index: usize,
         key: &[u8],
     ) {
         let trigger = &self.triggers[index];
         match trigger.info.kind {
             TriggerKind::Condition(delay) | TriggerKind::Periodic(delay) => {
-                self.delay_trigger(surroundings, index, delay)
+                self.delay_trigger(step_context, index, delay)
             }
             TriggerKind::Timer(get_source) => {
                 get_source(self.role.get_role(trigger.part)).disarm_key(key)
             }
             TriggerKind::Start | TriggerKind::Request(_) => {}
         }
-        self.start_instance(surroundings, index, key, None)
+        self.start_instance(step_context, index, key, None)
             .expect("a trigger decodes the key of its own timer");
     }
 
     #[inline(always)]
     fn start_instance(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         index: usize,
         arguments: &[u8],
         token: Option<u64>,
@@ -198,17 +198,17 @@ impl Host {
             trigger_index: Some(index as u16),
         };
         if !part.procedure.is_durable {
-            return self.run_first_step(surroundings, start, Wake::Continue);
+            return self.run_first_step(step_context, start, Wake::Continue);
         }
         let slot = self.insert_frame(start);
-        self.wake_frame(surroundings, slot, Wake::Continue);
+        self.wake_frame(step_context, slot, Wake::Continue);
         Ok(())
     }
 
     /// Starts the request procedure of the trigger at `index`, or refuses it.
     pub fn handle_request(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         index: usize,
         token: u64,
         payload: &[u8],
@@ -224,22 +224,22 @@ impl Host {
                 RefusalKind::Unavailable,
                 format!("`{name}` is served by the leader, which is not this node"),
             )
-        } else if !self.is_guard_true(surroundings, index) {
+        } else if !self.is_guard_true(step_context, index) {
             Refusal::new(
                 RefusalKind::Unavailable,
                 format!("the `when` guard of `{name}` is false on this node"),
             )
         } else if self.is_overloaded()
             || self.services.channels.count_unacknowledged() >= self.settings.frame_limit
-            || !self.is_below_limit(surroundings, index)
+            || !self.is_below_limit(step_context, index)
         {
             Refusal::new(
                 RefusalKind::Overloaded,
                 format!("too many `{name}` requests are running on this node"),
             )
         } else {
-            self.add_backlog_bytes(surroundings, payload);
-            let Err(error) = self.start_instance(surroundings, index, payload, Some(token)) else {
+            self.add_backlog_bytes(step_context, payload);
+            let Err(error) = self.start_instance(step_context, index, payload, Some(token)) else {
                 return;
             };
             Refusal::new(

@@ -1,9 +1,9 @@
 //! Finds the stored work of a procedure that a newer build of the group has added.
 
-use super::Host;
+use super::RoleExecutor;
 use crate::PartId;
 
-impl Host {
+impl RoleExecutor {
     pub(super) fn has_procedure(&self, id: PartId) -> bool {
         let mut parts = self.get_program().parts.iter();
         parts.any(|part| part.id.has_same_procedure(id))

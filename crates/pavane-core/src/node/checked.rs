@@ -17,8 +17,8 @@ impl Node {
     pub fn list_actions(&mut self) -> Vec<Action> {
         let mut actions = Vec::new();
         for host_index in 0..self.count_active_hosts() {
-            let (host, mut surroundings) = self.get_host(host_index);
-            host.list_actions(&mut surroundings, host_index, &mut actions);
+            let (host, mut step_context) = self.get_host(host_index);
+            host.list_actions(&mut step_context, host_index, &mut actions);
         }
         actions
     }
@@ -67,8 +67,8 @@ impl Node {
 
     /// Returns the period or interval of the periodic or condition procedure that `action` starts.
     pub fn get_start_interval(&mut self, action: &Action) -> Option<Duration> {
-        let (host, mut surroundings) = self.get_host(action.host_index);
-        host.get_start_interval(&mut surroundings, action)
+        let (host, mut step_context) = self.get_host(action.host_index);
+        host.get_start_interval(&mut step_context, action)
     }
 
     /// Returns whether the node has stored `message` and would answer a copy with a deferral.
@@ -126,16 +126,16 @@ impl Node {
 
     /// Runs one action that [`Node::list_actions`] returned for the current state.
     pub fn run_action(&mut self, action: &Action) {
-        self.run_input(action.host_index, |host, surroundings| {
-            host.run_action(surroundings, action)
+        self.run_input(action.host_index, |host, step_context| {
+            host.run_action(step_context, action)
         });
     }
 
     /// Runs the start `action` without consuming an instance id. Each frame of the instance must end
     /// in its first step, so that nothing can compare its id with another.
     pub fn run_uncounted_start(&mut self, action: &Action) {
-        self.run_input(action.host_index, |host, surroundings| {
-            host.run_action(surroundings, action);
+        self.run_input(action.host_index, |host, step_context| {
+            host.run_action(step_context, action);
             host.release_instance_id(action.part.expect("a start has a part").id);
         });
     }
@@ -181,13 +181,13 @@ impl Node {
     pub(super) fn settle_state(&mut self) {
         for host_index in 0..self.count_hosts() {
             let is_replicated = host_index == self.hosts.len();
-            let (host, mut surroundings) = self.get_host(host_index);
-            if surroundings.environment.is_tracing {
-                host.observe_timers(&mut surroundings);
+            let (host, mut step_context) = self.get_host(host_index);
+            if step_context.environment.is_tracing {
+                host.observe_timers(&mut step_context);
             }
-            let log = surroundings.environment.entry_reads.simulated_log.as_mut();
+            let log = step_context.environment.entry_reads.simulated_log.as_mut();
             host.settle_changes(is_replicated, log.map(|log| &mut log.payloads));
-            host.verify_notifications(&mut surroundings);
+            host.verify_notifications(&mut step_context);
         }
     }
 
@@ -228,13 +228,13 @@ impl Node {
             let (applied_index, is_paused, problem) = BorshDeserialize::deserialize(&mut input)?;
             port.is_paused = is_paused;
             (port.applied_index, port.is_start_pending) = (applied_index, false);
-            let (host, mut surroundings) = self.get_host(self.hosts.len());
-            host.decode_state(&mut surroundings, &mut input)?;
+            let (host, mut step_context) = self.get_host(self.hosts.len());
+            host.decode_state(&mut step_context, &mut input)?;
             host.services.problem = problem;
         }
         for host_index in 0..self.hosts.len() {
-            let (host, mut surroundings) = self.get_host(host_index);
-            host.decode_state(&mut surroundings, &mut input)?;
+            let (host, mut step_context) = self.get_host(host_index);
+            host.decode_state(&mut step_context, &mut input)?;
         }
         Ok(())
     }

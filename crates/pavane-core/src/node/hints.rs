@@ -1,7 +1,7 @@
 //! The runtime's side of `context/hints.rs`.
 
 use super::Node;
-use crate::{MachinePressure, Member, Port};
+use crate::{MachinePressure, Member, ReplicatedStateMachine};
 use std::time::Duration;
 
 impl Node {
@@ -60,7 +60,8 @@ impl Node {
     pub fn can_transfer_role(&self) -> bool {
         let environment = &self.environment;
         let group = &environment.config.membership.list_groups()[environment.group_index];
-        self.get_port().is_some_and(Port::is_running)
+        self.get_port()
+            .is_some_and(ReplicatedStateMachine::is_running)
             && environment.hints.disconnected_peers.len() + 1 < group.nodes.len()
     }
 }

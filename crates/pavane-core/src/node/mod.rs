@@ -8,10 +8,10 @@ mod production;
 pub use production::Write;
 
 use crate::environment::Environment;
-use crate::host::{Host, Surroundings, read_receiving_role};
+use crate::host::{RoleExecutor, StepContext, read_receiving_role};
 use crate::{
     BackupProcedure, Delivery, FrameStatus, Member, Message, NodeConfig, NodeKind, Output, PartId,
-    PartInfo, Port, Recovery, Refusal, RefusalKind, Rejection, RequestInfo, Role,
+    PartInfo, Recovery, Refusal, RefusalKind, Rejection, ReplicatedStateMachine, RequestInfo, Role,
 };
 use std::{collections::HashMap, io, time::Duration};
 
@@ -20,8 +20,8 @@ use std::{collections::HashMap, io, time::Duration};
 pub struct Node {
     environment: Environment,
     /// The roles on the write-ahead log. The replicated role has the index after the last of them.
-    hosts: Vec<Host>,
-    port: Option<Port>,
+    hosts: Vec<RoleExecutor>,
+    port: Option<ReplicatedStateMachine>,
     parts: HashMap<PartId, (usize, &'static PartInfo), foldhash::fast::FixedState>,
     requests: Vec<RequestInfo>,
     /// The host and trigger index of each request.
@@ -55,11 +55,12 @@ impl Node {
         let member = Member::from_node(environment.config.node_index);
         let hosts: Vec<_> = local
             .into_iter()
-            .map(|program| Host::new(program.clone(), member, &environment))
+            .map(|program| RoleExecutor::new(program.clone(), member, &environment))
             .collect();
         let group = Member::from_group(environment.group_index);
-        let port =
-            replicated.map(|program| Port::new(Host::new(program.clone(), group, &environment)));
+        let port = replicated.map(|program| {
+            ReplicatedStateMachine::new(RoleExecutor::new(program.clone(), group, &environment))
+        });
         let (mut parts, mut requests) = (HashMap::default(), Vec::new());
         for (host_index, host) in hosts
             .iter()
@@ -104,7 +105,7 @@ impl Node {
     /// Like [`Node::start`], with what the caller knows about the disk. Unless `recovery` has an id, one
     /// is derived from `boot_nonce`.
     pub fn start_after_recovery(&mut self, boot_nonce: u64, recovery: Recovery) -> io::Result<()> {
-        self.list_hosts().try_for_each(Host::verify_types)?;
+        self.list_hosts().try_for_each(RoleExecutor::verify_types)?;
         let id = match recovery.id == crate::RecoveryId::default() {
             true => crate::RecoveryId::hash_parts(&boot_nonce),
             false => recovery.id,
@@ -129,8 +130,8 @@ impl Node {
         host.finish_recovery();
         host.services.nonce = boot_nonce;
         host.services.recovery = Some(recovery);
-        self.run_input(host_index, |host, surroundings| {
-            let result = host.start(surroundings);
+        self.run_input(host_index, |host, step_context| {
+            let result = host.start(step_context);
             host.services.recovery = None;
             result
         })
@@ -155,21 +156,21 @@ impl Node {
             )
     }
 
-    fn list_hosts(&self) -> impl Iterator<Item = &Host> {
+    fn list_hosts(&self) -> impl Iterator<Item = &RoleExecutor> {
         self.hosts
             .iter()
             .chain(self.port.iter().map(|port| &port.host))
     }
 
     #[inline]
-    fn get_host(&mut self, host_index: usize) -> (&mut Host, Surroundings<'_>) {
+    fn get_host(&mut self, host_index: usize) -> (&mut RoleExecutor, StepContext<'_>) {
         let environment = &mut self.environment;
         match (self.hosts.get_mut(host_index), self.port.as_mut()) {
             (Some(host), mut port) => {
                 if let Some(port) = &mut port {
                     port.host.note_changes();
                 }
-                (host, Surroundings { environment, port })
+                (host, StepContext { environment, port })
             }
             (None, port) => {
                 let port = port.expect("the last host is replicated");
@@ -177,7 +178,7 @@ impl Node {
                 environment.entry_reads.range =
                     has_entries.then_some(port.first_index..port.applied_index + 1);
                 let (host, port) = (&mut port.host, None);
-                (host, Surroundings { environment, port })
+                (host, StepContext { environment, port })
             }
         }
     }
@@ -186,13 +187,13 @@ impl Node {
     fn run_input<R>(
         &mut self,
         host_index: usize,
-        input: impl FnOnce(&mut Host, &mut Surroundings) -> R,
+        input: impl FnOnce(&mut RoleExecutor, &mut StepContext) -> R,
     ) -> R {
-        let (host, mut surroundings) = self.get_host(host_index);
+        let (host, mut step_context) = self.get_host(host_index);
         host.invalidate_decoded_state();
-        let result = input(host, &mut surroundings);
-        if !surroundings.environment.is_checked() {
-            host.run_woken_frames(&mut surroundings);
+        let result = input(host, &mut step_context);
+        if !step_context.environment.is_checked() {
+            host.run_woken_frames(&mut step_context);
         }
         if self
             .port
@@ -215,8 +216,8 @@ impl Node {
             self.environment.hints.is_outdated = port.start_refusal.is_some();
         }
         if port.start_refusal.is_none() {
-            let (host, mut surroundings) = self.get_host(self.hosts.len());
-            host.start(&mut surroundings)
+            let (host, mut step_context) = self.get_host(self.hosts.len());
+            host.start(&mut step_context)
                 .unwrap_or_else(|error| panic!("cannot start the replicated role: {error}"));
             host.services.recovery = None;
         }
@@ -298,9 +299,9 @@ impl Node {
         disconnected_peers.retain(|&peer| peer != message.header.sender);
         let (host_index, part) = self.find_target(&message)?;
         self.environment.reclaim_arena();
-        self.run_input(host_index, |host, surroundings| {
+        self.run_input(host_index, |host, step_context| {
             match (part, &message.header.delivery) {
-                (Some(part), _) => host.handle_message(surroundings, part, message),
+                (Some(part), _) => host.handle_message(step_context, part, message),
                 (None, Delivery::Acknowledgement(number)) => {
                     host.handle_acknowledgement(&message, number);
                     Ok(())
@@ -310,7 +311,7 @@ impl Node {
                     Ok(())
                 }
                 (None, _) => host
-                    .handle_collector_message(surroundings, &message)
+                    .handle_collector_message(step_context, &message)
                     .map_err(|cause| Rejection::Malformed {
                         procedure: "(collector)",
                         cause,
@@ -334,8 +335,8 @@ impl Node {
             let released = &mut self.get_host(host_index).0.released;
             return released.push_back(Output::Response { token, result });
         }
-        self.run_input(host_index, |host, surroundings| {
-            host.handle_request(surroundings, trigger_index, token, payload)
+        self.run_input(host_index, |host, step_context| {
+            host.handle_request(step_context, trigger_index, token, payload)
         });
     }
 
@@ -370,7 +371,7 @@ impl Node {
     }
 
     /// Returns the replicated role of this node.
-    pub fn get_port(&self) -> Option<&Port> {
+    pub fn get_port(&self) -> Option<&ReplicatedStateMachine> {
         self.port.as_ref()
     }
 
@@ -396,6 +397,6 @@ impl Node {
 
     /// Lists the frames of all roles, in an order that depends only on the state.
     pub fn list_frames(&self) -> impl Iterator<Item = FrameStatus<'_>> {
-        self.list_hosts().flat_map(Host::list_frames)
+        self.list_hosts().flat_map(RoleExecutor::list_frames)
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::codec::{read_slice, write_slice};
-use crate::host::Host;
+use crate::host::RoleExecutor;
 use crate::storage::refuse_unknown_name;
 use crate::{
     BatchCounts, BatchSchedule, Disk, FrameStatus, Header, Member, Suspensions, encode_into,
@@ -94,7 +94,7 @@ impl Node {
             let deadlines = (host_count..self.count_active_hosts())
                 .chain(0..host_count)
                 .map(|host_index| {
-                    let deadline = self.run_input(host_index, Host::run_round);
+                    let deadline = self.run_input(host_index, RoleExecutor::run_round);
                     let (now, schedule) = (self.environment.now, self.get_batch_schedule());
                     // What a timer of the replicated role causes waits for the next batch anyway.
                     match schedule.find_wake_time(now) {
@@ -119,8 +119,8 @@ impl Node {
     /// Returns the durable changes since the last write. Outputs that depend on them are held until
     /// [`Node::handle_synced`]. Changes accumulate while the runtime does not call this.
     pub fn take_write(&mut self) -> Option<Write> {
-        self.hosts.iter_mut().for_each(Host::note_changes);
-        let has_write = |host: &Host| host.has_changes || host.has_fragments();
+        self.hosts.iter_mut().for_each(RoleExecutor::note_changes);
+        let has_write = |host: &RoleExecutor| host.has_changes || host.has_fragments();
         if !self.hosts.iter().any(has_write) {
             return None;
         }
@@ -176,7 +176,7 @@ impl Node {
     pub fn get_retained_offset(&self) -> u64 {
         self.hosts
             .iter()
-            .filter_map(Host::get_retained_offset)
+            .filter_map(RoleExecutor::get_retained_offset)
             .min()
             .unwrap_or(0)
     }
@@ -196,8 +196,8 @@ impl Node {
     /// `delivered_headers`, the messages that went to the new one.
     pub fn handle_leader_change(&mut self, group: Member, delivered_headers: &[Header]) {
         for host_index in 0..self.count_active_hosts() {
-            self.run_input(host_index, |host, surroundings| {
-                host.expire_timeouts_for(group, delivered_headers, surroundings.environment.now)
+            self.run_input(host_index, |host, step_context| {
+                host.expire_timeouts_for(group, delivered_headers, step_context.environment.now)
             });
         }
     }
@@ -232,7 +232,7 @@ impl Node {
 
     /// Whether a durable instance runs here or awaits an acknowledgement. A graceful stop waits for none.
     pub fn has_durable_work(&self) -> bool {
-        self.list_hosts().any(Host::has_durable_work)
+        self.list_hosts().any(RoleExecutor::has_durable_work)
     }
 
     /// Whether [`Node::start`] was called.
@@ -242,7 +242,7 @@ impl Node {
 
     /// Returns the number of frames in all roles.
     pub fn count_frames(&self) -> usize {
-        self.list_hosts().map(Host::count_frames).sum()
+        self.list_hosts().map(RoleExecutor::count_frames).sum()
     }
 
     /// Lists the frames that have taken no step for more than `seconds`, in no particular order.
@@ -256,7 +256,7 @@ impl Node {
     pub fn list_gauges(&self) -> std::collections::BTreeMap<&'static str, u64> {
         let (mut gauges, mut totals) = (Vec::new(), std::collections::BTreeMap::new());
         let is_follower =
-            |host: &Host| host.get_program().role.is_replicated && host.storage.is_whole();
+            |host: &RoleExecutor| host.get_program().role.is_replicated && host.storage.is_whole();
         for host in self
             .list_hosts()
             .filter(|host| host.is_running || is_follower(host))

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pavane_core::{Membership, NodeKind, Port, System};
+use pavane_core::{Membership, NodeKind, ReplicatedStateMachine, System};
 
 use super::Server;
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
@@ -233,7 +233,11 @@ impl Server {
             .update_placement(&mut self.connections, &manifest, &changed_indices);
         deployment.placement = manifest.get_placement();
         deployment.manifest = manifest;
-        if self.node.get_port().is_some_and(Port::is_running) {
+        if self
+            .node
+            .get_port()
+            .is_some_and(ReplicatedStateMachine::is_running)
+        {
             deployment.confirm_nodes(&self.entry, usize::MAX);
         }
         Ok(())

@@ -143,7 +143,8 @@ impl Server {
         loop {
             suspension_file.record_panic(|| self.run_turn())?;
             // A follower serves from its leader's first message, before it has read any entry.
-            let is_proven = |port: &pavane_core::Port| port.get_applied_index() > 0;
+            let is_proven =
+                |port: &pavane_core::ReplicatedStateMachine| port.get_applied_index() > 0;
             if needs_service_record
                 && self.is_serving()
                 && self.node.get_port().is_none_or(is_proven)

@@ -2,7 +2,7 @@
 
 use super::MAX_READ_ENTRY_COUNT;
 use crate::Replica;
-use crate::messages::{Entry, Position, Term, TermEnds, get_entry_bytes};
+use crate::messages::{Entry, EntryId, Term, TermEnds, get_entry_bytes};
 use pavane::prelude::*;
 
 /// The time after a backup's last request at which compaction continues.
@@ -19,7 +19,7 @@ type BackupChunk = (Option<u64>, (Term, u64), Vec<(Term, Bytes)>);
 #[derive(Copy)]
 pub struct Pin {
     /// The entry before the first one that compaction must keep.
-    base: Position,
+    base: EntryId,
     /// That field of the replica when the backup began.
     rebuild_base: u64,
 }
@@ -56,8 +56,8 @@ impl Replica {
         previous_index: Option<u64>,
         context: &mut Context,
     ) -> Result<(u64, Vec<u8>), Refusal> {
-        let (last, pin) = (Position { term, index }, self.pins.get(&backup_id).copied());
-        let has_entry = |entry: &Position| self.get_position(entry.index) == Some(*entry);
+        let (last, pin) = (EntryId { term, index }, self.pins.get(&backup_id).copied());
+        let has_entry = |entry: &EntryId| self.get_position(entry.index) == Some(*entry);
         if !has_entry(&last) {
             return Err(create_refusal(format!(
                 "its log lacks entry {index} of term {term}"
@@ -95,7 +95,7 @@ impl Replica {
     pub(crate) fn import_entries(&mut self, chunk: &[u8]) -> Result<(), Refusal> {
         let (rebuild_base, (term, index), entries): BackupChunk = pavane::decode(chunk)
             .map_err(|error| create_refusal(format!("malformed chunk: {error}")))?;
-        let previous = Position { term, index };
+        let previous = EntryId { term, index };
         if let Some(rebuild_base) = rebuild_base {
             self.reset_log(previous, TermEnds::default());
             self.rebuild_base.set(rebuild_base);

@@ -3,7 +3,7 @@
 use super::VotingStatus;
 use crate::Replica;
 use crate::messages::{
-    Append, Chunk, Entry, Generations, Position, Pull, Term, TermEnds, get_entry_bytes,
+    Append, Chunk, Entry, EntryId, Generations, Pull, Term, TermEnds, get_entry_bytes,
 };
 use pavane::prelude::*;
 use std::collections::VecDeque;
@@ -274,7 +274,7 @@ impl Replica {
     }
 
     /// Returns the last position that this log shares with the one that `term_ends` describes.
-    fn find_common_position(&self, term_ends: &[Position]) -> Option<Position> {
+    fn find_common_position(&self, term_ends: &[EntryId]) -> Option<EntryId> {
         term_ends.iter().find_map(|&other_end| {
             let own_end = self.find_term_end(other_end.term)?;
             let position = self.get_position(own_end.index.min(other_end.index))?;
@@ -283,7 +283,7 @@ impl Replica {
     }
 
     /// Returns the entry before those that answer `pull`.
-    fn find_chunk_start(&self, pull: &Pull) -> Position {
+    fn find_chunk_start(&self, pull: &Pull) -> EntryId {
         self.find_common_position(&pull.term_ends)
             .unwrap_or(self.get_base())
     }
@@ -293,7 +293,7 @@ impl Replica {
         let is_disk_slow = context.get_sync_delay() > self.heartbeat_interval / 4;
         let mut entries = Vec::new();
         let mut byte_count = 0;
-        while let Some(Position { term, index }) =
+        while let Some(EntryId { term, index }) =
             self.get_position(previous.index + 1 + entries.len() as u64)
         {
             let factor = if entries.len() < LEAST_CHUNK_ENTRY_COUNT {

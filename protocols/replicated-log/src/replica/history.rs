@@ -3,7 +3,7 @@
 //! After a recovery from old disks, a replica with a newer disk has entries that the group lacks.
 
 use crate::Replica;
-use crate::messages::{Append, Chunk, Epoch, Position, Term, TermEnds};
+use crate::messages::{Append, Chunk, EntryId, Epoch, Term, TermEnds};
 use crate::replica::VotingStatus;
 use pavane::prelude::*;
 
@@ -14,7 +14,7 @@ const MAX_EPOCH_COUNT: usize = 1024;
 
 impl TermEnds {
     /// Whether the log that this describes has another entry than `position` at its index, or will have.
-    fn contradicts(&self, position: Position) -> bool {
+    fn contradicts(&self, position: EntryId) -> bool {
         let (Some(first), Some(last)) = (self.0.first(), self.0.last()) else {
             return false;
         };
@@ -26,7 +26,7 @@ impl TermEnds {
     }
 
     /// Returns the part that describes the entries before `base`.
-    pub(super) fn take_prefix(mut self, base: Position) -> Self {
+    pub(super) fn take_prefix(mut self, base: EntryId) -> Self {
         self.0.retain(|end| end.index < base.index);
         let excess_count = self.0.len().saturating_sub(MAX_DROPPED_TERM_COUNT);
         self.0.drain(..excess_count);
@@ -36,8 +36,8 @@ impl TermEnds {
 
 impl Replica {
     /// Lists the last retained entry of each term, newest first.
-    pub(super) fn list_retained_term_ends(&self) -> Vec<Position> {
-        let get_previous_end = |end: &Position| self.find_term_end(end.term.checked_sub(1)?);
+    pub(super) fn list_retained_term_ends(&self) -> Vec<EntryId> {
+        let get_previous_end = |end: &EntryId| self.find_term_end(end.term.checked_sub(1)?);
         std::iter::successors(Some(self.get_last()), get_previous_end).collect()
     }
 
@@ -53,7 +53,7 @@ impl Replica {
 
     /// Returns the last entry that the log alone shows to be committed. A leader creates an
     /// entry only after it has committed its previous one.
-    pub(crate) fn find_proven_commit(&self) -> Position {
+    pub(crate) fn find_proven_commit(&self) -> EntryId {
         let get_term = |index| self.get_position(index).map(|entry| entry.term);
         (self.get_base().index..self.get_last().index)
             .rfind(|&index| get_term(index) == get_term(index + 1))
@@ -64,7 +64,7 @@ impl Replica {
     /// Whether a position in `append` contradicts a committed entry of this log.
     fn contradicts_append(&self, append: &Append) -> bool {
         let entries = (append.previous.index + 1..).zip(&append.entries);
-        let positions = entries.map(|(index, entry)| Position {
+        let positions = entries.map(|(index, entry)| EntryId {
             term: entry.term,
             index,
         });
@@ -80,12 +80,12 @@ impl Replica {
 
     /// The winner of a recovery has the longest log of all. A longer one from before it was on a disk
     /// that did not vote, and its last entry may be committed.
-    fn was_absent_from(&self, epoch_term: Term, previous: Position) -> bool {
+    fn was_absent_from(&self, epoch_term: Term, previous: EntryId) -> bool {
         self.get_last().term < epoch_term && self.get_last() > previous
     }
 
     /// Stores that a recovery has begun `epoch_term` from a log that ended at `previous`. No log precedes term 1.
-    pub(super) fn record_epoch_start(&mut self, epoch_term: Term, previous: Position) {
+    pub(super) fn record_epoch_start(&mut self, epoch_term: Term, previous: EntryId) {
         if epoch_term > 1 && !self.epoch_starts.contains_key(&epoch_term) {
             self.epoch_starts.insert(epoch_term, previous);
             if self.epoch_starts.len() > MAX_EPOCH_COUNT {

@@ -5,28 +5,28 @@
 
 use super::VotingStatus;
 use crate::Replica;
-use crate::messages::{Entry, Position, Term, TermEnds};
+use crate::messages::{Entry, EntryId, Term, TermEnds};
 use pavane::prelude::*;
 
 impl Replica {
     /// Returns the position of the entry at `index`, from the base to the last entry.
-    pub fn get_position(&self, index: u64) -> Option<Position> {
+    pub fn get_position(&self, index: u64) -> Option<EntryId> {
         let term = if self.log.get_range().is_empty() && index == 0 {
             0
         } else {
             *self.log.get_metadata(index)?
         };
-        Some(Position { term, index })
+        Some(EntryId { term, index })
     }
 
     /// Returns the position before the first retained entry.
-    pub fn get_base(&self) -> Position {
+    pub fn get_base(&self) -> EntryId {
         self.get_position(self.log.get_range().start)
             .unwrap_or_default()
     }
 
     /// Returns the position of the last entry.
-    pub fn get_last(&self) -> Position {
+    pub fn get_last(&self) -> EntryId {
         self.get_position(self.log.get_range().end.saturating_sub(1))
             .unwrap_or_default()
     }
@@ -37,13 +37,13 @@ impl Replica {
     }
 
     /// Whether the log agrees with that of the current leader up to the leader's `position`.
-    pub(super) fn matches_leader(&self, position: Position) -> bool {
+    pub(super) fn matches_leader(&self, position: EntryId) -> bool {
         position.index < self.get_base().index
             || self.get_position(position.index) == Some(position)
     }
 
     /// Returns the last entry whose term is at most `term`, unless it precedes the base.
-    pub(super) fn find_term_end(&self, term: Term) -> Option<Position> {
+    pub(super) fn find_term_end(&self, term: Term) -> Option<EntryId> {
         let end = self
             .log
             .find_partition_point(|&entry_term| entry_term <= term);
@@ -51,7 +51,7 @@ impl Replica {
     }
 
     /// Discards all entries, and continues after the committed entry at `base` of the log with `term_ends`.
-    pub(super) fn reset_log(&mut self, base: Position, term_ends: TermEnds) {
+    pub(super) fn reset_log(&mut self, base: EntryId, term_ends: TermEnds) {
         self.log.reset(base.index);
         self.log.push(base.term, Bytes::new());
         self.dropped_term_ends.set(term_ends.take_prefix(base));
@@ -66,7 +66,7 @@ impl Replica {
         context.log_notice(format!(
             "discarding the log from index {first_index} to {last_index}, because {reason}"
         ));
-        self.reset_log(Position::default(), TermEnds::default());
+        self.reset_log(EntryId::default(), TermEnds::default());
         self.rebuild_base.set(0);
         self.has_lost_log.set(true);
         self.commit_index = 0;
@@ -93,12 +93,12 @@ impl Replica {
 
     /// Adds the leader's `entries` after `previous`, which matches. It truncates only at a conflict:
     /// a delayed message must not remove entries that were acknowledged since.
-    pub(super) fn merge_entries(&mut self, previous: Position, entries: Vec<Entry>) {
+    pub(super) fn merge_entries(&mut self, previous: EntryId, entries: Vec<Entry>) {
         if self.log.get_range().is_empty() {
-            self.reset_log(Position::default(), TermEnds::default());
+            self.reset_log(EntryId::default(), TermEnds::default());
         }
         for (index, Entry { term, payload }) in (previous.index + 1..).zip(entries) {
-            if !self.matches_leader(Position { term, index }) {
+            if !self.matches_leader(EntryId { term, index }) {
                 assert!(
                     index > self.commit_index,
                     "entry {index} of term {term} conflicts with a committed entry"
@@ -110,7 +110,7 @@ impl Replica {
                 self.log.truncate(index);
                 let stored_index = self.log.push(term, payload);
                 assert_eq!(stored_index, index, "each entry is stored at its own index");
-                self.log_end.set(Position { term, index });
+                self.log_end.set(EntryId { term, index });
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Starting a group from its disks alone.
 
 use crate::Replica;
-use crate::messages::{Ballot, DiskReport, Epoch, Position, RecoveryProposal};
+use crate::messages::{Ballot, DiskReport, EntryId, Epoch, RecoveryProposal};
 use crate::replica::RestoreStage;
 use pavane::prelude::*;
 
@@ -12,7 +12,7 @@ impl Replica {
         self.operator_time_ms = recovery.operator_time_ms;
         self.start_time_ms = recovery.start_time_ms;
         self.accepts_loss = recovery.accepts_loss;
-        self.lost_log_end = (recovery.lost_log_end).map(|(term, index)| Position { term, index });
+        self.lost_log_end = (recovery.lost_log_end).map(|(term, index)| EntryId { term, index });
         self.is_disk_unverified = recovery.is_disk_unverified;
         if recovery.has_lost_disk && !recovery.is_disk_unverified {
             self.has_lost_log.set(true);

@@ -1,7 +1,7 @@
 //! When a restarted replica counts in quorums again.
 
 use crate::Replica;
-use crate::messages::Position;
+use crate::messages::EntryId;
 use crate::replica::RestoreStage;
 use pavane::prelude::*;
 
@@ -13,7 +13,7 @@ pub enum VotingStatus {
     #[default]
     Joining,
     /// They count once the log has reached this position.
-    Admitted(Position),
+    Admitted(EntryId),
     /// They count.
     Voting,
     /// They never count again, because a later process has taken over this member.
@@ -33,7 +33,7 @@ impl Replica {
         self.voting_status == VotingStatus::Joining && self.has_current_entry()
     }
 
-    pub(crate) fn admit(&mut self, entry: Position, context: &mut Context) {
+    pub(crate) fn admit(&mut self, entry: EntryId, context: &mut Context) {
         if self.voting_status == VotingStatus::Joining {
             self.voting_status = VotingStatus::Admitted(entry);
             self.complete_admission(context);

@@ -6,7 +6,7 @@
 
 use super::VotingStatus;
 use crate::Replica;
-use crate::messages::{Position, Term, VoteRequest, get_entry_bytes};
+use crate::messages::{EntryId, Term, VoteRequest, get_entry_bytes};
 use pavane::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
@@ -23,18 +23,18 @@ const MAX_TIMEOUT_FACTOR: usize = 16;
 #[derive(Default)]
 pub struct Damage {
     /// The entries without a readable payload.
-    pub(crate) entries: BTreeSet<Position>,
+    pub(crate) entries: BTreeSet<EntryId>,
     /// The index in `repaired_payloads` of the latest copy of each repaired entry.
-    copy_indices: BTreeMap<Position, u64>,
+    copy_indices: BTreeMap<EntryId, u64>,
     /// The last entry of the previous request, if no replica has answered it.
-    unanswered_entry: Option<Position>,
+    unanswered_entry: Option<EntryId>,
 }
 
 /// Asks for the payloads of `entries`.
 #[pavane::data]
 pub struct RepairRequest {
     term: Term,
-    entries: Vec<Position>,
+    entries: Vec<EntryId>,
     /// Whether the previous request got no reply.
     is_retry: bool,
 }
@@ -45,17 +45,17 @@ pub struct RepairRequest {
 pub enum RepairReply {
     /// In a log that contains `required_entry`, a committed checkpoint replaces the entries up to `base`.
     Compacted {
-        base: Position,
-        required_entry: Position,
+        base: EntryId,
+        required_entry: EntryId,
     },
     /// Some of the requested payloads.
-    Payloads(Vec<(Position, Bytes)>),
+    Payloads(Vec<(EntryId, Bytes)>),
 }
 
 /// Asks whether a replica has `entry`. The sender's log ends at `request.ballot.last`.
 #[pavane::data]
 pub struct EntryQuery {
-    pub entry: Position,
+    pub entry: EntryId,
     request: VoteRequest,
 }
 
@@ -71,7 +71,7 @@ pub struct EntryReport {
 /// The event that a replica emits when it truncates its log at the damaged `entry`.
 #[pavane::data]
 pub struct EntryDiscarded {
-    pub entry: Position,
+    pub entry: EntryId,
 }
 
 impl Join for EntryReport {
@@ -116,7 +116,7 @@ impl Replica {
         }
     }
 
-    fn contains_entry(&self, entry: Position) -> bool {
+    fn contains_entry(&self, entry: EntryId) -> bool {
         entry.index > self.get_base().index && self.get_position(entry.index) == Some(entry)
     }
 
@@ -136,7 +136,7 @@ impl Replica {
     }
 
     /// Returns the first damaged entry that the role still needs.
-    fn find_blocking_entry(&self, context: &Context) -> Option<Position> {
+    fn find_blocking_entry(&self, context: &Context) -> Option<EntryId> {
         self.damage.entries.iter().copied().find(|&entry| {
             entry.index >= self.get_next_unapplied_index(context) && self.contains_entry(entry)
         })
@@ -301,7 +301,7 @@ impl Replica {
         self.report_status(context);
     }
 
-    fn store_copies(&mut self, mut payloads: Vec<(Position, Bytes)>, context: &mut Context) {
+    fn store_copies(&mut self, mut payloads: Vec<(EntryId, Bytes)>, context: &mut Context) {
         payloads.retain(|(entry, _)| self.damage.entries.remove(entry));
         if let Some((first, _)) = payloads.first() {
             context.log_notice(format!(

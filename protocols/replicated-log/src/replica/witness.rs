@@ -5,7 +5,7 @@
 
 use super::CatchUp;
 use crate::Replica;
-use crate::messages::{Position, RecoveryProposal};
+use crate::messages::{EntryId, RecoveryProposal};
 use pavane::prelude::*;
 
 /// The time between the announcements of a replica that receives entries. Each costs the others a write.
@@ -25,7 +25,7 @@ impl Replica {
     }
 
     /// Returns the last committed entry. A message leaves only when the log is on disk.
-    pub(crate) fn begin_announcement(&mut self) -> Position {
+    pub(crate) fn begin_announcement(&mut self) -> EntryId {
         self.announced_index = self.commit_index;
         (self.get_position(self.commit_index)).unwrap_or(self.get_base())
     }
@@ -37,7 +37,7 @@ impl Replica {
 
     /// Stores the announcement of `member`. Any recovery with this disk begins a term after that of
     /// `commit`, so the entries of a discarded history make no later log look old.
-    pub(crate) fn record_announcement(&mut self, member: Member, commit: Position) {
+    pub(crate) fn record_announcement(&mut self, member: Member, commit: EntryId) {
         if commit.term <= *self.term && self.stored_commits.get(member) < Some(&commit) {
             self.stored_commits.insert(member, commit);
         }

@@ -4,7 +4,7 @@ use super::bounds::KIND;
 use super::lost_disks::has_diverged;
 use super::operator::{compact_log, create_lossy_scenario, create_write, restore_disks};
 use crate::replica::VotingStatus;
-use crate::{Position, Replica};
+use crate::{EntryId, Replica};
 use pavane::checker::prelude::*;
 use pavane::{Member, MemberMap, Recovery};
 
@@ -38,7 +38,7 @@ fn create_one_write(name: &str, size: usize) -> Scenario {
 }
 
 /// The announcements that a leader has stored, or the end of the entries of a replica that has voted in a recovery.
-type WitnessView = (MemberMap<Position>, Option<(Member, Position)>);
+type WitnessView = (MemberMap<EntryId>, Option<(Member, EntryId)>);
 
 fn get_witness_view(node: &NodeView) -> Option<WitnessView> {
     let replica = node
@@ -55,7 +55,7 @@ fn get_witness_view(node: &NodeView) -> Option<WitnessView> {
 }
 
 fn count_outdated_voters(views: &[WitnessView]) -> usize {
-    let is_outdated = |&(member, last): &(Member, Position)| {
+    let is_outdated = |&(member, last): &(Member, EntryId)| {
         views
             .iter()
             .any(|(commits, _)| commits.get(member) > Some(&last))
@@ -90,7 +90,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("catch_up", 1)
             .expect_node("a chunk shows the divergence", |node| {
                 has_diverged(node) && node.get_role::<Replica>().is_some_and(|replica| {
-                    replica.epoch.previous.term > 1 && replica.get_last() == Position { term: 1, index: 2 }
+                    replica.epoch.previous.term > 1 && replica.get_last() == EntryId { term: 1, index: 2 }
                 })
             }),
         allow_returning_disk(compact_log(create_lossy_scenario("compacted-newer-disk", 2)))

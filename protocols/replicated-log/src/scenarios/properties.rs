@@ -4,13 +4,13 @@ use super::bounds::KIND;
 use crate::messages::Generations;
 use crate::register::{read, write};
 use crate::replica::VotingStatus;
-use crate::{Elected, Leader, Position, Replica, Term};
+use crate::{Elected, EntryId, Leader, Replica, Term};
 use pavane::checker::prelude::*;
 use pavane::{Member, Recovery};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Lists the base of the log, and the entries after it up to `last_index`.
-fn list_entries(replica: &Replica, last_index: u64) -> Vec<Position> {
+fn list_entries(replica: &Replica, last_index: u64) -> Vec<EntryId> {
     let base_index = replica.get_base().index;
     let indices = base_index..=last_index.max(base_index);
     indices
@@ -19,7 +19,7 @@ fn list_entries(replica: &Replica, last_index: u64) -> Vec<Position> {
 }
 
 /// Lists the retained entries that a node knows to be committed.
-fn list_committed_entries(node: &NodeView) -> Option<Vec<Position>> {
+fn list_committed_entries(node: &NodeView) -> Option<Vec<EntryId>> {
     let replica = node.get_role::<Replica>()?;
     let mut entries = list_entries(replica, replica.commit_index);
     entries.extend(node.get_role::<Leader>()?.get_committed_entry());
@@ -29,7 +29,7 @@ fn list_committed_entries(node: &NodeView) -> Option<Vec<Position>> {
 
 /// Whether both lists can be taken from one log, in which terms never decrease.
 #[expect(clippy::ptr_arg, reason = "the arguments have the type of the view")]
-fn are_in_one_log(left: &Vec<Position>, right: &Vec<Position>) -> bool {
+fn are_in_one_log(left: &Vec<EntryId>, right: &Vec<EntryId>) -> bool {
     left.iter().all(|left| {
         right
             .iter()
@@ -41,9 +41,9 @@ fn are_in_one_log(left: &Vec<Position>, right: &Vec<Position>) -> bool {
 #[pavane::data]
 struct Leadership {
     /// The term that the node leads, and the last entry that it committed in it.
-    commit: Option<(Term, Position)>,
+    commit: Option<(Term, EntryId)>,
     /// The term that the node has won, and its log from the base on.
-    log: Option<(Term, Vec<Position>)>,
+    log: Option<(Term, Vec<EntryId>)>,
 }
 
 fn get_leadership(node: &NodeView) -> Option<Leadership> {
@@ -125,7 +125,7 @@ fn add_election_properties(scenario: Scenario, can_forget_bootstrap: bool) -> Sc
         })
         .add_node_invariant("a lost disk has no vote in a bootstrap", |node| {
             node.get_role::<Replica>().is_none_or(|replica| {
-                let bootstrap = VotingStatus::Admitted(Position::default().get_next(1));
+                let bootstrap = VotingStatus::Admitted(EntryId::default().get_next(1));
                 replica.restore_time_ms == 0 || replica.voting_status != bootstrap
             })
         })

@@ -5,7 +5,7 @@ use super::catch_up::test_replica;
 use super::lost_disks::has_diverged;
 use super::operator::{compact_log, create_lossy_scenario, create_write};
 use crate::replica::VotingStatus;
-use crate::{Elected, Position, Replica};
+use crate::{Elected, EntryId, Replica};
 use pavane::checker::prelude::*;
 use pavane::{Gauges, Recovery};
 
@@ -20,7 +20,7 @@ const EMPTIED: Bounds = Bounds {
 fn reports_end_of_complete_log(replica: &Replica) -> bool {
     let gauges = replica.list_gauges();
     let find_value = |name| Some(gauges.iter().find(|gauge| gauge.0 == name)?.1);
-    let Position { term, index } = replica.get_last();
+    let EntryId { term, index } = replica.get_last();
     let expected = (index > 0 && !*replica.has_lost_log).then_some((term, index));
     find_value("log_end_term").zip(find_value("log_end_index")) == expected
 }
@@ -56,7 +56,7 @@ fn create_recorded_recovery() -> Scenario {
         "a log with an entry of an epoch has its start",
         test_replica(|replica| {
             let term = replica.get_last().term;
-            term <= 1 || replica.epoch_starts.get(&term) == Some(&Position { term: 1, index: 1 })
+            term <= 1 || replica.epoch_starts.get(&term) == Some(&EntryId { term: 1, index: 1 })
         }),
     )
     .add_event_monitor(
@@ -96,7 +96,7 @@ fn create_dropped_terms() -> Scenario {
     .add_node_invariant(
         "a replica has the end of each term that it has dropped",
         test_replica(|replica| {
-            let ends = (0..3).map(|term| Position {
+            let ends = (0..3).map(|term| EntryId {
                 term,
                 index: term * TERM_ENTRY_COUNT,
             });

@@ -1,7 +1,7 @@
 //! Sends the first attempt of a transaction in the scenarios that have no gateway of the store.
 
 use crate::direct::PartReply;
-use crate::transaction::{Tally, Vote};
+use crate::transaction::{Vote, VoteOutcome};
 use crate::{Attempt, Batch, BatchReply, DirectPart, Outcome, Plan, Reply};
 use pavane::prelude::*;
 use sequencer::{DirectVote, Report};
@@ -108,7 +108,7 @@ impl crate::Participant {
         }
         let progress = Vote {
             uncovered: self.list_uncovered(context),
-            ..Vote::new(Tally::Prepared)
+            ..Vote::new(VoteOutcome::Prepared)
         };
         let votes = self.source.take_report().votes;
         (None, Some(Reports { votes, progress }))

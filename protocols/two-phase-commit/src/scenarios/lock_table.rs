@@ -5,7 +5,9 @@
 
 use super::nodes;
 use super::slices::create_id;
-use crate::{Action, Attempt, Commit, Condition, Header, Key, Mark, Part, Reply, Write};
+use crate::{
+    Action, Attempt, Commit, Condition, Header, Key, Part, PrepareSequenceNumber, Reply, Write,
+};
 use pavane::checker::prelude::*;
 use pavane::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,7 +83,7 @@ pub(super) fn list_keys(names: &str) -> Vec<Key> {
 #[pavane::data]
 pub struct PendingRead {
     keys: String,
-    mark: Mark,
+    mark: PrepareSequenceNumber,
     /// Those that were prepared at its arrival.
     earlier_parts: BTreeSet<u64>,
     has_later_commit: bool,
@@ -111,11 +113,11 @@ choreography! {
     }
 
     on request read_access(number: u64, keys: String) at arbiter: Arbiter {
-        let mark: Mark = arbiter.(self.begin_read(number, &keys));
-        if arbiter.(mark != Mark::LATEST) {
+        let mark: PrepareSequenceNumber = arbiter.(self.begin_read(number, &keys));
+        if arbiter.(mark != PrepareSequenceNumber::LATEST) {
             // A gateway repeats a read of a batch with its mark.
             yield arbiter;
-            let mark: Mark = arbiter.(self.shard.locks.mark_read(&list_keys(&keys), mark));
+            let mark: PrepareSequenceNumber = arbiter.(self.shard.locks.mark_read(&list_keys(&keys), mark));
             arbiter.{ self.reads.entry(number).and_modify(|read| read.mark = mark); }
             wait arbiter.(self.shard.locks.are_current(&list_keys(&keys), mark));
         }
@@ -236,9 +238,12 @@ impl Arbiter {
         !read.has_later_commit && parts.any(|part| part.writes_any(&read.keys))
     }
 
-    fn begin_read(&mut self, number: u64, keys: &str) -> Mark {
+    fn begin_read(&mut self, number: u64, keys: &str) -> PrepareSequenceNumber {
         let earlier_parts = self.holders.keys().copied().collect();
-        let mark = self.shard.locks.mark_read(&list_keys(keys), Mark::LATEST);
+        let mark = self
+            .shard
+            .locks
+            .mark_read(&list_keys(keys), PrepareSequenceNumber::LATEST);
         self.reads.insert(
             number,
             PendingRead {

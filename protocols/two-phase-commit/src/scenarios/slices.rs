@@ -2,7 +2,7 @@
 
 use super::lock_table::{Access, create_part, list_keys};
 use super::{INTACT, nodes};
-use crate::{Attempt, Mark, Participant, Reply, Waiter};
+use crate::{Attempt, Participant, PrepareSequenceNumber, Reply, Waiter};
 use pavane::checker::prelude::*;
 use pavane::prelude::*;
 use sequencer::{Decision, Run, Sequencer, Slice, TransactionId};
@@ -39,7 +39,7 @@ choreography! {
     }
 
     on request await_keys(keys: String) at receiver: SliceReceiver {
-        let mark: Mark = receiver.(self.shard.locks.mark_read(&list_keys(&keys), Mark::LATEST));
+        let mark: PrepareSequenceNumber = receiver.(self.shard.locks.mark_read(&list_keys(&keys), PrepareSequenceNumber::LATEST));
         wait receiver.(self.shard.locks.are_current(&list_keys(&keys), mark));
     }
 

@@ -15,7 +15,7 @@ use pavane_runtime::control::ControlClient;
 
 use super::build_directories::BuildDirectories;
 use super::status::{NodeReport, NodeState, list_problems};
-use super::survey::Survey;
+use super::survey::ClusterStatus;
 use super::{Cluster, DirectoryArgument, summarize_items};
 use crate::files::{create_private_directory, lock_directory, read_bytes, save_file, sync_path};
 use crate::output::{format_count, print_line};
@@ -56,7 +56,7 @@ fn describe_missing_data(node: &NodeEntry, reports: &[NodeReport]) -> String {
 /// Returns the sources of a backup, and the nodes that it omits since their protocol tolerates a lost disk.
 fn plan_sources<'a>(
     cluster: &'a Cluster,
-    survey: &Survey,
+    survey: &ClusterStatus,
 ) -> Result<(Vec<SourcePlan<'a>>, Vec<&'a NodeEntry>)> {
     let manifest = &cluster.manifest;
     let mut builds = cluster.inspect_build().descriptions;
@@ -116,7 +116,7 @@ fn plan_sources<'a>(
 /// Copies the installed executables if the nodes run their build, and returns their relative paths.
 fn copy_executables(
     cluster: &Cluster,
-    survey: &Survey,
+    survey: &ClusterStatus,
     backup_path: &Path,
 ) -> Result<Vec<PathBuf>> {
     let root = cluster.directory.get_root();
@@ -148,7 +148,7 @@ fn copy_executables(
     Ok(paths)
 }
 
-fn write_backup(cluster: &Cluster, survey: &Survey, root: &Path) -> Result<()> {
+fn write_backup(cluster: &Cluster, survey: &ClusterStatus, root: &Path) -> Result<()> {
     let Cluster {
         directory,
         manifest,
@@ -210,7 +210,7 @@ impl BackupArguments {
             root.display()
         );
         loop {
-            let survey = Survey::run(&mut cluster)?;
+            let survey = ClusterStatus::run(&mut cluster)?;
             if !survey.reports.iter().any(NodeReport::has_answered) {
                 bail!(
                     "no node answers, and a backup reads from the running cluster:\n  {}",

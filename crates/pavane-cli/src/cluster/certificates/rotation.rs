@@ -12,7 +12,7 @@ use pavane_runtime::tls::{
 
 use super::Action;
 use crate::cluster::status::{NodeState, StatusClient};
-use crate::cluster::survey::Survey;
+use crate::cluster::survey::ClusterStatus;
 use crate::cluster::{Cluster, summarize_items};
 use crate::output::{format_count, print_line};
 
@@ -69,7 +69,7 @@ impl<'a> Rotation<'a> {
         if matches!(action, Action::Renew(_)) && skip_unreachable && !directory.exists() {
             replace_lost_certificates(cluster)?;
         }
-        let survey = Survey::run(cluster)?;
+        let survey = ClusterStatus::run(cluster)?;
         let silent_names: Vec<_> = (survey.reports.iter())
             .filter(|report| matches!(report.state, NodeState::Paused | NodeState::Unreachable))
             .map(|report| report.name.clone())

@@ -9,7 +9,7 @@
 //! are. An answer, a restart or an election changes a host's [`ExclusionReport::contact`], and repeats both rounds.
 
 use super::{HostAddress, Version};
-use crate::host::Host;
+use crate::host::RoleExecutor;
 use crate::{FrameId, Member, MemberSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -121,7 +121,7 @@ impl Exclusion {
     }
 }
 
-impl Host {
+impl RoleExecutor {
     /// Records an acknowledgement or a deferral from `member`.
     #[inline]
     pub(in crate::host) fn note_contact(&mut self, member: Member) {

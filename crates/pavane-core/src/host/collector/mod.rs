@@ -17,7 +17,7 @@ mod references;
 mod scan;
 mod sweep;
 
-use super::{Host, Surroundings};
+use super::{RoleExecutor, StepContext};
 use crate::{
     Delivery, FrameId, Header, Member, MemberMap, Membership, Message, Output, PartId, RoleId,
     Wake, decode, encode,
@@ -162,7 +162,7 @@ fn list_hosts(membership: &Membership) -> Vec<HostAddress> {
     hosts
 }
 
-impl Host {
+impl RoleExecutor {
     /// Queues the durable entry at `slot` for a sweep, now and after each further `abandon_timeout`.
     pub(super) fn add_suspect(&mut self, slot: usize, now: Duration) {
         let entry = &mut self.entries.slots[slot];
@@ -172,16 +172,16 @@ impl Host {
     }
 
     /// Continues to answer probes, and starts a sweep if one is due. Returns when to call again.
-    pub(super) fn run_collector(&mut self, surroundings: &mut Surroundings) -> Duration {
-        let deadline = self.start_sweep_if_due(surroundings);
-        match self.advance_scan(surroundings) {
-            true => surroundings.environment.now,
+    pub(super) fn run_collector(&mut self, step_context: &mut StepContext) -> Duration {
+        let deadline = self.start_sweep_if_due(step_context);
+        match self.advance_scan(step_context) {
+            true => step_context.environment.now,
             false => deadline,
         }
     }
 
-    fn start_sweep_if_due(&mut self, surroundings: &mut Surroundings) -> Duration {
-        let (now, timeout) = (surroundings.environment.now, self.settings.abandon_timeout);
+    fn start_sweep_if_due(&mut self, step_context: &mut StepContext) -> Duration {
+        let (now, timeout) = (step_context.environment.now, self.settings.abandon_timeout);
         let collector = &mut self.collector;
         let watch_deadline = collector.watches.remove_expired(now);
         if collector.suspects.is_empty() {
@@ -197,13 +197,13 @@ impl Host {
         if now < start_time {
             return start_time.min(watch_deadline);
         }
-        let hosts = list_hosts(&surroundings.environment.config.membership);
+        let hosts = list_hosts(&step_context.environment.config.membership);
         (collector.exclusion).take_if(|exclusion| !exclusion.has_hosts(&hosts));
         if let Some(sweep) = &collector.sweep {
             let members = sweep.list_silent_members(collector.exclusion.as_ref());
             collector.exclusion = Some(Exclusion::new(members, &hosts));
         }
-        self.start_sweep(surroundings);
+        self.start_sweep(step_context);
         now
     }
 
@@ -216,18 +216,18 @@ impl Host {
     }
 
     /// Starts a sweep as if `abandon_timeout` had passed, for the checker.
-    pub(super) fn sweep_passive_entries(&mut self, surroundings: &mut Surroundings) {
+    pub(super) fn sweep_passive_entries(&mut self, step_context: &mut StepContext) {
         self.collector.suspects = self.list_passive_leaves().collect();
-        self.start_sweep(surroundings);
+        self.start_sweep(step_context);
     }
 
-    fn start_sweep(&mut self, surroundings: &mut Surroundings) {
-        let (now, collector) = (surroundings.environment.now, &mut self.collector);
+    fn start_sweep(&mut self, step_context: &mut StepContext) {
+        let (now, collector) = (step_context.environment.now, &mut self.collector);
         collector.round_time = Some(now);
         let suspects = collector.suspects.iter();
         let slots = suspects.filter_map(|&id| self.entries.find_slot(id));
         let slots = slots.collect();
-        self.abandon_passed_calls(surroundings, slots);
+        self.abandon_passed_calls(step_context, slots);
         let collector = &mut self.collector;
         let suspects = std::iter::from_fn(|| collector.suspects.pop_first());
         let entries = suspects.filter_map(|id| self.entries.find_slot(id));
@@ -237,7 +237,7 @@ impl Host {
             .map(get_target)
             .take(BATCH_SIZE.max(self.entries.slots.len() / BATCH_DIVISOR))
             .collect();
-        let membership = &surroundings.environment.config.membership;
+        let membership = &step_context.environment.config.membership;
         let (hosts, node_count) = (list_hosts(membership), membership.get_node_count());
         collector.sweep = (!targets.is_empty()).then(|| Sweep::new(targets, hosts, node_count));
         self.start_round(now);
@@ -247,7 +247,7 @@ impl Host {
     /// would, as long as that caller runs.
     pub(super) fn abandon_passed_calls(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         mut slots: Vec<usize>,
     ) {
         let waiting = slots.iter().map(|&slot| &self.entries.slots[slot]);
@@ -266,7 +266,7 @@ impl Host {
         slots.retain(|&slot| is_call_passed(&self.entries.slots[slot], &started));
         // These entries have no frames, so ending one ends no other.
         for slot in slots {
-            self.wake_frame(surroundings, slot, Wake::Abandon);
+            self.wake_frame(step_context, slot, Wake::Abandon);
         }
     }
 
@@ -310,13 +310,13 @@ impl Host {
     /// Handles a message to [`PartId::COLLECTOR`].
     pub fn handle_collector_message(
         &mut self,
-        surroundings: &mut Surroundings,
+        step_context: &mut StepContext,
         message: &Message,
     ) -> io::Result<()> {
         // A frame that is queued to run would look passive.
-        self.run_woken_frames(surroundings);
-        let now = surroundings.environment.now;
-        let node_count = surroundings.environment.config.membership.get_node_count();
+        self.run_woken_frames(step_context);
+        let now = step_context.environment.now;
+        let node_count = step_context.environment.config.membership.get_node_count();
         match decode::<(RoleId, Body)>(&message.payload)?.1 {
             Body::Probe(probe) => {
                 let (member, role) = (message.header.sender, probe.reply_role);
@@ -324,7 +324,7 @@ impl Host {
                 self.collector.probes.retain(|pair| pair.0 != sender);
                 self.collector.probes.push((sender, probe));
                 if self.collector.scan.is_none() {
-                    self.advance_scan(surroundings);
+                    self.advance_scan(step_context);
                 }
             }
             Body::Report(report) => {
@@ -351,7 +351,7 @@ impl Host {
                     Progress::RoundEnded => self.start_round(now),
                     Progress::Finished(garbage) => {
                         self.collector.sweep = None;
-                        self.abandon_garbage(surroundings, &garbage);
+                        self.abandon_garbage(step_context, &garbage);
                     }
                 }
             }
@@ -361,7 +361,7 @@ impl Host {
 
     /// Ends the entries whose target is in `garbage`. Their callers end with them. No user code
     /// runs, because a frame inside a `scope` is never passive.
-    fn abandon_garbage(&mut self, surroundings: &mut Surroundings, garbage: &BTreeSet<FrameId>) {
+    fn abandon_garbage(&mut self, step_context: &mut StepContext, garbage: &BTreeSet<FrameId>) {
         let entries = self.entries.slots.iter();
         let handles: Vec<_> = entries
             .filter(|(_, entry)| entry.is_abandonable() && entry.is_passive())
@@ -370,7 +370,7 @@ impl Host {
             .collect();
         for handle in handles {
             if let Some(slot) = self.entries.resolve_handle(handle) {
-                self.wake_frame(surroundings, slot, Wake::Abandon);
+                self.wake_frame(step_context, slot, Wake::Abandon);
             }
         }
     }

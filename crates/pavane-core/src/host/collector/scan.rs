@@ -7,7 +7,7 @@ use super::references::{get_target, list_message_references, list_references};
 use super::{Body, HostAddress, Probe, Report};
 use crate::FrameId;
 use crate::host::channels::MessageKey;
-use crate::host::{Host, Surroundings};
+use crate::host::{RoleExecutor, StepContext};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The frames and messages that one round visits.
@@ -31,14 +31,14 @@ pub(super) struct Scan {
     edges: BTreeSet<(FrameId, FrameId)>,
 }
 
-impl Host {
+impl RoleExecutor {
     /// Continues the running scan, or starts one for the waiting probes. Returns whether work remains.
-    pub(super) fn advance_scan(&mut self, surroundings: &Surroundings) -> bool {
+    pub(super) fn advance_scan(&mut self, step_context: &StepContext) -> bool {
         let Some(mut scan) = self.collector.scan.take().or_else(|| self.start_scan()) else {
             return false;
         };
         // The checker's states have no scan.
-        let budget = match surroundings.environment.is_checked() {
+        let budget = match step_context.environment.is_checked() {
             true => usize::MAX,
             false => BATCH_SIZE,
         };
@@ -55,7 +55,7 @@ impl Host {
             budget = budget.saturating_sub(1 + byte_count / UNIT_BYTES);
         }
         if scan.slots.is_empty() && scan.next_key.is_none() {
-            self.send_reports(surroundings, &scan);
+            self.send_reports(step_context, &scan);
         } else {
             self.collector.scan = Some(scan);
         }
@@ -127,8 +127,8 @@ impl Host {
         bytes.len() + other_bytes.len()
     }
 
-    fn send_reports(&mut self, surroundings: &Surroundings, scan: &Scan) {
-        let environment = &surroundings.environment;
+    fn send_reports(&mut self, step_context: &StepContext, scan: &Scan) {
+        let environment = &step_context.environment;
         for (receiver, probe) in &scan.probes {
             let version = self.allocate_version();
             let previous = probe.previous.filter(|last| last.nonce == version.nonce);

@@ -17,7 +17,7 @@ const MAX_VOTE_COUNT: u32 = 256;
 
 /// `Id` identifies the connection of a peer.
 pub(crate) struct ResponseTiming<Id> {
-    lateness: Lateness,
+    lateness: LatencyQuantile,
     has_late_response: bool,
     last_flush: Duration,
     /// A late response is due from this time on. It advances by one interval with each flush.
@@ -34,7 +34,7 @@ pub(crate) struct ResponseTiming<Id> {
 impl<Id: Copy + PartialEq> ResponseTiming<Id> {
     pub(super) fn new() -> Self {
         Self {
-            lateness: Lateness::default(),
+            lateness: LatencyQuantile::default(),
             has_late_response: false,
             last_flush: Duration::ZERO,
             next_late_flush: Duration::ZERO,
@@ -82,11 +82,11 @@ impl<Id: Copy + PartialEq> ResponseTiming<Id> {
 
 /// A running estimate of the 90th percentile of the latency.
 #[derive(Default)]
-struct Lateness {
+struct LatencyQuantile {
     threshold_ns: u64,
 }
 
-impl Lateness {
+impl LatencyQuantile {
     /// Returns whether `latency` exceeds the estimate, and moves the estimate toward it.
     #[inline]
     fn record_latency(&mut self, latency: Duration) -> bool {
@@ -147,7 +147,7 @@ mod tests {
 
     #[test]
     fn slowest_tenth_is_late_after_each_change_of_scale() {
-        let mut lateness = Lateness::default();
+        let mut lateness = LatencyQuantile::default();
         for unit_us in [10, 500, 50] {
             let mut record_index = |index: u64| {
                 lateness.record_latency(Duration::from_micros((index * 37 % 100 + 1) * unit_us))

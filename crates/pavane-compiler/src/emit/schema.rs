@@ -475,9 +475,8 @@ fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
     // Stored frames have hashes without the attributes that start with `crate`.
     option_lists.retain(|text| !text.starts_with("crate"));
     let hashed_options = option_lists.join(",");
-    let legacy_tags = (has_discriminant_tags(&borsh_options)
-        && !has_discriminant_tags(&hashed_options))
-    .then(|| code!(hasher.set_legacy_tags();));
+    let discriminant_tags =
+        has_discriminant_tags(&borsh_options).then(|| code!(hasher.set_discriminant_tags();));
     let has_initializer = borsh_options
         .split(',')
         .any(|option| option.trim().starts_with("init"));
@@ -508,7 +507,7 @@ fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
     Ok(code! {
         hasher.add_definition::<Self>(#closure);
         hasher.set_definition(#name, #is_enum);
-        #legacy_tags
+        #discriminant_tags
         #migration
     })
 }

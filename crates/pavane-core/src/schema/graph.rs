@@ -35,8 +35,9 @@ pub(crate) struct Code {
     /// The encoder of the value that an added field has in older data.
     pub encode_default: Option<fn(&mut Vec<u8>)>,
     pub previous_name: Option<&'static str>,
-    /// Whether versions up to 0.5.0 stored the indices of this enum's variants as its tags, although it encodes discriminants.
-    pub has_legacy_tags: bool,
+    /// Whether this enum encodes its discriminants. Versions up to 0.5.0 stored variant indices as the tags
+    /// of some such enums, depending on the spelling of the attribute in the build that wrote the data.
+    pub has_discriminant_tags: bool,
     /// The node of the previous type, and the conversion from it.
     pub migration: Option<(usize, Migrator)>,
 }

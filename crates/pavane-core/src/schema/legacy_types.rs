@@ -49,7 +49,7 @@ impl TypeGraph {
         match old.kind {
             Kind::Opaque => true,
             Kind::Named if !is_library_name(&old.name) => true,
-            Kind::Enum if new.code.has_legacy_tags => {
+            Kind::Enum if new.code.has_discriminant_tags => {
                 let list_variants = || old.children.iter().map(|&child| &stored.nodes[child]);
                 let has_other_tag = |variant: &TypeNode| {
                     (new.children.iter().map(|&child| &self.nodes[child])).any(|current| {
@@ -79,12 +79,17 @@ impl TypeGraph {
 
     /// Returns the error for the legacy type `old` of `stored`, which no id declares equal to node `new`.
     pub(super) fn describe_legacy_type(&self, stored: &Self, old: usize, new: usize) -> String {
-        format!(
-            "version 0.5.0 or earlier stored {} without a derived schema; if {} has exactly its encoding, put `#[pavane(legacy_types({:#010x}))]` before the role",
-            stored.describe_type(old),
-            self.describe_type(new),
-            self.compute_legacy_id(stored, old, new)
-        )
+        let (old_name, new_name) = (stored.describe_type(old), self.describe_type(new));
+        let id = self.compute_legacy_id(stored, old, new);
+        let declaration = format!("put `#[pavane(legacy_types({id:#010x}))]` before the role");
+        match (stored.nodes[old].kind, self.nodes[new].kind) {
+            (Kind::Enum, Kind::Enum) => format!(
+                "the stored {old_name} has its variant indices as tags, which version 0.5.0 and earlier also recorded for some enums with `use_discriminant = true`; if it had that option and exactly the encoding of {new_name}, {declaration}; if it did not have that option, keep its definition as the old type of `#[pavane(migrate_from = OLD_TYPE)]`"
+            ),
+            _ => format!(
+                "version 0.5.0 or earlier stored {old_name} without a derived schema; if {new_name} has exactly its encoding, {declaration}"
+            ),
+        }
     }
 
     /// Returns whether a build that stored `written_type` with legacy types has read records without a

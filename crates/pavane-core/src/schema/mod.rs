@@ -201,8 +201,8 @@ impl SchemaHasher {
         name.clone_into(&mut node.name);
     }
 
-    pub fn set_legacy_tags(&mut self) {
-        self.get_last_node().code.has_legacy_tags = true;
+    pub fn set_discriminant_tags(&mut self) {
+        self.get_last_node().code.has_discriminant_tags = true;
     }
 
     pub fn set_previous_name(&mut self, name: &'static str) {

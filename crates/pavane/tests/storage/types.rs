@@ -114,6 +114,51 @@ fn options_after_the_path_of_borsh_are_in_the_schema() {
 }
 
 #[test]
+fn stored_indices_are_not_trusted_for_any_spelling_of_use_discriminant() {
+    use pavane::borsh::{BorshDeserialize, BorshSerialize};
+
+    // The schema that version 0.5.0 stored for `#[borsh(crate = "..", use_discriminant = true)]`.
+    // Its byte 1 then meant `Open`.
+    #[pavane::data]
+    enum Indexed {
+        Open,
+        Paid,
+    }
+    #[derive(Debug, BorshSerialize, BorshDeserialize, Schema)]
+    #[borsh(use_discriminant = true, crate = "pavane::borsh")]
+    enum Reordered {
+        Open = 1,
+        Paid = 2,
+    }
+    #[pavane::data]
+    #[borsh(use_discriminant = true)]
+    enum Split {
+        Open = 1,
+        Paid = 2,
+    }
+    assert_refused::<Reordered>(Indexed::Paid, "legacy_types");
+    assert_refused::<Split>(Indexed::Paid, "legacy_types");
+
+    // The other declaration that the error names.
+    #[pavane::data]
+    #[borsh(use_discriminant = true)]
+    #[pavane(migrate_from = Indexed)]
+    enum Migrated {
+        Open = 1,
+        Paid = 2,
+    }
+    impl From<Indexed> for Migrated {
+        fn from(old: Indexed) -> Self {
+            match old {
+                Indexed::Open => Self::Open,
+                Indexed::Paid => Self::Paid,
+            }
+        }
+    }
+    assert_converts(Indexed::Paid, Migrated::Paid);
+}
+
+#[test]
 fn no_value_is_guessed_or_dropped() {
     define_versions! {
         old { pub struct Item { pub price: u32 } }

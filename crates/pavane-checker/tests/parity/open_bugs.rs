@@ -59,19 +59,6 @@ choreography! {
         let peers: [Peer] = front.(context.list_members::<Peer>());
         peers.(First(context.choose(2))) -> front._: join First until all;
     }
-
-    on request compare_index(forbidden_index: u32) at peer: Peer {
-        let mut count: u32 = peer.(0);
-        while peer.(count < 400) {
-            peer.{
-                let counter = std::cell::Cell::new(0);
-                let indices = context.list_members::<Peer>().map_members(|_| counter.replace(counter.get() + 1));
-                count += 1;
-                assert!(count != 399 || indices[peer] != forbidden_index);
-            }
-            yield peer;
-        }
-    }
 }
 
 fn create_scenario() -> Scenario {
@@ -103,16 +90,4 @@ fn the_laws_of_a_join_in_the_setup_are_verified() {
         .add_nodes(nodes::peer(), 2)
         .add_setup(step);
     assert_fails(describe_system(), scenario, ViolationKind::JoinLaw);
-}
-
-/// Such a closure sees the order of the members without exposing them.
-#[test]
-#[should_panic(expected = "open: passed")]
-fn a_closure_with_interior_mutability_refutes_symmetry() {
-    for forbidden_index in 0..13 {
-        let scenario = create_scenario()
-            .add_nodes(nodes::peer(), 13)
-            .add_request("peer", compare_index::Request { forbidden_index });
-        assert_fails(describe_system(), scenario, ViolationKind::Panic);
-    }
 }

@@ -14,6 +14,8 @@ pub(super) struct Symbol {
     pub is_defined: bool,
     /// Whether it converts a pointer to an integer that is no discriminant or difference of pointers.
     pub reads_address: bool,
+    /// Whether it calls a function pointer, or a method of a trait object.
+    pub has_indirect_call: bool,
 }
 
 pub(super) struct CallGraph {
@@ -76,6 +78,15 @@ fn is_address_read<'a>(line: &str, next_lines: impl Iterator<Item = &'a str>) ->
     })
 }
 
+/// Returns whether `line` calls a register, like `%_0 = call i8 %2(ptr %1)`.
+fn is_indirect_call(line: &str) -> bool {
+    let mut words = line.split(' ');
+    words.any(|word| word == "call" || word == "invoke")
+        && words
+            .find(|word| word.starts_with(['%', '@']) && word.contains('('))
+            .is_some_and(|callee| callee.starts_with('%'))
+}
+
 impl CallGraph {
     /// Links `modules`, the IR of one crate each.
     pub fn parse_modules(modules: &[String]) -> Self {
@@ -98,6 +109,7 @@ impl CallGraph {
                             references: Vec::new(),
                             is_defined: false,
                             reads_address: false,
+                            has_indirect_call: false,
                         });
                         symbols.len() - 1
                     });
@@ -111,6 +123,7 @@ impl CallGraph {
                 }
                 if let Some(index) = definition {
                     symbols[index].reads_address |= is_address_read(line, lines.clone());
+                    symbols[index].has_indirect_call |= is_indirect_call(line);
                 }
             }
         }
@@ -154,4 +167,18 @@ impl CallGraph {
             .filter(|&index| predicate(&self.symbols[index].name))
             .collect()
     }
+}
+
+/// Compiles `source` as the crate `name` in `directory`, and returns its IR.
+#[cfg(test)]
+pub(super) fn compile_crate(directory: &tempfile::TempDir, name: &str, source: &str) -> String {
+    std::fs::write(directory.path().join("lib.rs"), source).unwrap();
+    let status = std::process::Command::new("rustc")
+        .args("lib.rs --edition=2024 --crate-type=lib --emit=link --cap-lints=allow -L.".split(' '))
+        .args(crate::harness::CALL_GRAPH_FLAGS.split(' '))
+        .args(["--crate-name", name])
+        .current_dir(directory)
+        .status();
+    assert!(status.unwrap().success());
+    std::fs::read_to_string(directory.path().join(format!("{name}.ll"))).unwrap()
 }

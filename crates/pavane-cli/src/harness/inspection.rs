@@ -7,6 +7,7 @@ use super::dependency_graph::PackageId;
 use super::determinism::check_determinism;
 use super::hidden_state::{Types, check_hidden_state};
 use super::libraries::{Library, list_declared_libraries, list_uninspected_code};
+use super::member_order::{check_member_order, has_interior_mutability};
 use super::table_order::{check_table_order, has_custom_table};
 use super::{Artifacts, CALL_GRAPH_UNIT_COUNT, Harness};
 use crate::files::read_text;
@@ -34,8 +35,8 @@ impl Artifacts {
 }
 
 impl Harness<'_> {
-    /// Builds the user's crates without optimization, and rejects a use of the order of a hash table. The
-    /// checker's `profile_argument` lets that build share all other crates with it.
+    /// Builds the user's crates without optimization, and rejects a use of the order of a hash table or of
+    /// members. The checker's `profile_argument` lets that build share all other crates with it.
     fn check_call_graph(&self, profile_argument: &str) -> Result<(CallGraph, Artifacts)> {
         let (packages, profile) = (&self.user_crates.packages, &self.package.profile);
         let unit_setting = format!("codegen-units={CALL_GRAPH_UNIT_COUNT}");
@@ -55,6 +56,7 @@ impl Harness<'_> {
             .collect::<Result<Vec<_>>>()?;
         let graph = CallGraph::parse_modules(&modules);
         check_table_order(&graph, &self.user_crates.list_crate_names(true))?;
+        check_member_order(&graph)?;
         Ok((graph, artifacts))
     }
 
@@ -92,15 +94,15 @@ impl Harness<'_> {
         artifacts: &Artifacts,
         profile_argument: &str,
     ) -> Result<()> {
-        let (crates, mut has_table) = (&self.user_crates, false);
+        let (crates, mut needs_call_graph) = (&self.user_crates, false);
         for id in crates.list_packages(true) {
             let (crate_name, mir) = artifacts.read_emitted_file(id, "mir")?;
             check_determinism(crate_name, &mir)?;
-            has_table |= has_custom_table(&mir);
+            needs_call_graph |= has_custom_table(&mir) || has_interior_mutability(&mir);
         }
         // Otherwise `inspect_libraries` has done the rest.
         if crates.libraries.is_empty() {
-            if has_table {
+            if needs_call_graph {
                 self.check_call_graph(profile_argument)?;
             }
             for directory in crates.list_directories() {

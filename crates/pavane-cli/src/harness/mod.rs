@@ -11,6 +11,7 @@ mod hidden_state;
 mod inspection;
 mod libraries;
 mod manifest;
+mod member_order;
 mod overlay;
 mod programs;
 mod stale_libraries;

@@ -170,6 +170,7 @@ pub(super) fn check_table_order(graph: &CallGraph, local_crates: &[String]) -> R
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::harness::call_graph::compile_crate;
     use crate::harness::libraries::{Library, list_uninspected_code};
 
     const PRELUDE: &str = "use std::collections::{HashMap, HashSet};
@@ -267,32 +268,13 @@ mod tests {
         ("pool.has_id(1)", false),
     ];
 
-    fn compile_crate(directory: &tempfile::TempDir, name: &str, source: &str) -> String {
-        std::fs::write(
-            directory.path().join("lib.rs"),
-            format!("{PRELUDE}{source}"),
-        )
-        .unwrap();
-        let status = std::process::Command::new("rustc")
-            .args(
-                "lib.rs --edition=2024 --crate-type=lib --emit=link --cap-lints=allow -L."
-                    .split(' '),
-            )
-            .args(crate::harness::CALL_GRAPH_FLAGS.split(' '))
-            .args(["--crate-name", name])
-            .current_dir(directory)
-            .status();
-        assert!(status.unwrap().success());
-        std::fs::read_to_string(directory.path().join(format!("{name}.ll"))).unwrap()
-    }
-
     /// Returns a function that builds the call graph of a statement of a local crate.
     fn create_graph_builder() -> impl Fn(&str) -> CallGraph {
         let directory = tempfile::tempdir().unwrap();
-        let library = compile_crate(&directory, "borsh", LIBRARY_SOURCE);
+        let library = compile_crate(&directory, "borsh", &format!("{PRELUDE}{LIBRARY_SOURCE}"));
         move |statement| {
             let source = format!(
-                "extern crate borsh; {LOCAL_SOURCE}
+                "extern crate borsh; {PRELUDE}{LOCAL_SOURCE}
                 pub fn run_step(map: &mut HashMap<u8, Vec<u8>, Hasher>, set: &Set, state: &State,
                     pool: &borsh::Pool, buckets: &borsh::Buckets, default_map: &HashMap<u8, (u8, u8)>) {{ {statement}; }}"
             );

@@ -159,3 +159,21 @@ fn a_node_does_not_answer_with_a_wrapped_integer() {
     _ = stream.read_to_string(&mut response);
     assert!(!response.contains("HTTP/1.1 200"), "{response}");
 }
+
+/// The closure sees the order of the members without exposing them.
+#[test]
+fn a_closure_that_numbers_members_through_a_cell_is_rejected() {
+    let project = Project::create("member-order");
+    let source = include_str!("../fixtures/member_order.rs");
+    fs::write(project.directory.join("src/lib.rs"), source).unwrap();
+    let error = project.run_pavane("check --threads 2", 2).stderr;
+    assert_contains(&error, "asymmetry: `<pavane_core::member_map::Member");
+    assert_contains(&error, "core::cell::Cell<");
+
+    project.replace_text(
+        "src/lib.rs",
+        "|_| counter.replace(counter.get() + 1)",
+        "{ let index = counter.take(); move |member| index + u32::from(member == peer) }",
+    );
+    project.run_pavane("check --threads 2", 0);
+}

@@ -21,10 +21,19 @@ A model that tested the first version found two ways to one id for two programs.
 its old time, so the id described the file and not the library; a hash beside each library now detects that. And the id had the set of
 packages without their edges, so it missed a move between two versions that both stayed in the graph.
 
-Plain Cargo builds a program that embeds a node. Requiring a build script there would be exact, and would break every such program.
-The macro instead records a superset of the inputs that it can see, and the node takes the installed id if none of the reported inputs differs.
-One hash of `src/` would not do: Cargo does not recompile a library after an edit of the host's own modules, so two target directories would disagree for good.
-The macro cannot see the features of dependencies, `--cfg` options or generated code.
+## Programs that embed a node
+
+Cargo unifies features over a whole program, so a host can change the protocol's code without touching its sources.
+
+| Option | Verdict |
+|---|---|
+| The macro records the inputs that it can see, and the node takes the installed id if none differs | Built first, 230 lines. It cannot see the features of dependencies, `--cfg` options or generated code, so two programs had one id |
+| A build script in the host | Does not see the features of other packages either |
+| A hash of the executable, and a declaration | Exact, but each edit of the host needs a new pair, which operators would automate. Kept for programs that plain Cargo builds |
+| A flag of `init` that names the host's executable | Stays in a script through the next edit |
+| `pavane build --host` builds the host, derives the inputs from that build's messages, and appends the record to the executable | Chosen. One function computes both lists, so the host is compared on every input that the id has |
+
+A host with other inputs is refused, and gets no id of its own: a feature can add dependencies that the nodes' graph lacks.
 
 ## Declaring a pair
 

@@ -198,7 +198,6 @@ fn main() {
     let system = System {
         protocol: HandWrittenLog::INFO,
         kinds: &KINDS,
-        input_hashes: &[],
         build: None,
     };
     let kind = NodeKind::new("replica")

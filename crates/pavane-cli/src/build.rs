@@ -13,7 +13,10 @@ pub struct BuildArguments {
     /// Where to put the executables. Defaults to target/pavane/PACKAGE/bin
     #[arg(long, value_name = "DIR")]
     output_dir: Option<PathBuf>,
-    /// Prints {"build_id", "executables": [{"kind", "path"}]}
+    /// Also builds the executables of this package, which embed nodes, into target/pavane/PACKAGE/hosts
+    #[arg(long = "host", value_name = "HOST_PACKAGE")]
+    host_packages: Vec<String>,
+    /// Prints {"build_id", "executables": [{"kind", "path"}], "hosts": {NAME: PATH}}
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -25,18 +28,20 @@ pub fn run_build(arguments: BuildArguments) -> Result<()> {
     let output_directory = arguments
         .output_dir
         .unwrap_or_else(|| package.get_output_directory().join("bin"));
-    let (paths, build_id) = build_nodes(&package, &std::path::absolute(output_directory)?)?;
+    let output_directory = std::path::absolute(output_directory)?;
+    let build = build_nodes(&package, &output_directory, &arguments.host_packages)?;
     if arguments.json {
-        let executables: Vec<_> = paths
+        let executables: Vec<_> = build
+            .node_paths
             .iter()
             .map(|(kind, path)| serde_json::json!({ "kind": kind, "path": path }))
             .collect();
         return print_json(
-            &serde_json::json!({ "build_id": build_id, "executables": executables }),
+            &serde_json::json!({ "build_id": build.id, "executables": executables, "hosts": build.host_paths }),
         );
     }
-    eprintln!("Build id: {build_id}");
-    paths
-        .values()
+    eprintln!("Build id: {}", build.id);
+    (build.node_paths.values())
+        .chain(build.host_paths.values())
         .try_for_each(|path| print_line(path.display()))
 }

@@ -8,13 +8,11 @@
 //! | `emit` | State machines | Rust |
 //! | `describe` | State machines | Text, JSON and a diagram |
 //!
-//! Its only I/O is that [`build_inputs`] hashes the sources and manifests of the crate that rustc compiles, and of its
-//! path dependencies. It knows the node only by the paths in the code that it emits.
+//! It does no I/O. It knows the node only by the paths in the code that it emits.
 
 #![warn(missing_docs)]
 
 pub mod ast;
-pub mod build_inputs;
 mod check;
 mod describe;
 pub mod diagnostic;

@@ -61,11 +61,9 @@ impl crate::System {
         Self { build, ..self }
     }
 
-    /// Returns the identity of [`Self::with_build`], or else one that only equal `input_hashes` share.
+    /// Returns the identity of [`Self::with_build`]. The runtime always sets one; the nodes of a simulation share a default.
     pub fn get_build(&self) -> BuildIdentity {
-        let derive_build =
-            || BuildIdentity::new(&BuildIdentity::compute_id(&self.input_hashes), []);
-        self.build.cloned().unwrap_or_else(derive_build)
+        (self.build.cloned()).unwrap_or_else(|| BuildIdentity::new("simulated", []))
     }
 }
 

@@ -129,8 +129,6 @@ pub struct System {
     pub protocol: ProtocolInfo,
     /// The node kinds.
     pub kinds: &'static [KindInfo],
-    /// For each input of the build that the compiler could observe, 8 bytes of the hashes of its name and value.
-    pub input_hashes: &'static [u8],
     /// See [`Self::with_build`].
     pub build: Option<&'static crate::BuildIdentity>,
 }

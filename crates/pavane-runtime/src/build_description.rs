@@ -161,7 +161,6 @@ mod tests {
             projection_json: "",
         },
         kinds: &[],
-        input_hashes: &[],
         build: None,
     };
 

@@ -6,6 +6,7 @@ use pavane_core::{DroppedEvents, Event, NodeKind, System};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::NodeError;
+use crate::build_record::{identify_system, verify_installed_build};
 use crate::client::{Client, ClientConfig, ClientError};
 use crate::config::ClusterDirectory;
 use crate::server::{Control, Server};
@@ -48,7 +49,7 @@ impl EmbeddedNode {
     ) -> Result<Self, NodeError> {
         directory.verify_no_legacy_manifest()?;
         let manifest = directory.load_manifest()?;
-        let system = crate::build_record::adopt_installed_build(system, kind.name, directory)?;
+        let system = verify_installed_build(identify_system(system)?, kind.name, directory)?;
         let (event_sender, events) = broadcast::channel(EVENT_CAPACITY);
         let (ready_sender, ready) = oneshot::channel();
         let (exit_sender, exit) = oneshot::channel();

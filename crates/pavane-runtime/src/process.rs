@@ -88,6 +88,10 @@ pub fn run_recorded_main(system: System, kind: NodeKind, record_json: &str) -> !
     let record: Option<BuildRecord> =
         serde_json::from_str(record_json).expect("`record_json` is a build record or null");
     let system = record.map_or(system, |record| system.with_build(record.identity));
+    let system = crate::build_record::identify_system(system).unwrap_or_else(|error| {
+        eprintln!("cannot read this process's executable: {error}");
+        std::process::exit(1)
+    });
     crate::disable_huge_pages();
     crate::Allocator::delay_purging();
     if let Ok(query) = QueryArguments::try_parse() {

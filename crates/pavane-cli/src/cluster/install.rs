@@ -70,7 +70,7 @@ impl InstallArguments {
         }
         let package = self.package.select_package()?;
         let directory = package.get_output_directory().join("bin");
-        let (paths, _) = build_nodes(&package, &directory)?;
+        let paths = build_nodes(&package, &directory, &[])?.node_paths;
         if let Some(path) = paths.values().next() {
             self.validate_topology(path)?;
         }

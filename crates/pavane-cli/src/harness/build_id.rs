@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cargo_metadata::{Artifact, BuildScript, DependencyKind, Metadata, Package, PackageId};
-use pavane_compiler::build_inputs::{
+use pavane_runtime::{BuildIdentity, BuildRecord};
+
+use super::build_inputs::{
     BuildInput, compute_relative_path, describe_features, describe_file, describe_text,
     describe_variable, describe_version,
 };
-use pavane_runtime::{BuildIdentity, BuildRecord};
-
 use super::{Artifacts, Harness};
 use crate::files::{list_source_files, read_bytes, read_text};
 
@@ -54,14 +54,22 @@ impl DependencyInfo {
         info
     }
 
-    pub fn load_for_library(library: &Artifact) -> Result<Self> {
+    /// Loads the list of a `library` of `artifacts`, with absolute paths.
+    pub fn load_for_library(library: &Artifact, artifacts: &Artifacts) -> Result<Self> {
         let path =
             (library.filenames.first()).context("cargo reported a library without a file")?;
         let stem = path.file_stem().unwrap_or_default();
         let name = format!("{}.d", stem.strip_prefix("lib").unwrap_or(stem));
-        Ok(Self::parse_text(&read_text(
-            path.with_file_name(name).as_ref(),
-        )?))
+        let mut info = Self::parse_text(&read_text(path.with_file_name(name).as_ref())?);
+        // Cargo runs rustc in the workspace's root for the local packages below it.
+        let mut directory = library.manifest_path.as_std_path().with_file_name("");
+        if library.package_id.repr.starts_with("path+")
+            && directory.starts_with(&artifacts.workspace_root)
+        {
+            directory.clone_from(&artifacts.workspace_root);
+        }
+        info.paths = Vec::from_iter(info.paths.iter().map(|path| directory.join(path)));
+        Ok(info)
     }
 }
 
@@ -145,8 +153,7 @@ impl PackageInputs<'_> {
         Ok(())
     }
 
-    fn add_library(&mut self, library: &Artifact) -> Result<()> {
-        let info = DependencyInfo::load_for_library(library)?;
+    fn add_library(&mut self, info: DependencyInfo) -> Result<()> {
         info.paths.iter().try_for_each(|path| self.add_file(path))?;
         for (mut name, value) in info.variables {
             let portable_value = value
@@ -266,13 +273,14 @@ impl Harness<'_> {
         })
     }
 
-    /// Returns the record of the build that has produced `artifacts`.
+    /// Returns the record of the build that has produced `artifacts`, with the flags of `harness_artifacts`.
     pub(super) fn identify_build(
         &self,
         metadata: &Metadata,
         artifacts: &Artifacts,
+        harness_artifacts: &Artifacts,
     ) -> Result<BuildRecord> {
-        let options = Vec::from_iter(list_global_options(&artifacts.build_scripts));
+        let options = Vec::from_iter(list_global_options(&harness_artifacts.build_scripts));
         let mut inputs =
             BTreeSet::from([describe_text("cfg options".to_owned(), &options.join("\n"))]);
         let (mut declared_pairs, mut inputs_by_package) = (Vec::new(), BTreeMap::new());
@@ -309,7 +317,9 @@ impl Harness<'_> {
                 .units
                 .iter()
                 .filter(|unit| unit.package_id == package.id);
-            for library in units.filter(|unit| !unit.target.is_custom_build()) {
+            for library in
+                units.filter(|unit| !unit.target.is_custom_build() && !unit.target.is_bin())
+            {
                 collector
                     .inputs
                     .insert(describe_features(name, library.features.clone()));
@@ -324,7 +334,7 @@ impl Harness<'_> {
                 });
                 // The build scripts of serde and the like only probe the toolchain.
                 if package.source.is_none() || !is_used_by_pavane {
-                    collector.add_library(library)?;
+                    collector.add_library(DependencyInfo::load_for_library(library, artifacts)?)?;
                     scripts
                         .iter()
                         .try_for_each(|script| collector.add_script(script))?;

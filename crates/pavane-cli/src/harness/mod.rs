@@ -4,10 +4,12 @@
 //! profiles and patches, and builds into the same directory, so it reuses their dependencies.
 
 mod build_id;
+mod build_inputs;
 mod call_graph;
 mod dependency_graph;
 mod determinism;
 mod hidden_state;
+mod hosts;
 mod inspection;
 mod libraries;
 mod manifest;
@@ -67,6 +69,7 @@ impl std::error::Error for CompileErrors {}
 /// What cargo built.
 #[derive(Default)]
 struct Artifacts {
+    workspace_root: PathBuf,
     /// Everything that was compiled or found fresh.
     units: Vec<cargo_metadata::Artifact>,
     build_scripts: Vec<cargo_metadata::BuildScript>,
@@ -248,14 +251,33 @@ impl<'a> Harness<'a> {
         for (name, source) in sources {
             command.args(["--bin", &self.write_program(name, source)?]);
         }
+        let prefix = format!("{}-", self.name);
+        let artifacts = self.run_build_command(command, &self.directory, &prefix)?;
+        ensure!(
+            artifacts.executables.keys().eq(sources.keys()),
+            "cargo did not report the executables of `{}`",
+            self.name
+        );
+        Ok(artifacts)
+    }
+
+    /// Runs a `command` of [`Self::create_workspace_command`]. It lists the executables whose names have `prefix`.
+    fn run_build_command(
+        &self,
+        mut command: Command,
+        workspace_root: &Path,
+        prefix: &str,
+    ) -> Result<Artifacts> {
         let log_path = self.directory.join("cargo.log");
         if self.package.has_generated_mutants {
             command.stderr(File::create(&log_path)?);
         }
         let mut child = command.spawn().context(CARGO_MISSING_MESSAGE)?;
         let messages = BufReader::new(child.stdout.take().expect("standard output is piped"));
-        let prefix = format!("{}-", self.name);
-        let mut artifacts = Artifacts::default();
+        let mut artifacts = Artifacts {
+            workspace_root: workspace_root.to_owned(),
+            ..Artifacts::default()
+        };
         let mut errors = Vec::new();
         for message in Message::parse_stream(messages).map_while(Result::ok) {
             match message {
@@ -277,11 +299,7 @@ impl<'a> Harness<'a> {
                     {
                         artifacts.libraries.push((artifact.clone(), path.into()));
                     }
-                    let name = artifact
-                        .target
-                        .name
-                        .strip_prefix(&prefix)
-                        .map(str::to_owned);
+                    let name = artifact.target.name.strip_prefix(prefix).map(str::to_owned);
                     artifacts
                         .executables
                         .extend(name.zip(artifact.executable.map(PathBuf::from)));
@@ -301,29 +319,29 @@ impl<'a> Harness<'a> {
             );
         }
         ensure!(is_built, "cannot build package `{}`", self.package.name);
-        ensure!(
-            artifacts.executables.keys().eq(sources.keys()),
-            "cargo did not report the executables of `{}`",
-            self.name
-        );
         Ok(artifacts)
     }
 
     fn create_build_command(&self) -> Command {
+        let mut command = self.create_workspace_command(&self.directory);
+        command.env("RUSTC_WRAPPER", self.get_wrapper_path()).env(
+            "PAVANE_INNER_WRAPPER",
+            std::env::var_os("RUSTC_WRAPPER").unwrap_or_default(),
+        );
+        command
+    }
+
+    /// Returns `cargo build` for the workspace in `directory`, with its messages on standard output.
+    fn create_workspace_command(&self, directory: &Path) -> Command {
         let mut command = create_cargo_command();
         command
             .args(["build", "--profile", &self.package.profile])
             .arg("--manifest-path")
-            .arg(self.directory.join("Cargo.toml"))
+            .arg(directory.join("Cargo.toml"))
             .arg("--target-dir")
             .arg(&self.package.target_directory)
             // Cargo and rustup find their configuration from here.
             .current_dir(&self.package.workspace_root)
-            .env("RUSTC_WRAPPER", self.get_wrapper_path())
-            .env(
-                "PAVANE_INNER_WRAPPER",
-                std::env::var_os("RUSTC_WRAPPER").unwrap_or_default(),
-            )
             // It would override the checker's `incremental`, and so rebuild its crates.
             .env_remove("CARGO_INCREMENTAL")
             .stdout(Stdio::piped());

@@ -83,11 +83,21 @@ pub fn describe_system(package: &ProtocolPackage) -> Result<Description> {
         .0)
 }
 
-/// Builds one executable for each node kind, and returns their paths in `output_directory` and the build's id.
+/// The output of [`build_nodes`].
+pub struct NodeBuild {
+    pub id: String,
+    /// The executable of each node kind.
+    pub node_paths: BTreeMap<String, PathBuf>,
+    /// The executables of the host packages, by name.
+    pub host_paths: BTreeMap<String, PathBuf>,
+}
+
+/// Builds one executable for each node kind into `output_directory`, and the executables of `host_packages`.
 pub fn build_nodes(
     package: &ProtocolPackage,
     output_directory: &Path,
-) -> Result<(BTreeMap<String, PathBuf>, String)> {
+    host_packages: &[String],
+) -> Result<NodeBuild> {
     let harness = Harness::generate(package, &Overlay::new())?;
     let (mut description, mut artifacts) = harness.describe_system()?;
     if invalidate_stale_libraries(&artifacts)? {
@@ -95,7 +105,7 @@ pub fn build_nodes(
     }
     let kinds = description.kinds;
     let metadata = harness.load_metadata()?;
-    let record = harness.identify_build(&metadata, &artifacts)?;
+    let record = harness.identify_build(&metadata, &artifacts, &artifacts)?;
     let record_json = serde_json::to_string(&record)?;
     ensure!(
         !kinds.is_empty(),
@@ -116,10 +126,14 @@ pub fn build_nodes(
         &Harness::list_node_arguments(),
     )?;
     ensure!(
-        harness.identify_build(&metadata, &artifacts)? == record,
+        harness.identify_build(&metadata, &artifacts, &artifacts)? == record,
         "an input of package `{}` changed during the build; run the command again",
         package.name
     );
+    let mut host_paths = BTreeMap::new();
+    for host_package in host_packages {
+        host_paths.extend(harness.build_host(host_package, &metadata, &artifacts, &record)?);
+    }
     let built_paths = artifacts.executables;
     let mut paths = BTreeMap::new();
     for kind in kinds {
@@ -130,7 +144,11 @@ pub fn build_nodes(
         }
         paths.insert(kind, path);
     }
-    Ok((paths, record.identity.id))
+    Ok(NodeBuild {
+        id: record.identity.id,
+        node_paths: paths,
+        host_paths,
+    })
 }
 
 /// Builds the checker for the protocol with `overlay` applied, and copies it to `output_path`.

@@ -59,8 +59,7 @@ pub(super) fn invalidate_stale_libraries(artifacts: &Artifacts) -> Result<bool> 
     let mut has_stale_library = false;
     for library in artifacts.units.iter().filter(is_local_library) {
         let directory = library.manifest_path.as_std_path().with_file_name("");
-        let paths = DependencyInfo::load_for_library(library)?.paths;
-        let paths = Vec::from_iter(paths.iter().map(|path| directory.join(path)));
+        let paths = DependencyInfo::load_for_library(library, artifacts)?.paths;
         if is_stale(library, &directory, &paths)? {
             // Deleting the library instead could break a concurrent run of Cargo.
             let root_path = &library.target.src_path;

@@ -280,8 +280,8 @@ fn id_depends_on_each_input_and_on_nothing_else() {
     }
 }
 
-#[test]
-fn embedded_node_has_the_installed_id_only_with_its_sources() {
+/// Creates a workspace whose member `service` embeds a node, and prints its build id.
+fn create_embedding_project() -> Project {
     let project = create_project(
         "embedded-id",
         DECISION_SOURCE,
@@ -291,32 +291,86 @@ fn embedded_node_has_the_installed_id_only_with_its_sources() {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let directory = pavane::runtime::config::ClusterDirectory::new("data");
             let (system, kind) = (embedded_id::describe_system(), embedded_id::nodes::server());
-            let node = pavane::runtime::EmbeddedNode::start(system, kind, &directory, "server-0").await?;
+            let node = pavane::runtime::EmbeddedNode::start(system, kind, &directory, "server-0").await;
+            let node = node.inspect_err(|error| eprintln!("{error}"))?;
             print!("{}", node.connect_client().await?.get_status().await?.build_id);
             Ok(node.stop().await?)
         })
     }"#;
-    project.replace_text(
-        "Cargo.toml",
+    let manifest = fs::read_to_string(project.directory.join("Cargo.toml")).unwrap();
+    let pavane_entry = manifest
+        .lines()
+        .find(|line| line.starts_with("pavane "))
+        .unwrap();
+    let host_manifest = format!(
+        "package = {{ name = 'service', edition = '2024' }}\n[dependencies]\n{pavane_entry}\n\
+         tokio = '1'\nembedded-id = {{ path = '..' }}\ncodes = {{ path = '../codes' }}"
+    );
+    let manifest = manifest.replace("[workspace]", "").replace(
         "[dependencies]",
-        "[dev-dependencies]\ntokio = '1'\n[dependencies]",
+        "[workspace]\nmembers = ['service']\n[dependencies]\ncodes = { path = 'codes' }",
     );
+    for (path, text) in [
+        ("Cargo.toml", manifest.as_str()),
+        ("service/Cargo.toml", &host_manifest),
+        ("service/src/main.rs", host_source),
+        (
+            "codes/Cargo.toml",
+            "package = { name = 'codes', edition = '2024' }\nfeatures = { strict = [] }",
+        ),
+        ("codes/src/lib.rs", ""),
+    ] {
+        write_file(&project, path, text);
+    }
+    project
+}
+
+#[test]
+fn embedded_node_has_the_installed_id_only_with_all_its_inputs() {
+    let project = create_embedding_project();
     run_cluster(&project, INIT, 0);
-    write_file(&project, "examples/embedded-id-host.rs", host_source);
-    let mut command = Command::new(env!("CARGO"));
-    command
-        .args(["run", "--release", "--example", "embedded-id-host"])
-        .current_dir(&project.directory);
-    command
-        .env("CARGO_TARGET_DIR", get_target_directory())
-        .env("CARGO_PROFILE_RELEASE_OPT_LEVEL", "0");
-    assert_eq!(
-        run_command(&mut command, 0).stdout,
-        get_build_id(&project, &[])
+    let run_host = |path: &std::path::Path, exit_code| {
+        run_command(
+            Command::new(path).current_dir(&project.directory),
+            exit_code,
+        )
+    };
+    let run_recorded_host = |exit_code| {
+        let build = project
+            .run_pavane("build --host service --json", 0)
+            .parse_json();
+        run_host(
+            build["hosts"]["service"].as_str().unwrap().as_ref(),
+            exit_code,
+        )
+    };
+    let installed_id = get_build_id(&project, &[]);
+    assert_eq!(run_recorded_host(0).stdout, installed_id);
+
+    // Cargo's own output has no record, so nothing shows its features, `--cfg` options or generated code.
+    let plain_path = get_target_directory().join("release/service");
+    let refusal = run_host(&plain_path, 1).stderr;
+    let declaration = refusal
+        .split('`')
+        .find(|text| text.starts_with("compatible-builds"));
+    let section = format!(
+        "[package.metadata.pavane]\n{}\n[workspace]",
+        declaration.unwrap()
     );
+    project.replace_text("Cargo.toml", "[workspace]", &section);
+    run_cluster(&project, INIT, 0);
+    assert_ne!(run_host(&plain_path, 0).stdout, installed_id);
+
     project.replace_text("src/lib.rs", "u8 = 1", "u8 = 0");
+    assert_contains(&run_recorded_host(1).stderr, "not declared compatible");
+
+    project.replace_text(
+        "service/Cargo.toml",
+        "'../codes'",
+        "'../codes', features = ['strict']",
+    );
     assert_contains(
-        &run_command(&mut command, 1).stderr,
-        "`file src/lib.rs of embedded-id` differs",
+        &project.run_pavane("build --host service", 2).stderr,
+        "features of codes",
     );
 }

@@ -264,12 +264,6 @@ pub(super) fn emit_nodes(choreography: &Choreography, roles: &Roles) -> TokenStr
             }
         });
     }
-    // There is no file unless rustc runs the compiler.
-    let input_hashes = protocol
-        .span()
-        .local_file()
-        .map(|_| crate::build_inputs::get_input_hashes());
-    let input_hashes = proc_macro2::Literal::byte_string(input_hashes.unwrap_or_default());
     code! {
         /// The node kinds, each with the code of its own roles only.
         pub mod nodes {
@@ -285,7 +279,6 @@ pub(super) fn emit_nodes(choreography: &Choreography, roles: &Roles) -> TokenStr
                 ::pavane::System {
                     protocol: <#protocol as pavane_core::Protocol>::INFO,
                     kinds: &[#(#kinds),*],
-                    input_hashes: #input_hashes,
                     build: ::core::option::Option::None,
                 }
             }

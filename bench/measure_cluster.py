@@ -3,6 +3,10 @@
 
 Beside the results of `metastore bench`, a report gives the cores and memory of each class of node
 and the disk's write rate, sampled from /proc while the load runs. Run `cargo build --release` first.
+
+The last line for each rate is a summary. `probe` has the p50, p99 and maximum, in ms, of a bare
+sync beside the cluster. `worst_seconds` has the seconds with the highest commit p99, each with that
+p99 and the probe's longest sync then: where both are high, the disk has stalled.
 """
 
 import argparse
@@ -22,6 +26,8 @@ from itertools import groupby
 from pathlib import Path
 from typing import Any
 
+from sync_probe import run_probe, summarize_samples
+
 ROOT = Path(__file__).resolve().parent.parent
 STORE = ROOT / "protocols/metastore"
 PROGRAMS = ROOT / "target/release"
@@ -31,6 +37,7 @@ PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SECTOR_BYTES = 512
 SAMPLE_INTERVAL_SECONDS = 2.0
 PROBE_COUNT = 3
+WORST_SECOND_COUNT = 4
 BUCKET = re.compile(r'pavane_(wal_sync|turn)_seconds_bucket\{le="(.+)"\}')
 LOG_EVENTS = {
     "slow_syncs": "a sync took",
@@ -131,6 +138,8 @@ def take_sample(classes: dict[int, str], probes: list[dict[str, Any]], directory
         if (int(fields[0]), int(fields[1])) == (os.major(device), os.minor(device)):
             sample.counters["disk_writes"] = int(fields[7])
             sample.counters["disk_bytes"] = int(fields[9]) * SECTOR_BYTES
+            sample.counters["disk_read_bytes"] = int(fields[5]) * SECTOR_BYTES
+            sample.counters["disk_discarded_bytes"] = int(fields[16]) * SECTOR_BYTES
     return sample
 
 
@@ -149,7 +158,7 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
     nodes = list_nodes(directory)
     executable = str(PROGRAMS / "metastore")
     command = [executable, "bench", "--json", "--data-dir", str(directory), *arguments]
-    with tempfile.TemporaryFile() as output:
+    with tempfile.TemporaryFile() as output, run_probe(directory) as probe_samples:
         process = subprocess.Popen(command, cwd=ROOT, stdout=output)
         classes = {node["pid"]: classify_node(node) for node in nodes} | {process.pid: "bench"}
         by_class = groupby(sorted(nodes, key=classify_node), classify_node)
@@ -188,6 +197,16 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
     report["stored_mib"] = sum(p.stat().st_size for p in directory.glob("**/*.wal")) >> 20
     report["disk_writes_per_second"] = round(rates.get("disk_writes", 0))
     report["disk_mb_per_second"] = round(rates.get("disk_bytes", 0) / 1e6)
+    for key in ("read", "discarded"):
+        report[f"disk_{key}_mb_per_second"] = round(rates.get(f"disk_{key}_bytes", 0) / 1e6)
+    server_classes = set(map(classify_node, nodes))
+    report["server_cores"] = sum(report["cores"].get(name, 0) for name in server_classes)
+    loaded_samples = [s for s in probe_samples if 0 <= s.time - start < duration]
+    report["probe"] = summarize_samples(loaded_samples or probe_samples)
+    report["probe_max_ms_by_second"] = {
+        second: round(max(sample.sync_ms for sample in members))
+        for second, members in groupby(loaded_samples, lambda sample: int(sample.time - start))
+    }
     report["log_events"] = count_log_events(directory, time.time() - time.monotonic() + start)
     terms = {node["group"]: node["term"] for node in nodes if node["is_leader"]}
     leaders = [node for node in list_nodes(directory) if node["is_leader"]]
@@ -195,10 +214,32 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
     return report
 
 
-def format_report(report: dict[str, Any]) -> str:
-    def format_ms(value: float | None) -> str:
-        return "inf" if value is None else f"{value:.1f}"
+def format_ms(value: float | None) -> str:
+    return "inf" if value is None else f"{value:.1f}"
 
+
+def format_summary(report: dict[str, Any]) -> str:
+    p99s = [interval["commit_latency"]["p99_ms"] for interval in report["timeline"]]
+    p99s = [math.inf if p99 is None else p99 for p99 in p99s[: int(report["duration_seconds"])]]
+    seconds = sorted(sorted(range(len(p99s)), key=p99s.__getitem__)[-WORST_SECOND_COUNT:])
+    probe, stalls = report["probe"], report["probe_max_ms_by_second"]
+    # The load's start is known only to a second.
+    worst_seconds = (
+        f"{second}:{p99s[second]:.0f}/{max(stalls.get(second + n, 0) for n in (0, 1, 2))}"
+        for second in seconds
+    )
+    return (
+        f"commits/s={report['commits_per_second']:.0f} p50={format_ms(report['commit_p50_ms'])}"
+        f" p99={format_ms(report['commit_p99_ms'])} failed={report['failed_commit_count']}"
+        f" violations={report['violation_count']} elections={report['election_count']}"
+        f" disk={report['disk_mb_per_second']}MB/s server_cores={report['server_cores']:.1f}"
+        f" stolen={report['cores']['stolen']} preload={report['preload_seconds']:.0f}s"
+        f" probe={probe['p50_ms']:.1f}/{probe['p99_ms']:.0f}/{probe['max_ms']:.0f}"
+        f" worst_seconds={','.join(worst_seconds)}"
+    )
+
+
+def format_report(report: dict[str, Any]) -> str:
     separate = [o for o in report["operations"] if o["name"] in ("read", "transaction_64")]
     p99s = [interval["commit_latency"]["p99_ms"] for interval in report["timeline"]]
     return " ".join(
@@ -231,6 +272,7 @@ def main() -> None:
     parser.add_argument("--executables", type=Path, help="the output of `pavane build`")
     parser.add_argument("--bench-arguments", default="", help="passed to `metastore bench`")
     parser.add_argument("--output", type=Path, help="append each report as a line of JSON")
+    parser.add_argument("--brief", action="store_true", help="print only the summaries")
     options = parser.parse_args()
 
     with tempfile.TemporaryDirectory(prefix="cluster-", dir=options.directory) as name:
@@ -238,13 +280,17 @@ def main() -> None:
         try:
             topology = ["--topology", options.topology.resolve(), "--data-dir", directory]
             source = ["--executables", options.executables] if options.executables else PACKAGE
-            print(run_pavane("cluster", "up", *source, *topology).strip(), flush=True)
+            message = run_pavane("cluster", "up", *source, *topology).strip()
+            if not options.brief:
+                print(message, flush=True)
             for index, rate in enumerate(options.rates):
                 arguments = [f"--workload={options.workload.resolve()}", f"--rate={rate}"]
                 arguments += [f"--duration={options.duration}", *["--reuse-keys"] * (index > 0)]
                 arguments += shlex.split(options.bench_arguments)
                 report = measure_rate(directory, arguments, options.duration)
-                print(format_report(report), flush=True)
+                if not options.brief:
+                    print(format_report(report))
+                print(f"{options.topology.stem}: {format_summary(report)}", flush=True)
                 if options.output:
                     with options.output.open("a") as output:
                         print(json.dumps(report), file=output)

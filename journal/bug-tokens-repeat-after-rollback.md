@@ -34,3 +34,19 @@ time in `markers/`, which a restore leaves in place, and reports that as S after
 failed before; `start_after_a_restore_has_the_latest_time_of_all_starts`; and the scenario `versions-after-recovery` with the mutation `recovery-keeps-the-version-floor`.
 
 **Cost.** Versions begin near 4.6e14, and jump at each cold start. Two stored types and the storage marker gain a field.
+
+## Rates for millions of commits a second
+
+256 versions per millisecond became the limit once the store aimed at a million commits a second. The floor now also rises by 3,840 for each millisecond since the start of 2026.
+It exceeds every floor of earlier releases, and covers 4,096,000 commits a second, or 5,888,000 between two restores.
+
+| | Before | Now |
+|---|---|---|
+| A restore stays below 2^53 until | 2109 | 2054 |
+| A restore onto new machines exceeds a start whose clocks were ahead by | Any time, or 7 times the distance from the previous restore | 25 years, or 0.44 times that distance |
+
+| Rejected | Reason |
+|---|---|
+| 4,096 from 1970 on | With any higher rate for restores, 2^53 is reached before 2040 |
+| Versions that rise with the busiest shard instead of the position | One shard, or the transactions alone, can exceed 256,000 a second too |
+| Strings from 2^53 on | Storage nodes compare tokens as numbers |

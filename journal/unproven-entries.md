@@ -5,12 +5,12 @@ The log [drops such an entry](bug-restore-repeats-fencing-token.md) only if half
 A current backup has only committed entries, so this concerns backups of 0.3.0 to 0.5.0 and snapshots.
 
 **Decision.** The entry is kept, and gets a version above the restore's floor unless another group has heard of it. A role sends nothing about an entry before it commits,
-and a client sees a commit only after both a shard and the sequencer have it. So no client of the restored history has seen a renumbered version.
+and a client sees a commit only after both a shard and the sequencer have it. The number of uncommitted entries does not matter. So no client of the restored history has seen a renumbered version.
 
 | Entry | Proof of commitment | Otherwise |
 |---|---|---|
 | A shard's local commit | The sequencer's count of reported entries, which the first session after a restore returns | The shard rewrites its keys, log entry and outcome, 16 entries per step, before it serves |
-| A cut of the sequencer | Any source's claim names the cut | Its transactions take versions from the floor, if `Recovery::has_unproven_entry` or `accepts_loss` is set |
+| A cut of the sequencer | The summary of a source with the same history names the cut, or the log is that of a current backup | Its transactions take versions from the floor, if `Recovery::operator_time_ms` exceeds the time that was stored with the last sessions |
 
 | Rejected | Reason |
 |---|---|
@@ -20,11 +20,19 @@ and a client sees a commit only after both a shard and the sequencer have it. So
 
 **Cost.** One branch in `is_serving`. A commit that was in progress at a backup has different versions in the original and the restored cluster.
 
-**What remains.**
+The same holds for a transaction that was acknowledged before snapshots or a backup of 0.5.0, if no shard had yet stored its cut or a later one.
 
-| Case | Reason |
-|---|---|
-| The sequencer's entry is on a majority only through a later leader (figure 8 of the Raft paper) | The copies do not show that it is unproven |
-| Every replica of the sequencer crashes between the restore's recovery and its first session | `has_unproven_entry` belongs to one recovery |
+**What failed.** The first version let the log infer from the copies whether the sequencer's last entry was unproven.
 
-**Tests.** The sequencer's scenario `unproven-entry` has two mutations. `replaced_put_or_transaction_gets_a_new_version_after_a_restore_or_an_accepted_loss` of the store fails without either half.
+| Case | Why the inference missed it | Now |
+|---|---|---|
+| The entry is on a majority only through a later leader (figure 8 of the Raft paper) | The copies equal those of a committed entry | Only an imported backup counts as committed |
+| Every replica crashes between the restore's recovery and the first session | The flag belonged to one recovery | Each recovery reports the time of the restore, and the sequencer compares it with its own |
+| After `accept-loss`, a newer shard names the cut's replacement | Equal cut numbers counted as a proof | Only a matching summary counts |
+
+The time alone would have been wrong: `accept-loss` on one replica, which then rejoined, would have renumbered acknowledged transactions at the next power loss.
+A replica therefore stores its group's time when it becomes a voter, and reports that. This also passes the time on to replacements.
+
+**What no node can know.** Snapshots that are started without `accept-loss` look like a power loss, after which such a cut must keep its versions.
+
+**Tests.** The sequencer's scenario `unproven-entry` has two mutations. The store's `tests/forked_rollbacks/restores.rs` has the first two cases and the rejoined replica.

@@ -50,9 +50,9 @@ pub struct Recovery {
     pub restore_time_ms: u64,
     /// Whether the operator has just accepted that acknowledged changes may be missing.
     pub accepts_loss: bool,
-    /// In a replicated role, whether restored logs do not show that their last entry was committed. A discarded
-    /// history may then have had another entry in its place. That is also possible if `accepts_loss`.
-    pub has_unproven_entry: bool,
+    /// Whether a replicated role continues from the end of a backup, which has only committed entries. Any other
+    /// copy of disks may end with entries that a discarded history has replaced.
+    pub is_committed_backup: bool,
     /// Rises each time the node is given another address, from 0. The process of an earlier
     /// generation may still run. It is 0 in a replicated role.
     pub generation: u64,

@@ -85,7 +85,7 @@ impl Cluster {
                     && (index == sender || self.muted_node != Some(sender))
                     && !(self.drops_grants
                         && self.is_serving_sequencer(sender)
-                        && SHARD.contains(&index))
+                        && (SHARD.contains(&index) || index > GATEWAY))
                     && !(self.drops_reports
                         && SHARD.contains(&sender)
                         && SEQUENCER.contains(&index))

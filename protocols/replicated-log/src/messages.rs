@@ -104,7 +104,7 @@ pub struct Epoch {
     pub operator_time_ms: u64,
     pub restore_time_ms: u64,
     pub accepts_loss: bool,
-    pub has_unproven_entry: bool,
+    pub is_committed_backup: bool,
 }
 
 /// The `term` and `previous` of earlier epochs, ascending.
@@ -122,7 +122,7 @@ impl From<Epoch> for Recovery {
             operator_time_ms: epoch.operator_time_ms,
             restore_time_ms: epoch.restore_time_ms,
             accepts_loss: epoch.accepts_loss,
-            has_unproven_entry: epoch.has_unproven_entry,
+            is_committed_backup: epoch.is_committed_backup,
         }
     }
 }

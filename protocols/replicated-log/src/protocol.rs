@@ -53,6 +53,8 @@ choreography! {
         durable dropped_term_ends: Cell<TermEnds>,
         /// It is `None` until the first append or restore.
         durable last_restore: Cell<Option<Restore>>,
+        /// What `restore` and `accept-loss` have done to the group.
+        durable operator_record: Cell<crate::replica::OperatorRecord>,
         /// The latest recoveries that precede an entry of `log`.
         durable epoch_starts: Cell<EpochStarts>,
         /// The last commit that each other member has announced.

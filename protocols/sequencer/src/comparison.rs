@@ -17,7 +17,7 @@ const REMEDY: &str = "Stop the whole group and put all of its current data direc
 pub struct Sessions {
     /// [`Recovery::id`] of the sequencer, once every source has confirmed its history.
     recovery_id: RecoveryId,
-    restore_time_ms: u64,
+    pub(crate) restore_time_ms: u64,
     #[pavane(added)]
     pub(crate) version_floor: u64,
     /// A transaction's version exceeds its position by this much. No other entry's does by more.
@@ -76,7 +76,7 @@ impl Sequencer {
             self.operator_time_ms = recovery.operator_time_ms;
             self.start_time_ms = recovery.start_time_ms;
             self.accepts_loss = recovery.accepts_loss;
-            self.has_unproven_entry = recovery.has_unproven_entry;
+            self.is_committed_backup = recovery.is_committed_backup;
             self.leader_term = context.get_term().unwrap_or(*self.term);
         }
         context.set_problem(self.get_health(context).into_problem());
@@ -255,13 +255,14 @@ impl Sequencer {
             .join_values(|mismatch| Min(mismatch.clone()))
             .and_then(|mismatch| mismatch.0);
         if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
+            let has_unproven_cuts = self.may_have_unproven_cuts();
             self.end_epoch(self.sessions.recovery_id);
             self.sessions.recovery_id = self.recovery_id;
             self.sessions.recovery_term = self.leader_term;
             self.sessions.restore_time_ms = last_restore_time_ms.max(self.restore_time_ms);
             let floor = compute_version_floor(self.sessions.restore_time_ms, self.start_time_ms);
             self.sessions.version_floor = floor.max(self.sessions.version_floor);
-            if accepts_loss || self.has_unproven_entry {
+            if has_unproven_cuts {
                 self.renumber_unproven_cuts();
             }
             self.open_claimed_sessions(accepts_loss);
@@ -343,6 +344,10 @@ impl Sequencer {
                 || self.has_sequencer_lost_term(source, claim)
                 || (!is_related && last_session.number >= record.session.number),
         }
+    }
+
+    pub(crate) fn is_matching_claim(&self, source: Member, claim: &HistorySummary) -> bool {
+        self.compare_claim(source, claim).is_match()
     }
 
     fn has_source_lost_term(&self, source: Member, claim: &HistorySummary) -> bool {

@@ -27,7 +27,7 @@ pub struct Epochs {
     /// The id of each, with the watermark count of its last cut that the next recovery found.
     ends: VecDeque<(RecoveryId, u64)>,
     /// When an operator last restored the cluster or accepted a loss.
-    operator_time_ms: u64,
+    pub(crate) operator_time_ms: u64,
 }
 
 /// What has become of a part of the history, from the best to the worst.

@@ -83,8 +83,8 @@ choreography! {
         start_time_ms: u64,
         /// [`Recovery::accepts_loss`].
         accepts_loss: bool,
-        /// [`Recovery::has_unproven_entry`].
-        has_unproven_entry: bool,
+        /// [`Recovery::is_committed_backup`].
+        is_committed_backup: bool,
         /// The claims since the recovery, until every source has made one.
         claims: MemberMap<HistorySummary>,
         /// How one of `claims` shows that the ledger is old.

@@ -1,7 +1,7 @@
 //! New versions for the entries of a restore that a discarded history may have replaced.
 //!
-//! Copies of a group's disks can end with an entry that was never committed, and no recovery can always tell. Another
-//! entry has then had its versions. An entry is known to be committed once another role has heard of it.
+//! Copies of a group's disks can end with entries that were never committed, and no recovery can always tell. Other
+//! entries have then had their versions. An entry is known to be committed once another role has heard of it.
 
 use crate::session::{HistorySummary, SERVING};
 use crate::{Cut, Sequencer, Slice, Source};
@@ -37,10 +37,21 @@ impl Source {
 }
 
 impl Sequencer {
+    /// Whether an operator has chosen the disks since the last sessions were opened, however many recoveries ago.
+    pub(crate) fn may_have_unproven_cuts(&self) -> bool {
+        // Data without `epochs` has the time of its last restore only in `sessions`.
+        self.operator_time_ms > self.epochs.operator_time_ms
+            && self.operator_time_ms != self.sessions.restore_time_ms
+            && !self.is_committed_backup
+    }
+
     /// Takes new versions from the floor for the transactions of the cuts that no source has received.
     pub(crate) fn renumber_unproven_cuts(&mut self) {
+        // The cut number of a source with another history may be that of a replacement.
+        let mut claims = self.claims.clone();
+        claims.retain(|source, claim| self.is_matching_claim(source, claim));
         let get_cut = |claim: &HistorySummary| Max(claim.cut);
-        let proven_cut = self.claims.join_values(get_cut).map_or(0, |cut| cut.0);
+        let proven_cut = claims.join_values(get_cut).map_or(0, |cut| cut.0);
         let first_position = self.ledger.sources.join_values(|record| {
             let slices = record.slices.iter().filter(|slice| slice.cut > proven_cut);
             Min(slices

@@ -6,16 +6,22 @@
 use crate::{Health, Progress, Slice, Source, TransactionId};
 use pavane::prelude::*;
 
-/// The versions that the cluster may use in a millisecond, on average since the last restore. Floors
-/// stay below 2^53, the limit of JavaScript's integers, until the year 2109.
+/// The rise of the floor for each millisecond up to the last restore, apart from [`ADDED_VERSIONS_PER_MILLISECOND`].
 const VERSIONS_PER_MILLISECOND: u64 = 2048;
 
-/// The same between two recoveries. It is lower, so that a start with a clock that is ahead stays below
-/// the floor of the first restore.
+/// The same from that restore to a recovery. It is lower, so that a start with a clock that is ahead stays below
+/// the floor of the next restore.
 const RECOVERY_VERSIONS_PER_MILLISECOND: u64 = 256;
 
-/// A clock beyond the year 2109 is wrong.
-const MAX_TIME_MS: u64 = (1 << 53) / VERSIONS_PER_MILLISECOND;
+/// Raises both rates from [`ADDED_RATE_START_MS`] on, so that they cover 4,096,000 commits per second.
+const ADDED_VERSIONS_PER_MILLISECOND: u64 = 4096 - RECOVERY_VERSIONS_PER_MILLISECOND;
+
+/// The start of 2026. At the full rates, the time since 1970 alone would exceed 2^53, the limit of JavaScript's integers.
+const ADDED_RATE_START_MS: u64 = 1_767_225_600_000;
+
+/// The time, in 2054, at which the floor of a restore reaches 2^53. A later clock is wrong.
+const MAX_TIME_MS: u64 = ((1 << 53) + ADDED_VERSIONS_PER_MILLISECOND * ADDED_RATE_START_MS)
+    / (VERSIONS_PER_MILLISECOND + ADDED_VERSIONS_PER_MILLISECOND);
 
 pub(crate) const SERVING: Signal = Signal::new("source.serving");
 
@@ -104,8 +110,10 @@ pub(crate) fn compute_version_floor(restore_time_ms: u64, start_time_ms: u64) ->
         true => start_time_ms.saturating_sub(restore_time_ms),
         false => 0,
     };
-    restore_time_ms.saturating_mul(VERSIONS_PER_MILLISECOND)
-        + elapsed_ms * RECOVERY_VERSIONS_PER_MILLISECOND
+    let recent_ms = (restore_time_ms + elapsed_ms).saturating_sub(ADDED_RATE_START_MS);
+    (restore_time_ms.saturating_mul(VERSIONS_PER_MILLISECOND))
+        .saturating_add(elapsed_ms * RECOVERY_VERSIONS_PER_MILLISECOND)
+        .saturating_add(recent_ms.saturating_mul(ADDED_VERSIONS_PER_MILLISECOND))
 }
 
 impl Source {

@@ -6,6 +6,18 @@ use pavane::Recovery;
 use pavane_simulation::Records;
 use std::ops::Range;
 
+const TIME_MS: u64 = 3_600_000;
+
+/// How an operator continues from the copies of the disks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Restore {
+    AcceptedLoss,
+    /// The copy of a follower is missing.
+    MissingCopy,
+    /// The copy of a follower has the leader's entries, as after figure 8 of the Raft paper.
+    UncommittedMajority,
+}
+
 /// Writes one key on each of the first `shard_count` of two shards.
 fn create_commit(request_id: u64, shard_count: usize) -> commit::Request {
     let create_write = |shard_index| {
@@ -38,10 +50,13 @@ impl Cluster {
         panic!("request {} does not commit", request.request_id)
     }
 
-    /// Starts all nodes on `disks`, after `accept-loss`, or else after a restore without that of `lost_index`.
-    fn restore_disks(&mut self, disks: Vec<Records>, lost_index: Option<usize>) {
-        const TIME_MS: u64 = 3_600_000;
-
+    /// Starts all nodes on `disks`, or with an empty one at `lost_index`, after `accept-loss` or a restore.
+    fn restore_disks(
+        &mut self,
+        disks: Vec<Records>,
+        lost_index: Option<usize>,
+        accepts_loss: bool,
+    ) {
         (0..disks.len()).for_each(|index| self.simulation.kill_node(index));
         for (index, disk) in disks.into_iter().enumerate() {
             let (machine, has_lost_disk) = (
@@ -52,7 +67,7 @@ impl Cluster {
             machine.replace_disk(if has_lost_disk { Records::new() } else { disk });
             machine.recovery = Recovery {
                 has_lost_disk,
-                accepts_loss: lost_index.is_none(),
+                accepts_loss,
                 operator_time_ms: TIME_MS * u64::from(!has_lost_disk),
                 restore_time_ms: TIME_MS,
                 start_time_ms: TIME_MS,
@@ -60,7 +75,21 @@ impl Cluster {
             };
             self.simulation.start_node(index);
         }
+    }
+
+    /// Restarts the whole sequencer after its recovery, and before its first session.
+    fn interrupt_sequencer(&mut self) {
+        self.muted_node = Some(GATEWAY + 1);
         self.run_ticks(8000);
+        let leader = self.find_leader(SEQUENCER).unwrap();
+        assert!(!self.is_serving_sequencer(leader));
+        SEQUENCER.for_each(|index| self.simulation.kill_node(index));
+        for index in SEQUENCER {
+            let recovery = &mut self.simulation.machines[index].recovery;
+            (recovery.accepts_loss, recovery.has_lost_disk) = (false, false);
+            self.simulation.start_node(index);
+        }
+        self.muted_node = None;
     }
 }
 
@@ -69,22 +98,27 @@ fn verify_restored_versions(
     group: Range<usize>,
     shard_count: usize,
     tick_count: u32,
-    accepts_loss: bool,
+    restore: Restore,
+    is_interrupted: bool,
 ) -> bool {
     let mut cluster = Cluster::start_with_groups(&[("shard", 1)]);
     let [first, forked, replacement, later] = [1, 2, 3, 4].map(|id| create_commit(id, shard_count));
     let first_outcome = cluster.commit_until_answered(&first);
     let leader = cluster.find_leader(group.clone()).unwrap();
     cluster.simulation.send_request(GATEWAY, &forked);
-    let disks = cluster.depose_leader(leader, tick_count);
+    let mut disks = cluster.depose_leader(leader, tick_count);
     let (_, discarded_version) = cluster.commit_until_answered(&replacement);
 
-    cluster.restore_disks(
-        disks,
-        group
-            .into_iter()
-            .find(|&index| !accepts_loss && index != leader),
-    );
+    let follower = group.into_iter().find(|&index| index != leader).unwrap();
+    if restore == Restore::UncommittedMajority {
+        disks[follower] = disks[leader].clone();
+    }
+    let lost_index = (restore == Restore::MissingCopy).then_some(follower);
+    cluster.restore_disks(disks, lost_index, restore == Restore::AcceptedLoss);
+    if is_interrupted {
+        cluster.interrupt_sequencer();
+    }
+    cluster.run_ticks(8000);
     assert_eq!(cluster.commit_until_answered(&first), first_outcome);
     let keys = first.writes.iter().map(|write| write.key.clone()).collect();
     let items = cluster.call_gateway(&read::Request { keys }).items;
@@ -104,17 +138,60 @@ fn verify_restored_versions(
     is_kept && version > discarded_version
 }
 
+fn assert_commit_is_renumbered(restore: Restore, is_interrupted: bool) {
+    for (group, shard_count) in [(SHARD, 1), (SEQUENCER, 2)] {
+        let is_renumbered = |&ticks: &u32| {
+            verify_restored_versions(group.clone(), shard_count, ticks, restore, is_interrupted)
+        };
+        assert!(
+            (0..14).filter(is_renumbered).count() > 0,
+            "{group:?} {restore:?}"
+        );
+    }
+}
+
 #[test]
 fn replaced_put_or_transaction_gets_a_new_version_after_a_restore_or_an_accepted_loss() {
-    for (group, shard_count) in [(SHARD, 1), (SEQUENCER, 2)] {
-        for accepts_loss in [false, true] {
-            let is_renumbered = |&ticks: &u32| {
-                verify_restored_versions(group.clone(), shard_count, ticks, accepts_loss)
-            };
-            assert!(
-                (0..14).filter(is_renumbered).count() > 0,
-                "{group:?} {accepts_loss}"
-            );
-        }
-    }
+    assert_commit_is_renumbered(Restore::MissingCopy, false);
+    assert_commit_is_renumbered(Restore::AcceptedLoss, false);
+}
+
+#[test]
+fn replaced_commit_gets_a_new_version_although_a_majority_of_the_copies_has_it() {
+    assert_commit_is_renumbered(Restore::UncommittedMajority, false);
+}
+
+#[test]
+fn replaced_commit_gets_a_new_version_after_a_crash_before_the_first_session() {
+    assert_commit_is_renumbered(Restore::MissingCopy, true);
+    assert_commit_is_renumbered(Restore::AcceptedLoss, true);
+}
+
+/// The group has not recovered from that acceptance, so a later power loss must renumber nothing.
+#[test]
+fn acknowledged_transaction_keeps_its_version_after_the_acceptance_of_a_rejoined_replica() {
+    let mut cluster = Cluster::start_with_groups(&[("shard", 1)]);
+    cluster.commit_until_answered(&create_commit(1, 2));
+    let leader = cluster.find_leader(SEQUENCER).unwrap();
+    let follower = SEQUENCER
+        .into_iter()
+        .find(|&index| index != leader)
+        .unwrap();
+    let recovery = &mut cluster.simulation.machines[follower].recovery;
+    (recovery.accepts_loss, recovery.operator_time_ms) = (true, TIME_MS);
+    cluster.simulation.restart_node(follower);
+    cluster.run_ticks(2000);
+    cluster.simulation.machines[follower].recovery.accepts_loss = false;
+
+    cluster.drops_grants = true;
+    let request = create_commit(2, 2);
+    let outcome = cluster.commit_until_answered(&request);
+    let nodes = 0..cluster.simulation.machines.len();
+    nodes
+        .clone()
+        .for_each(|index| cluster.simulation.kill_node(index));
+    nodes.for_each(|index| cluster.simulation.start_node(index));
+    cluster.drops_grants = false;
+    cluster.run_ticks(8000);
+    assert_eq!(cluster.commit_until_answered(&request), outcome);
 }

@@ -140,3 +140,24 @@ fn assignment_generations_rise_after_each_restore_and_rollback() {
         );
     }
 }
+
+#[test]
+fn versions_exceed_those_of_four_million_discarded_commits_per_second() {
+    const COMMITS_PER_MILLISECOND: u64 = 4000;
+
+    for elapsed_ms in [1000, 25 * YEAR_MS] {
+        let later_ms = NOW_MS + elapsed_ms;
+        for restore_times_ms in [[0, 0], [NOW_MS, NOW_MS], [0, later_ms], [NOW_MS, later_ms]] {
+            let mut cluster = Cluster::start(0, &[]);
+            let disks = copy_disks(&mut cluster);
+            let earlier = commit_after_restart(&mut cluster, &disks, NOW_MS, restore_times_ms[0]);
+            let later = commit_after_restart(&mut cluster, &disks, later_ms, restore_times_ms[1]);
+            let floor_of_0_5_0 = 256 * NOW_MS + (2048 - 256) * restore_times_ms[0];
+            let discarded_version = earlier[1] + COMMITS_PER_MILLISECOND * elapsed_ms;
+            assert!(
+                floor_of_0_5_0 < earlier[0] && discarded_version < later[0] && later[1] < 1 << 53,
+                "restore_times_ms is {restore_times_ms:?}: {earlier:?}, {later:?}"
+            );
+        }
+    }
+}

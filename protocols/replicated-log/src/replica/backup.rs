@@ -114,6 +114,7 @@ impl Replica {
             .map(|(term, payload)| Entry { term, payload });
         self.merge_entries(previous, entries.collect());
         self.term.set(self.get_last().term);
+        self.store_backup_end();
         Ok(())
     }
 }

@@ -23,4 +23,4 @@ pub use election::{PLACEMENT_RANK, find_rank};
 pub use rebuild::Rebuild;
 pub use rejoin::VotingStatus;
 pub use repair::{Damage, EntryDiscarded, EntryQuery, EntryReport, RepairReply, RepairRequest};
-pub use restore::{Restore, RestoreStage};
+pub use restore::{OperatorRecord, Restore, RestoreStage};

@@ -99,7 +99,7 @@ impl Replica {
             has_rebuilding_voter: self.is_voting() && self.is_rebuilding(context),
             has_preferred_replica: is_preferred,
             start_times_ms: start_time.into_iter().collect(),
-            operator_time_ms: self.operator_time_ms,
+            operator_time_ms: self.get_effective_operator_time_ms(),
             has_restored_replica: is_restored,
             has_unrestored_replica: self.get_restore_stage() == RestoreStage::Ended
                 && self.get_last().index > 0
@@ -169,10 +169,7 @@ impl Replica {
             operator_time_ms: disks.operator_time_ms,
             restore_time_ms: (disks.restore_time_ms.min(start_time_ms)).max(disks.operator_time_ms),
             accepts_loss: disks.accepts_loss,
-            has_unproven_entry: disks.has_restored_replica
-                && !disks.shorter_backups.is_empty()
-                && 2 * (disks.shorter_backups.len() + disks.incomplete_replicas.len())
-                    >= context.get_group_size(),
+            is_committed_backup: self.operator_record.backup_end == Some(ballot.last),
         };
         Ballot { epoch, ..ballot }
     }

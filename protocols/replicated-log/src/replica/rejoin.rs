@@ -52,6 +52,7 @@ impl Replica {
             self.lost_log_end = None;
             self.is_disk_unverified = false;
             self.accepts_loss = false;
+            self.store_operator_times();
             self.report_status(context);
         }
     }

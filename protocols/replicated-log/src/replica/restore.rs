@@ -1,7 +1,7 @@
 //! Keeping a replica that an operator has restored apart from those that were not restored.
 
 use crate::Replica;
-use crate::messages::DiskReport;
+use crate::messages::{DiskReport, EntryId};
 use pavane::prelude::*;
 
 /// The last `restore` or `accept-loss` that a log has started with.
@@ -25,7 +25,43 @@ pub enum RestoreStage {
     Ended,
 }
 
+/// What a replica knows about the effect of `restore` and `accept-loss` on its group.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct OperatorRecord {
+    /// The [`Recovery::operator_time_ms`] of the node when the replica last became a voter.
+    node_time_ms: u64,
+    /// That of the group's epoch at the same time.
+    group_time_ms: u64,
+    /// The last entry of an imported backup, until the replica is voting.
+    pub(super) backup_end: Option<EntryId>,
+}
+
 impl Replica {
+    /// Returns the time of the last `restore` or `accept-loss` from which the group has recovered, or is about to.
+    /// An acceptance after which the replica merely rejoined has discarded no history.
+    pub(super) fn get_effective_operator_time_ms(&self) -> u64 {
+        match self.accepts_loss || self.operator_time_ms > self.operator_record.node_time_ms {
+            true => self.operator_time_ms,
+            false => self.operator_record.group_time_ms,
+        }
+    }
+
+    pub(super) fn store_operator_times(&mut self) {
+        self.operator_record.set(OperatorRecord {
+            node_time_ms: self.operator_time_ms,
+            group_time_ms: self.epoch.operator_time_ms,
+            backup_end: None,
+        });
+    }
+
+    pub(super) fn store_backup_end(&mut self) {
+        self.operator_record.set(OperatorRecord {
+            backup_end: Some(self.get_last()),
+            ..OperatorRecord::default()
+        });
+    }
+
     pub(super) fn get_restore_stage(&self) -> RestoreStage {
         (self.last_restore).map_or(RestoreStage::Ended, |restore| restore.stage)
     }

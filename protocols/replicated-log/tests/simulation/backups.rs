@@ -96,6 +96,7 @@ fn compaction_waits_for_the_export_and_the_import_restores_the_held_state() {
         restart_on_disk(&mut cluster, index, &disk, restore);
     }
     wait_for_service(&mut cluster);
+    assert!(cluster.get_replica(0).epoch.is_committed_backup);
     (0..10).for_each(|key| assert_value(&mut cluster, key, "saved"));
 }
 

@@ -127,7 +127,7 @@ impl DiskHistory {
             operator_time_ms,
             restore_time_ms,
             accepts_loss,
-            has_unproven_entry: false,
+            is_committed_backup: false,
         };
 
         (self.verdict, self.end_offset) = (Some(verdict), end_offset);

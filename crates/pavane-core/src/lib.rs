@@ -15,6 +15,7 @@ mod build_identity;
 mod byte_string;
 mod codec;
 mod context;
+mod deque;
 mod durable;
 mod environment;
 #[doc(hidden)]
@@ -59,6 +60,7 @@ pub use codec::{
 };
 pub use context::hints::MachinePressure;
 pub use context::{Context, DamageReport};
+pub use deque::find_partition_point;
 pub use durable::{
     Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table, UndoMethod,
 };

@@ -47,8 +47,8 @@ pub use pavane_core::{
     DurableSchema, EncodeAs, Event, Gauge, Gauges, Join, Joined, Logged, Max, Member, MemberMap,
     MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Recovery, RecoveryId, Refusal, RefusalKind,
     ReplicatedStateMachine, Replies, Responder, Role, Schema, Sequence, Signal, SpillSequence,
-    System, Table, Timer, Timers, UndoMethod, borsh, bytes, convert_stored, decode, prefetch_range,
-    prefetch_value, read_slice, serde, write_slice,
+    System, Table, Timer, Timers, UndoMethod, borsh, bytes, convert_stored, decode,
+    find_partition_point, prefetch_range, prefetch_value, read_slice, serde, write_slice,
 };
 pub use pavane_macros::*;
 #[doc(inline)]

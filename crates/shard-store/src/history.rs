@@ -122,9 +122,8 @@ impl History {
 
     /// Replaces the payload under `number`, if it is held.
     pub fn replace_payload(&mut self, number: u64, payload: &[u8]) {
-        let index = self
-            .segments
-            .partition_point(|segment| segment.last_number < number);
+        let index =
+            pavane::find_partition_point(&self.segments, |segment| segment.last_number < number);
         if let Some(segment) = self.segments.get_mut(index) {
             let mut bytes = Vec::new();
             for pair in iter_pairs(&segment.bytes) {
@@ -163,13 +162,15 @@ impl History {
     /// Iterates over the bytes of the segments that [`Self::drop_prefix`] would drop.
     pub(crate) fn iter_segments_below(&self, start: u64) -> impl DoubleEndedIterator<Item = &[u8]> {
         let start = start.max(self.start);
-        let count = (self.segments).partition_point(|segment| segment.last_number < start);
+        let count =
+            pavane::find_partition_point(&self.segments, |segment| segment.last_number < start);
         (self.segments.range(..count)).map(|segment| segment.bytes.as_slice())
     }
 
     /// Drops the payloads from the number `end` on.
     pub(crate) fn truncate(&mut self, end: u64) {
-        let count = (self.segments).partition_point(|segment| segment.first_number < end);
+        let count =
+            pavane::find_partition_point(&self.segments, |segment| segment.first_number < end);
         self.segments.truncate(count);
         if let Some(segment) = self.segments.back_mut() {
             let mut length = 0;
@@ -199,8 +200,7 @@ impl History {
     pub fn iter_from(&self, start: u64) -> impl Iterator<Item = (u64, &[u8])> {
         let start = start.max(self.start);
         let segments = self.segments.range(
-            self.segments
-                .partition_point(|segment| segment.last_number < start)..,
+            pavane::find_partition_point(&self.segments, |segment| segment.last_number < start)..,
         );
         segments
             .flat_map(|segment| iter_pairs(&segment.bytes))
@@ -212,10 +212,9 @@ impl History {
     /// Checkpoints run from the newest segment to the oldest. A rebuilt history is then contiguous
     /// at all times, and what is trimmed in the meantime is never written.
     pub fn find_segment_below(&self, end: u64) -> Option<(u64, &[u8])> {
-        let index = self
-            .segments
-            .partition_point(|segment| segment.first_number < end)
-            .checked_sub(1)?;
+        let index =
+            pavane::find_partition_point(&self.segments, |segment| segment.first_number < end)
+                .checked_sub(1)?;
         Some((
             self.segments[index].first_number,
             &self.segments[index].bytes,

@@ -313,8 +313,9 @@ impl OutcomeQueue {
     pub fn drop_prefix(&mut self, start: u64) {
         let start = start.clamp(self.range.start, self.range.end);
         self.pages.drain(..self.locate_element(start).0);
-        let dropped_count =
-            (self.single_page_starts).partition_point(|&other| other + PAGE_LENGTH <= start);
+        let dropped_count = pavane::find_partition_point(&self.single_page_starts, |&other| {
+            other + PAGE_LENGTH <= start
+        });
         self.single_page_starts.drain(..dropped_count);
         self.tables.retain(|table| table.end > start);
         self.range.start = start;
@@ -325,7 +326,8 @@ impl OutcomeQueue {
         for index in (end.max(self.range.start)..self.range.end).rev() {
             let Element { key, previous, .. } = *self.get_element(index);
             // The first table that reaches an element indexes it, so any later one is empty.
-            let table_index = self.tables.partition_point(|table| table.end <= index);
+            let table_index =
+                pavane::find_partition_point(&self.tables, |table| table.end <= index);
             self.tables.truncate(table_index + 1);
             let table = &mut self.tables[table_index];
             let bucket = table.find_bucket(key);

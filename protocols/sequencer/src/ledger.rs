@@ -68,7 +68,7 @@ impl SourceRecord {
     }
 
     fn count_slices_through(&self, cut: u64) -> usize {
-        self.slices.partition_point(|slice| slice.cut <= cut)
+        pavane::find_partition_point(&self.slices, |slice| slice.cut <= cut)
     }
 }
 

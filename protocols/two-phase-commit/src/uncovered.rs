@@ -84,9 +84,13 @@ impl Participant {
             None => deletions.get(&xxh3_64(entry.key)).copied().unwrap_or(0),
             Some(version) if versions.front().is_none_or(|&oldest| oldest > version) => 0,
             // A version that is not in the queue is that of a transaction, which has its position.
-            Some(version) => versions.binary_search(&version).map_or(0, |index| {
-                self.counters.progress.count - (versions.len() - 1 - index) as u64
-            }),
+            Some(version) => {
+                let index = pavane::find_partition_point(versions, |&other| other < version);
+                match versions.get(index) == Some(&version) {
+                    true => self.counters.progress.count - (versions.len() - 1 - index) as u64,
+                    false => 0,
+                }
+            }
         }
     }
 

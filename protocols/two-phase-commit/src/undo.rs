@@ -146,7 +146,7 @@ impl UndoQueue {
 
     /// Returns the number of elements before the first one whose commit follows `frontier`.
     fn count_visible_prefix(&self, frontier: &Frontier) -> usize {
-        self.elements.partition_point(|element| {
+        pavane::find_partition_point(&self.elements, |element| {
             element.count <= frontier.count
                 && element.transaction_position <= frontier.transaction_position
         })

@@ -174,7 +174,10 @@ impl CallGraph {
 pub(super) fn compile_crate(directory: &tempfile::TempDir, name: &str, source: &str) -> String {
     std::fs::write(directory.path().join("lib.rs"), source).unwrap();
     let status = std::process::Command::new("rustc")
-        .args("lib.rs --edition=2024 --crate-type=lib --emit=link --cap-lints=allow -L.".split(' '))
+        .args(
+            "lib.rs --edition=2024 --crate-type=lib --emit=link,mir --cap-lints=allow -L."
+                .split(' '),
+        )
         .args(crate::harness::CALL_GRAPH_FLAGS.split(' '))
         .args(["--crate-name", name])
         .current_dir(directory)

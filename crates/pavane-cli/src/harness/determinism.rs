@@ -54,6 +54,14 @@ const ALLOCATION_METHODS: [&str; 8] = [
     "as_slices",
     "as_mut_slices",
 ];
+/// The methods of `VecDeque` that search its two slices separately. Among equal keys, or if the deque is
+/// not sorted, their results depend on where its buffer wraps.
+const DEQUE_SEARCH_METHODS: [&str; 4] = [
+    "binary_search",
+    "binary_search_by",
+    "binary_search_by_key",
+    "partition_point",
+];
 /// Decoding also gives each clone of these a buffer of its own.
 const SHARED_TYPES: [&str; 3] = ["Arc", "Bytes", "Rc"];
 /// The methods of those types whose results depend on other clones.
@@ -132,6 +140,11 @@ pub(super) fn find_method_defect(type_name: &str, method: &str) -> Option<&'stat
     if SHARED_TYPES.contains(&type_name) && SHARING_METHODS.contains(&method) {
         return Some("depends on whether an `Arc`, `Rc` or `Bytes` is shared");
     }
+    if type_name == "VecDeque" && DEQUE_SEARCH_METHODS.contains(&method) {
+        return Some(
+            "searches a `VecDeque` by the layout of its buffer, unlike `pavane::find_partition_point`",
+        );
+    }
     (COLLECTION_TYPES.contains(&type_name) && ALLOCATION_METHODS.contains(&method))
         .then_some("reads the capacity or the layout of a collection")
 }
@@ -141,7 +154,9 @@ fn find_defect(line: &str) -> Option<&'static str> {
     let code = line.split('"').next()?;
     let method_defect = code.match_indices("::").find_map(|(offset, _)| {
         let method = list_identifiers(&code[offset + 2..]).next()?;
-        let is_listed = SHARING_METHODS.contains(&method) || ALLOCATION_METHODS.contains(&method);
+        let is_listed = SHARING_METHODS.contains(&method)
+            || ALLOCATION_METHODS.contains(&method)
+            || DEQUE_SEARCH_METHODS.contains(&method);
         find_method_defect(is_listed.then(|| find_last_name(&code[..offset]))??, method)
     });
     if method_defect.is_some() {
@@ -184,12 +199,17 @@ pub fn check_determinism(crate_name: &str, mir: &str) -> Result<()> {
 mod tests {
     use super::*;
 
-    /// An open bug: among equal keys, the result depends on where the buffer wraps.
     #[test]
-    #[should_panic(expected = "the search is accepted")]
     fn a_binary_search_of_a_deque_is_rejected() {
-        let line = "_0 = VecDeque::<u8>::binary_search(copy _1, copy _2)";
-        assert!(find_defect(line).is_some(), "the search is accepted");
+        for (line, is_defect) in [
+            ("_0 = VecDeque::<u8>::binary_search(copy _1, copy _2)", true),
+            ("_0 = VecDeque::<u8>::binary_search_by::<F>(copy _1)", true),
+            ("_0 = VecDeque::<T>::binary_search_by_key::<u8, F>()", true),
+            ("_0 = VecDeque::<u8>::partition_point::<F>(copy _1)", true),
+            ("_0 = core::slice::<impl [u8]>::binary_search(_1)", false),
+        ] {
+            assert_eq!(find_defect(line).is_some(), is_defect, "{line}");
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 
 use super::call_graph::CallGraph;
 use super::dependency_graph::PackageId;
+use super::deque_layout::{check_deque_layout, may_read_deque_layout};
 use super::determinism::check_determinism;
 use super::hidden_state::{Types, check_hidden_state};
 use super::libraries::{Library, list_declared_libraries, list_uninspected_code};
@@ -36,7 +37,7 @@ impl Artifacts {
 
 impl Harness<'_> {
     /// Builds the user's crates without optimization, and rejects a use of the order of a hash table or of
-    /// members. The checker's `profile_argument` lets that build share all other crates with it.
+    /// members, or of a deque's layout. The checker's `profile_argument` lets that build share all other crates with it.
     fn check_call_graph(&self, profile_argument: &str) -> Result<(CallGraph, Artifacts)> {
         let (packages, profile) = (&self.user_crates.packages, &self.package.profile);
         let unit_setting = format!("codegen-units={CALL_GRAPH_UNIT_COUNT}");
@@ -55,7 +56,9 @@ impl Harness<'_> {
             .map(read_module)
             .collect::<Result<Vec<_>>>()?;
         let graph = CallGraph::parse_modules(&modules);
-        check_table_order(&graph, &self.user_crates.list_crate_names(true))?;
+        let local_crates = self.user_crates.list_crate_names(true);
+        check_table_order(&graph, &local_crates)?;
+        check_deque_layout(&graph, &local_crates)?;
         check_member_order(&graph)?;
         Ok((graph, artifacts))
     }
@@ -98,7 +101,9 @@ impl Harness<'_> {
         for id in crates.list_packages(true) {
             let (crate_name, mir) = artifacts.read_emitted_file(id, "mir")?;
             check_determinism(crate_name, &mir)?;
-            needs_call_graph |= has_custom_table(&mir) || has_interior_mutability(&mir);
+            needs_call_graph |= has_custom_table(&mir)
+                || has_interior_mutability(&mir)
+                || may_read_deque_layout(&mir);
         }
         // Otherwise `inspect_libraries` has done the rest.
         if crates.libraries.is_empty() {

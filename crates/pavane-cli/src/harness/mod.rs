@@ -7,6 +7,7 @@ mod build_id;
 mod build_inputs;
 mod call_graph;
 mod dependency_graph;
+mod deque_layout;
 mod determinism;
 mod hidden_state;
 mod hosts;

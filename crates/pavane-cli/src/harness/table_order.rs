@@ -171,6 +171,7 @@ pub(super) fn check_table_order(graph: &CallGraph, local_crates: &[String]) -> R
 mod tests {
     use super::*;
     use crate::harness::call_graph::compile_crate;
+    use crate::harness::deque_layout::{check_deque_layout, may_read_deque_layout};
     use crate::harness::libraries::{Library, list_uninspected_code};
 
     const PRELUDE: &str = "use std::collections::{HashMap, HashSet};
@@ -292,6 +293,34 @@ mod tests {
         let is_wrong = |(statement, expected): &&(&str, bool)| is_rejected(statement) != *expected;
         let wrong_cases = Vec::from_iter(CASES.iter().filter(is_wrong));
         assert!(wrong_cases.is_empty(), "{wrong_cases:#?}");
+    }
+
+    #[test]
+    fn only_a_use_of_the_layout_of_a_deque_is_rejected() {
+        let directory = tempfile::tempdir().unwrap();
+        for (element_type, statement, expected) in [
+            ("u8", "deque.read(&mut [0; 4])", true),
+            ("u8", "deque.fill_buf()", true),
+            ("u8", "deque.take(2).read(&mut [0; 4])", true),
+            ("u8", "BufReader::new(deque).fill_buf()", true),
+            ("u8", "(deque as &mut dyn Read).read(&mut [0; 4])", true),
+            ("u32", "format!(\"{:?}\", deque.iter())", true),
+            ("u32", "format_value(deque.range_mut(1..).rev())", true),
+            ("u8", "deque.read_exact(&mut [0; 4])", false),
+            ("u8", "(&*deque.make_contiguous()).read(&mut [0; 4])", false),
+            ("u8", "format_value(deque)", false),
+        ] {
+            let source = format!(
+                "use std::io::*;
+                fn format_value(value: impl std::fmt::Debug) -> String {{ format!(\"{{value:?}}\") }}
+                pub fn run_step(deque: &mut std::collections::VecDeque<{element_type}>) {{ {statement}; }}"
+            );
+            let graph = CallGraph::parse_modules(&[compile_crate(&directory, "local", &source)]);
+            let mir = std::fs::read_to_string(directory.path().join("local.mir")).unwrap();
+            let is_rejected = may_read_deque_layout(&mir)
+                && check_deque_layout(&graph, &["local".to_owned()]).is_err();
+            assert_eq!(is_rejected, expected, "{statement}");
+        }
     }
 
     #[test]

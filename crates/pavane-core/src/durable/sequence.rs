@@ -60,7 +60,7 @@ impl<T> Sequence<T> {
 
     /// Returns the index of the first element for which `predicate` is false, by binary search.
     pub fn find_partition_point(&self, predicate: impl FnMut(&T) -> bool) -> u64 {
-        self.start + self.elements.partition_point(predicate) as u64
+        self.start + crate::find_partition_point(&self.elements, predicate) as u64
     }
 
     /// Appends `element` and returns its index.

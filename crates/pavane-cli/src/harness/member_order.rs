@@ -10,6 +10,11 @@ use super::libraries::is_known_library;
 
 /// The paths of the collections in symbols.
 const COLLECTION_PATHS: [&str; 2] = ["pavane_core::member_map::", "pavane_core::gather::Replies<"];
+/// Pavane's own record of exposures, and the trait object in the error of every Borsh decoder.
+const LEAF_PREFIXES: [&str; 2] = [
+    "pavane_core::exposure::",
+    "core::ptr::drop_in_place::<std::io::error::Error>",
+];
 /// The paths of the standard types that change behind a shared reference, each with its names in MIR.
 const MUTABLE_TYPES: [(&str, &[&str]); 6] = [
     (
@@ -96,7 +101,10 @@ fn find_mutable_access(graph: &CallGraph) -> Option<(&Symbol, &Symbol)> {
         callees.find(|callee| is_user_code && is_mutable_access(callee))
     };
     let is_leaf = |symbol: &Symbol| {
-        symbol.name.starts_with("pavane_core::exposure::") || is_lazy_read(symbol)
+        LEAF_PREFIXES
+            .iter()
+            .any(|prefix| symbol.name.starts_with(prefix))
+            || is_lazy_read(symbol)
     };
     let reachable = graph.find_reachable(graph.select_symbols(is_visitor), is_leaf);
     // A trait object or a function pointer may call any function.
@@ -203,6 +211,10 @@ mod tests {
         ),
         (
             "let shared = (Rc::new(cell.take()), Arc::new(0)); map.map_values(|_| shared.clone()).clone()",
+            false,
+        ),
+        (
+            "cell.set(1); map.map_values(|_| std::io::Error::other(\"\"))",
             false,
         ),
         ("map.map_values(|value| SQUARES[*value as usize])", false),

@@ -35,6 +35,14 @@ applies only to an entry with the same random `addition_id`.
 A wrong guess was that an unused permit is harmless. After `accept-loss` in place of `bootstrap`, it created the node again at its next loss. A machine cannot revoke
 a file elsewhere, so `accept-loss` refuses such a directory until the operator declares that no permit is left.
 
+That declaration cannot be verified. If the directory with the permits never hears from the accepted nodes, and these are reimaged, every machine has the files and messages of a first start.
+
+| Alternative | Reason against it |
+|---|---|
+| Require a receipt from the directory with the permits | If that directory is lost with a machine, the surviving groups could never serve again |
+| Draw a new cluster id at the acceptance | An image has the first `cluster.json`, and clients that state no id still see an empty store |
+| Let permits expire | It is the deadline of 0.5.0 again, which only shortens the exposure |
+
 ## A refused start must change nothing
 
 A start without `markers/` used to give the directory a random lineage, and the log stored that its disk was lost. Both were needed, since the log of a rejoining

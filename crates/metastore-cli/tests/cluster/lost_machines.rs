@@ -101,6 +101,25 @@ fn fresh_directories_do_not_bootstrap_a_cluster_again() {
 }
 
 #[test]
+fn accepted_loss_revokes_the_unused_permits_that_reach_its_nodes() {
+    let machines = Machines::create();
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
+    for name in NAMES {
+        machines.distribute_files(name);
+        machines.expect_refusal(name, "accept-loss", "may still await their permits");
+    }
+    // The declaration is false, since the operator's directory has all permits.
+    machines.accept_loss(0);
+    machines.stop_machines(&NAMES);
+    for name in NAMES {
+        machines.delete_directory(name);
+    }
+    machines.expect_lost_data(NAMES);
+    let permits = fs::read_dir(machines.get_path("operator/permits"));
+    assert_eq!(permits.into_iter().flatten().count(), 0);
+}
+
+#[test]
 fn copies_without_an_export_form_no_second_cluster() {
     let machines = Machines::start("");
     machines.stop_machines(&NAMES);

@@ -5,7 +5,7 @@ use crate::legacy_outcomes::LegacyOutcome;
 use crate::outcomes::{Link, RecordedOutcome};
 use crate::record::{Change, Payload, Record, read_change, write_payload};
 use crate::{Contents, Entry, Location};
-use sequencer::Decision;
+use global_order::Decision;
 use smallvec::SmallVec;
 use std::io;
 

@@ -1,8 +1,8 @@
 //! What a coordinator asks of one participant. A shard stores the attempts that it has prepared.
 
 use crate::Commit;
+use global_order::TransactionId;
 use pavane::prelude::*;
-use sequencer::TransactionId;
 
 /// What a participant is asked to do with a commit.
 #[pavane::data]
@@ -48,7 +48,7 @@ pub struct Header {
     pub id: TransactionId,
     /// Its coordinator, which alone may abort it directly.
     pub coordinator: Member,
-    /// [`sequencer::Transaction::base_cut`].
+    /// A recent cut number, to which abort floors apply.
     pub base_cut: u64,
     /// The base cut of the first attempt. Lower is older.
     pub start_cut: u64,

@@ -11,8 +11,8 @@ use crate::parts::{read_part, write_part};
 use crate::record::convert_legacy_payload;
 use crate::{Contents, Entry, Payload, Store};
 use borsh::{BorshDeserialize, BorshSerialize};
+use global_order::TransactionId;
 use pavane::{PHASE_COUNT, decode, encode, encode_into, read_slice, write_slice};
-use sequencer::TransactionId;
 use std::{fmt, io};
 
 /// Histories are written at this fraction of the speed of the rest of a pass. A rebuild gets their newer

@@ -2,8 +2,8 @@
 
 use crate::Payload;
 use borsh::{BorshDeserialize, BorshSerialize};
+use global_order::Run;
 use pavane::{encode_into, prefetch_range, read_slice};
-use sequencer::Run;
 use std::collections::VecDeque;
 use std::{fmt, io, ops::Range};
 

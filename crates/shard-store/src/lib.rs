@@ -25,6 +25,7 @@ mod parts;
 mod record;
 mod renumbering;
 mod retries;
+mod shard_map;
 #[cfg(test)]
 mod tests;
 mod types;
@@ -40,16 +41,18 @@ pub use parts::LegacyPart;
 pub use pavane::ByteString;
 pub use record::Payload;
 pub use retries::RetryLimits;
+pub use shard_map::{OwnedShards, ShardMap, compute_shard_index, find_tag};
 pub use types::{
-    ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, Value, Write,
+    ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, RefusalReason, Value,
+    Write,
 };
 
+use global_order::{Decision, Run, TransactionId};
 use key_table::KeyTable;
 use legacy_outcomes::LegacyOutcomes;
 use outcomes::{Outcomes, RequestKey};
 use pavane::{Durable, UndoMethod, encode_into};
 use record::{Change, Record, read_change, write_commit, write_decision, write_payload};
-use sequencer::{Decision, Run, TransactionId};
 use std::{collections::BTreeMap, io, ops::Range};
 use undo::UndoBuffer;
 

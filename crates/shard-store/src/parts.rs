@@ -6,8 +6,8 @@ use crate::outcomes::{UNKNOWN_CONTENT_HASH, read_content_hash, write_content_has
 use crate::record::{Payload, read_bytes, read_integer, write_integer, write_payload};
 use crate::{Action, Attempt, Commit, Condition, Header, LogEntry, LogFragment, Part};
 use borsh::BorshDeserialize;
+use global_order::TransactionId;
 use pavane::{encode_into, read_slice, write_slice};
-use sequencer::TransactionId;
 use std::io;
 
 const HOME_FLAG: u8 = 1;

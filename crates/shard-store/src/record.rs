@@ -11,8 +11,8 @@ use crate::parts::{read_id, read_part, write_id};
 use crate::{Attempt, ClientId, Commit, LogEntry, LogFragment, Write};
 use crate::{Entry, Location};
 use borsh::BorshDeserialize;
+use global_order::{Decision, TransactionId};
 use pavane::{decode, encode_into, read_slice, write_slice};
-use sequencer::{Decision, TransactionId};
 use std::io;
 
 const POSITION_FLAG: u8 = 1;

@@ -111,12 +111,22 @@ pub enum Outcome {
     },
     /// A condition did not hold. No attempt with these ids will take effect.
     Conflict,
+    /// This attempt had no effect, and is not recorded, so another one may commit.
+    Refused(RefusalReason),
     /// The outcome of this request id is no longer recorded. This attempt had no effect.
     Expired,
     /// A request with other conditions or writes has these ids. This one has no effect.
     Reused,
     /// The retries ran out. It may or may not take effect.
     Unknown,
+}
+
+/// The cause of [`Outcome::Refused`].
+#[pavane::data(json)]
+#[derive(Copy, PartialOrd, Ord)]
+pub enum RefusalReason {
+    /// A group does not own the shard of a key that it received.
+    WrongGroup,
 }
 
 /// A key with its value and version, which are both `None` if it is absent.

@@ -10,8 +10,8 @@ use crate::record::Record;
 use crate::renumbering::Renumbering;
 use crate::{Contents, Entry, History};
 use borsh::{BorshDeserialize, BorshSerialize};
+use global_order::TransactionId;
 use pavane::{decode, encode_into, read_slice};
-use sequencer::TransactionId;
 use std::io;
 
 /// The first byte of an item. Its last four are its length, so items can be read from the newest.

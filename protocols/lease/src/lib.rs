@@ -204,7 +204,7 @@ choreography! {
     procedure commit_transfer(shard: Member, transfer: Transfer) -> Outcome at coordinator: Coordinator {
         let outcome: Outcome =
             call two_phase_commit::commit_on_shard(shard, Attempt::new(transfer.to_commit(), Action::Apply)) at coordinator;
-        if coordinator.(outcome != Outcome::Expired) { return coordinator.(outcome); }
+        if coordinator.(!matches!(outcome, Outcome::Expired | Outcome::Refused(_))) { return coordinator.(outcome); }
         let item: Option<Item> = call two_phase_commit::read_key(shard, transfer.key.clone()) at coordinator;
         return coordinator.(item.map_or(Outcome::Unknown, |item| transfer.infer_outcome(&item)));
     }

@@ -8,7 +8,6 @@ use crate::batch::Retry;
 use crate::large_commits::MIN_LARGE_BYTES;
 use crate::limits::{MAX_KEY_BYTES, validate_key};
 use crate::query::{Query, ShardQuery};
-use crate::routing::find_shard_index;
 use crate::{Gateway, ReadResponse, Shard};
 use pavane::prelude::*;
 use sequencer::Sequencer;
@@ -380,7 +379,7 @@ impl Gateway {
     ) -> Result<(), Refusal> {
         validate_key(key)?;
         self.verify_shards([key], context)?;
-        let index = find_shard_index(key, context);
+        let index = self.shard_map.find_group_index(key);
         let capacity = self.create_capacity(
             self.instance_limit
                 .max(1)
@@ -399,9 +398,11 @@ impl Gateway {
         Ok(())
     }
 
-    pub(crate) fn end_lease_request(&mut self, kind: LeaseKind, key: &Key, context: &Context) {
-        self.lease_backlogs[kind as usize]
-            .remove_request(&[find_shard_index(key, context)], kind.count_bytes(key));
+    pub(crate) fn end_lease_request(&mut self, kind: LeaseKind, key: &Key) {
+        self.lease_backlogs[kind as usize].remove_request(
+            &[self.shard_map.find_group_index(key)],
+            kind.count_bytes(key),
+        );
     }
 
     /// Counts an `assign_leases` of `byte_count` bytes in `assignment_bytes`, or refuses it.

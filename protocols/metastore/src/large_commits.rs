@@ -8,7 +8,7 @@
 use crate::backlog::count_request_bytes;
 use crate::reservations;
 use crate::responses::refuse_as_unavailable;
-use crate::routing::{Route, find_shard_index};
+use crate::routing::Route;
 use crate::{Gateway, Shard};
 use pavane::prelude::*;
 use sequencer::Sequencer;
@@ -139,7 +139,11 @@ impl LargeCommit {
 impl LargeCommits {
     /// Queues the commit of `route` if it has a large part, and returns its ticket.
     #[inline]
-    pub(crate) fn add_commit(&mut self, route: &Route, context: &Context) -> Option<u64> {
+    pub(crate) fn add_commit(
+        &mut self,
+        map: &two_phase_commit::ShardMap,
+        route: &Route,
+    ) -> Option<u64> {
         let (shard_indices, commit) = match route {
             Route::OneShard(index, commit) => (std::slice::from_ref(index), commit),
             Route::SeveralShards(indices, commit) => (&indices[..], commit),
@@ -155,7 +159,7 @@ impl LargeCommits {
             .map(|write| (&write.key, write.count_bytes()));
         let mut parts = BTreeMap::new();
         for (key, byte_count) in conditions.chain(writes) {
-            *parts.entry(find_shard_index(key, context)).or_default() += byte_count;
+            *parts.entry(map.find_group_index(key)).or_default() += byte_count;
         }
         parts.retain(|_, byte_count| *byte_count >= MIN_LARGE_BYTES);
         if parts.is_empty() {

@@ -30,10 +30,11 @@ pub use responses::{
     CommitResponse, HolderStatistics, LeaseDescription, LeaseResponse, LogResponse, ReadResponse,
     ScanResponse, StoreDescription,
 };
-pub use routing::compute_shard_index;
 pub use scenarios::list_scenarios;
 pub use sequencer::{HistoryResponse, HistoryStatus};
-pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write};
+pub use two_phase_commit::{
+    ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write, compute_shard_index,
+};
 
 use backlog::{Backlog, LeaseKind, count_read_bytes, count_request_bytes};
 use batch::{Batches, Requests, Retry};
@@ -48,7 +49,7 @@ use query::{Answer, Answers, Extension, Query, ShardQuery, clamp_length};
 use query_pacer::{Cost, QueryPacer, Ticket};
 use reservations::{Reservation, ReservationId};
 use responses::{convert_lease_outcome, convert_renewal, refuse_as_unavailable};
-use routing::{ReadRoute, Route, find_shard, plan_commit};
+use routing::{ReadRoute, Route};
 use sequencer::{Snapshot, Transaction, Verdict};
 use snapshots::{Share, Snapshots};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -56,7 +57,7 @@ use storage_node::{HolderReports, Instruction, Policy};
 use transactions::{RequestIds, Transactions};
 use two_phase_commit::{
     Action, Attempt, Batch, BatchReply, Commit, DirectPart, Failures, Outcome, Plan,
-    PrepareSequenceNumber,
+    PrepareSequenceNumber, ShardMap,
 };
 
 choreography! {
@@ -70,7 +71,7 @@ choreography! {
     use role replicated_log::Leader;
     use role replicated_log::Replica;
 
-    /// The keys and leases that hash to one index.
+    /// A replication group, with the keys and leases of its shards.
     role Shard[ordered] {
         /// Keys, locks and leases.
         include grantor: lease::Grantor,
@@ -80,6 +81,8 @@ choreography! {
         reservations: Vec<Reservation>,
         /// One timer for each of them.
         reservation_timers: Timers<ReservationId>,
+        /// The intervals of the key hash that each group owns at first. Limits on retention apply to each.
+        parameter shards_per_group: u16 = 1,
         /// The size of the reservations that it grants at once.
         parameter large_commit_bytes: usize = LARGE_COMMIT_BYTES,
     }
@@ -90,6 +93,8 @@ choreography! {
         include coordinator: two_phase_commit::Coordinator,
         /// Batches the renewals of storage nodes.
         include relay: lease::Relay,
+        /// The group of each key.
+        shard_map: ShardMap,
         /// The single-key reads and single-shard commits in progress.
         batches: Batches,
         /// The commits on several shards in progress.
@@ -120,6 +125,8 @@ choreography! {
         snapshots: Snapshots,
         /// What `query_snapshot` passes to its caller: a result would be encoded and decoded. `None` between steps.
         answers: Option<Answers>,
+        /// The same as the groups'.
+        parameter shards_per_group: u16 = 1,
         /// The number of commits, and of reads, in progress at which further ones are refused.
         /// The default holds a stall of two seconds at 300,000 requests per second.
         parameter request_limit: usize = 3 << 18,
@@ -169,6 +176,14 @@ choreography! {
     #[scalable]
     node storage { Storage }
 
+    on start load_owned_shards at shard: Shard {
+        shard.{ self.load_owned_shards(context); }
+    }
+
+    on start load_shard_map at gateway: Gateway {
+        gateway.{ self.shard_map = ShardMap::create_initial(context.count_members::<Shard>(), self.shards_per_group); }
+    }
+
     // Commits and reads of keys. Commits and single-key reads join batches, and run alone only if those fail them.
 
     /// Applies `writes` atomically if all `conditions` hold. A retry with the same ids applies once.
@@ -180,7 +195,7 @@ choreography! {
     ) -> CommitResponse at gateway: Gateway limit (self.request_limit) {
         let commit: Commit = gateway.(Commit { client_id, request_id, conditions, writes });
         let admission: Result<Route, Refusal> = gateway.(self.admit_commit(commit, context));
-        if let Some(ticket) = gateway.(admission.as_ref().ok().and_then(|route| self.large_commits.add_commit(route, context))) {
+        if let Some(ticket) = gateway.(admission.as_ref().ok().and_then(|route| self.large_commits.add_commit(&self.shard_map, route))) {
             let result: Result<(), Refusal> = call large_commits::await_bytes(ticket) at gateway;
             if let Err(refusal) = gateway.(result) { refuse gateway.(refusal); }
         }
@@ -193,7 +208,7 @@ choreography! {
             Ok(Route::SeveralShards(indices, commit)) => {
                 let shard_indices: Vec<usize> = gateway.(indices);
                 let byte_count: usize = gateway.(count_request_bytes(&commit));
-                let mut plan: Plan = gateway.(plan_commit(commit, context));
+                let mut plan: Plan = gateway.(self.plan_commit(commit, context));
                 let ids: RequestIds = gateway.(plan.identify_request());
                 if gateway.(!self.transactions.begin_transaction(&ids)) {
                     gateway.{ self.instance_backlog.remove_request(&shard_indices, 0); }
@@ -229,7 +244,7 @@ choreography! {
                 let result: Result<(), Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
                 gateway.{ self.read_backlog.remove_request(&shard_indices, count_read_bytes(&keys)); }
                 gateway.{ self.instance_backlog.remove_request(&shard_indices, 0); }
-                match gateway.(self.take_answers(result, context).and_then(|answers| answers.merge_keys(&keys, context))) {
+                match gateway.(self.take_answers(result, context).and_then(|answers| answers.merge_keys(&self.shard_map, &keys, context))) {
                     Ok(response) => { return gateway.(response); }
                     Err(refusal) => { refuse gateway.(refusal); }
                 }
@@ -244,6 +259,7 @@ choreography! {
         wait gateway.(context.is_batch_due(context.get_member_at::<Shard>(shard_index)));
         wait gateway.(self.batches.can_send(shard_index, context) || self.has_stalled_shard(&[shard_index], context));
         let mut requests: Requests = gateway.(self.batches.take_batch(shard_index));
+        gateway.{ requests.batch.map_epoch = self.shard_map.epoch; }
         let shard: Shard = gateway.(context.get_member_at::<Shard>(shard_index));
         gateway.(requests.batch) -> shard.batch: Batch;
         let was_busy: bool = shard.(self.grantor.participant.is_busy());
@@ -403,7 +419,7 @@ choreography! {
             }
             let snapshot: Snapshot = gateway.(fetched.expect("the sequencer answered"));
             let parts: MemberMap<ShardQuery> =
-                gateway.(query.split_query(&snapshot, extension.as_ref(), self.first_pass_length, context));
+                gateway.(query.split_query(&self.shard_map, &snapshot, extension.as_ref(), self.first_pass_length, context));
             if let Err(refusal) =
                 gateway.(self.coordinator.subscriber.verify_health(|shard| parts.get(shard).is_some(), context))
             {
@@ -529,7 +545,8 @@ choreography! {
     /// Returns the numbers of shards and nodes.
     on request describe_store() -> StoreDescription at gateway: Gateway {
         return gateway.(StoreDescription {
-            shard_count: context.count_members::<Shard>() as u32,
+            shard_count: self.shard_map.count_shards() as u32,
+            group_count: context.count_members::<Shard>() as u32,
             gateway_count: context.count_members::<Gateway>() as u32,
             storage_count: context.count_members::<Storage>() as u32,
         });
@@ -597,8 +614,8 @@ choreography! {
         }
         let attempt: Attempt = gateway.(Attempt::new(transfer.to_commit(), Action::Apply));
         let outcome: Outcome =
-            call two_phase_commit::commit_on_shard(find_shard(&transfer.key, context), attempt) at gateway;
-        gateway.{ self.end_lease_request(LeaseKind::Transfer, &transfer.key, context); }
+            call two_phase_commit::commit_on_shard(self.find_group(&transfer.key, context), attempt) at gateway;
+        gateway.{ self.end_lease_request(LeaseKind::Transfer, &transfer.key); }
         return gateway.(convert_lease_outcome(outcome, transfer.terms.is_none()));
     }
 
@@ -608,8 +625,8 @@ choreography! {
         if let Err(refusal) = gateway.(self.admit_lease_request(LeaseKind::Renewal, &key, context)) {
             refuse gateway.(refusal);
         }
-        let is_current: Option<bool> = call lease::renew(find_shard(&key, context), key, token) at gateway;
-        gateway.{ self.end_lease_request(LeaseKind::Renewal, &key, context); }
+        let is_current: Option<bool> = call lease::renew(self.find_group(&key, context), key, token) at gateway;
+        gateway.{ self.end_lease_request(LeaseKind::Renewal, &key); }
         match gateway.(convert_renewal(is_current, token)) {
             Ok(response) => { return gateway.(response); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -622,8 +639,8 @@ choreography! {
         if let Err(refusal) = gateway.(self.admit_lease_request(LeaseKind::Read, &key, context)) {
             refuse gateway.(refusal);
         }
-        let item: Option<Item> = call two_phase_commit::read_key(find_shard(&key, context), key) at gateway;
-        gateway.{ self.end_lease_request(LeaseKind::Read, &key, context); }
+        let item: Option<Item> = call two_phase_commit::read_key(self.find_group(&key, context), key) at gateway;
+        gateway.{ self.end_lease_request(LeaseKind::Read, &key); }
         match gateway.(item) {
             Some(item) => { return gateway.(LeaseDescription::from_item(&item)); }
             None => { refuse gateway.(refuse_as_unavailable()); }

@@ -6,7 +6,7 @@
 use crate::limits::{MAX_PAGE_LENGTH, MAX_RESPONSE_BYTES, refuse_as_invalid};
 use crate::log_page::{self, LogMerge, LogPage};
 use crate::query_pacer::{Cost, Lane};
-use crate::routing::{find_shard, find_tag};
+use crate::routing::find_group;
 use crate::scan_page::{
     self, ScanHints, ScanPage, compute_share, count_fitting_elements, count_item_bytes,
     find_last_fitting,
@@ -14,7 +14,7 @@ use crate::scan_page::{
 use crate::{Gateway, ReadResponse, ScanResponse, Shard};
 use pavane::{Watermark, prelude::*};
 use sequencer::{Frontier, Snapshot};
-use two_phase_commit::{Item, Key, Page, PageLimit};
+use two_phase_commit::{Item, Key, Page, PageLimit, ShardMap, find_tag};
 
 /// A first pass may return this many bytes for each element.
 const FIRST_PASS_ELEMENT_BYTES: usize = 2 << 10;
@@ -53,6 +53,7 @@ pub enum Query {
 #[pavane::data]
 pub struct ShardQuery {
     query: Query,
+    map_epoch: u64,
     frontier: Frontier,
     byte_limit: usize,
     extension: Option<Extension>,
@@ -113,19 +114,20 @@ impl Query {
     /// Returns the part of each shard that has something to contribute at `snapshot`.
     pub(crate) fn split_query(
         &self,
+        map: &ShardMap,
         snapshot: &Snapshot,
         extension: Option<&Extension>,
         first_pass_length: usize,
         context: &Context,
     ) -> MemberMap<ShardQuery> {
         let dense_key = extension.and_then(|extension| extension.scan_hints.dense_key.as_ref());
-        let dense_shard = dense_key.map(|key| find_shard(key, context));
+        let dense_shard = dense_key.map(|key| find_group(map, key, context));
         let queries: MemberMap<Self> = match self {
             Self::Keys(keys) => {
                 let mut keys_by_shard = MemberMap::<Vec<Key>>::new();
                 for key in keys {
                     keys_by_shard
-                        .get_or_default(find_shard(key, context))
+                        .get_or_default(find_group(map, key, context))
                         .push(key.clone());
                 }
                 keys_by_shard
@@ -139,7 +141,7 @@ impl Query {
                 length,
             } => {
                 let shards = match find_tag(prefix) {
-                    Some(_) => [find_shard(prefix, context)].into_iter().collect(),
+                    Some(_) => [find_group(map, prefix, context)].into_iter().collect(),
                     None => context.list_members::<Shard>(),
                 };
                 let max_length =
@@ -181,6 +183,7 @@ impl Query {
             let part = ShardQuery {
                 byte_limit: query.compute_byte_limit(sharing_count, extension.is_some()),
                 query,
+                map_epoch: map.epoch,
                 frontier: snapshot.get_frontier(shard),
                 extension: extension.cloned(),
             };
@@ -342,8 +345,21 @@ impl Shard {
         Some(answer)
     }
 
+    /// Whether the gateway has split the query by this group's map.
+    fn owns_query(&self, part: &ShardQuery) -> bool {
+        let owned_shards = &self.grantor.participant.owned_shards;
+        part.map_epoch == owned_shards.epoch
+            && match &part.query {
+                Query::Keys(keys) => keys.iter().all(|key| owned_shards.contains_key(key)),
+                Query::Range { prefix, .. } => {
+                    find_tag(prefix).is_none() || owned_shards.contains_key(prefix)
+                }
+                Query::Log { .. } => true,
+            }
+    }
+
     fn read_answer(&mut self, part: &ShardQuery) -> Option<Answer> {
-        if !self.has_reached(part).is_ready() {
+        if !self.has_reached(part).is_ready() || !self.owns_query(part) {
             return None;
         }
         let participant = &mut self.grantor.participant;
@@ -540,6 +556,7 @@ impl Answers {
 
     pub(crate) fn merge_keys(
         self,
+        map: &ShardMap,
         keys: &[Key],
         context: &Context,
     ) -> Result<ReadResponse, Refusal> {
@@ -553,7 +570,7 @@ impl Answers {
             .collect();
         let items: Vec<Item> = keys
             .iter()
-            .map_while(|key| pages.get_mut(find_shard(key, context))?.next())
+            .map_while(|key| pages.get_mut(find_group(map, key, context))?.next())
             .collect();
         if count_fitting_elements(items.iter().map(count_item_bytes), MAX_RESPONSE_BYTES)
             < keys.len()

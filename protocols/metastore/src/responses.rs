@@ -3,7 +3,7 @@
 use crate::LogEntries;
 use lease::Terms;
 use pavane::prelude::*;
-use two_phase_commit::{ByteString, Item, Outcome};
+use two_phase_commit::{ByteString, Item, Outcome, RefusalReason};
 
 /// The result of `commit`.
 #[pavane::data(json)]
@@ -92,6 +92,8 @@ impl LeaseDescription {
 pub struct StoreDescription {
     /// The number of shards.
     pub shard_count: u32,
+    /// The number of replication groups that own them.
+    pub group_count: u32,
     /// The number of gateways.
     pub gateway_count: u32,
     /// The number of storage nodes.
@@ -131,6 +133,10 @@ pub(crate) fn convert_outcome(outcome: Outcome) -> Result<CommitResponse, Refusa
             RefusalKind::Invalid,
             "client_id and request_id were already used by a request with other content; this request \
              had no effect. Give each new request a new request_id",
+        )),
+        Outcome::Refused(RefusalReason::WrongGroup) => Err(Refusal::new(
+            RefusalKind::Unavailable,
+            "the gateway sent a key to a group that does not own its shard; this attempt had no effect",
         )),
         Outcome::Unknown => Err(Refusal::new(
             RefusalKind::Unknown,

@@ -1,8 +1,8 @@
 //! The procedures that a [`Storage`] node starts by itself.
 
 use crate::generations::{self, Generations};
-use crate::routing::find_shard;
 use crate::storage_node::{PASS_ATTEMPT_COUNT, PassedPolicy, Rotation, get_successor};
+use crate::{Shard, compute_shard_index};
 use lease::Grant;
 use pavane::prelude::*;
 use two_phase_commit::{Item, Key};
@@ -48,7 +48,7 @@ choreography! {
     procedure forward_policy(key: Key) at storage: Storage {
         let gateways: [Gateway] = storage.(self.holder.select_coordinators(0, context));
         storage.(key) -> gateways.key: Key;
-        let item: Option<Item> = call two_phase_commit::read_key(find_shard(&key, context), key) at gateways;
+        let item: Option<Item> = call two_phase_commit::read_key(self.find_group(&key, context), key) at gateways;
         gateways.(item)? -> storage.items: Item until any or timeout (self.holder.coordinator_timeout);
         if let Some(holder) = storage.(self.find_other_holder(&key, items.into_map(), context)) {
             call pass_policy(key, holder, None) at storage;
@@ -67,7 +67,7 @@ choreography! {
 
     /// Acquires, hands off or releases one lease of a storage node.
     on timer rotate_lease(key: Key) at storage: Storage from self.rotation_timers when (self.has_stored_generations) {
-        let shard: Member = storage.(find_shard(&key, context));
+        let shard: Member = storage.(context.get_member_at::<Shard>(compute_shard_index(&key, context.count_members::<Shard>())));
         match storage.(self.plan_rotation(&key, context)) {
             Rotation::Acquire(transfer) => {
                 let is_acquired: bool = call lease::acquire(shard, transfer) at storage;

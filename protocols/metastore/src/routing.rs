@@ -1,56 +1,25 @@
-//! Which shard holds a key.
+//! Which groups a request goes to.
 
 use crate::backlog::{Kind, count_read_bytes, count_request_bytes};
 use crate::limits::{validate_commit, validate_keys};
 use crate::{Gateway, Shard};
-use memchr::memchr;
 use pavane::prelude::*;
-use two_phase_commit::{Commit, Key, Plan};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use two_phase_commit::{Commit, Key, OwnedShards, Plan, ShardMap};
 
-/// Part of the stored format. It differs from the seed of a shard's own hash table.
-const ROUTING_SEED: u64 = 1;
-
-/// Returns the text between the first `{` and the next `}`, unless it is empty.
-pub(crate) fn find_tag(key: &[u8]) -> Option<&[u8]> {
-    let rest = &key[memchr(b'{', key)? + 1..];
-    Some(&rest[..memchr(b'}', rest)?]).filter(|tag| !tag.is_empty())
+/// Returns the group that owns `key` in `map`.
+pub(crate) fn find_group(map: &ShardMap, key: &[u8], context: &Context) -> Member {
+    context.get_member_at::<Shard>(map.find_group_index(key))
 }
 
-/// Returns the index of the shard that holds `key`. Of a key that contains a `{tag}`, only the tag
-/// is hashed, so keys with the same tag share a shard.
-pub fn compute_shard_index(key: &[u8], shard_count: usize) -> usize {
-    let hash = xxh3_64_with_seed(find_tag(key).unwrap_or(key), ROUTING_SEED);
-    ((u128::from(hash) * shard_count as u128) >> 64) as usize
-}
-
-pub(crate) fn find_shard_index(key: &[u8], context: &Context) -> usize {
-    compute_shard_index(key, context.count_members::<Shard>())
-}
-
-pub(crate) fn find_shard(key: &[u8], context: &Context) -> Member {
-    context.get_member_at::<Shard>(find_shard_index(key, context))
-}
-
-/// Lists the distinct shards of `keys`.
-fn list_shard_indices<'a>(keys: impl Iterator<Item = &'a Key>, context: &Context) -> Vec<usize> {
-    let mut indices = Vec::from_iter(keys.map(|key| find_shard_index(key, context)));
-    indices.sort_unstable();
-    indices.dedup();
-    indices
-}
-
-/// Returns the shard that records the outcome of `commit`: that of its least written key, or else of
-/// its least key. It must not depend on the order of the writes or conditions.
-fn find_home(commit: &Commit, context: &Context) -> Member {
-    let written_key = commit.writes.iter().map(|write| &write.key).min();
-    let key = written_key.or_else(|| commit.iter_keys().min());
-    find_shard(key.map_or(&[], |key| key), context)
-}
-
-pub(crate) fn plan_commit(commit: Commit, context: &Context) -> Plan {
-    let home = find_home(&commit, context);
-    Plan::new(commit, home, |key| find_shard(key, context))
+impl Shard {
+    /// Takes this group's shards in epoch 0.
+    pub(crate) fn load_owned_shards(&mut self, context: &Context) {
+        self.grantor.participant.owned_shards = OwnedShards::create_initial(
+            context.get_index::<Shard>(context.get_member()),
+            context.count_members::<Shard>(),
+            self.shards_per_group,
+        );
+    }
 }
 
 /// A commit, with the indices of its shards.
@@ -67,6 +36,27 @@ pub(crate) enum ReadRoute {
 }
 
 impl Gateway {
+    pub(crate) fn find_group(&self, key: &[u8], context: &Context) -> Member {
+        find_group(&self.shard_map, key, context)
+    }
+
+    /// Lists the distinct groups of `keys`.
+    fn list_group_indices<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<usize> {
+        let mut indices = Vec::from_iter(keys.map(|key| self.shard_map.find_group_index(key)));
+        indices.sort_unstable();
+        indices.dedup();
+        indices
+    }
+
+    /// The home, which records the outcome, is the group of the least written key, or else of the least
+    /// key. It must not depend on the order of the writes or conditions.
+    pub(crate) fn plan_commit(&self, commit: Commit, context: &Context) -> Plan {
+        let written_key = commit.writes.iter().map(|write| &write.key).min();
+        let home_key = written_key.or_else(|| commit.iter_keys().min());
+        let home = self.find_group(home_key.map_or(&[], |key| key), context);
+        Plan::new(commit, home, |key| self.find_group(key, context))
+    }
+
     /// Refuses a request for `keys` if the sequencer or one of their shards waits for an operator.
     pub(crate) fn verify_shards<'a>(
         &self,
@@ -79,7 +69,7 @@ impl Gateway {
         }
         let shards: MemberSet = keys
             .into_iter()
-            .map(|key| find_shard(key, context))
+            .map(|key| self.find_group(key, context))
             .collect();
         subscriber.verify_health(|shard| shards.contains(shard), context)
     }
@@ -93,14 +83,14 @@ impl Gateway {
         validate_commit(&commit)?;
         self.verify_shards(commit.iter_keys(), context)?;
         let first_key = commit.iter_keys().next().map_or(&[][..], |key| key);
-        let home_index = find_shard_index(first_key, context);
+        let home_index = self.shard_map.find_group_index(first_key);
         let kind = Kind::Commit(count_request_bytes(&commit));
-        let is_at_home = |key: &Key| find_shard_index(key, context) == home_index;
+        let is_at_home = |key: &Key| self.shard_map.find_group_index(key) == home_index;
         if commit.iter_keys().skip(1).all(is_at_home) {
             self.admit_request(kind, &[home_index], context)?;
             return Ok(Route::OneShard(home_index, commit));
         }
-        let indices = list_shard_indices(commit.iter_keys(), context);
+        let indices = self.list_group_indices(commit.iter_keys());
         self.admit_request(kind, &indices, context)?;
         Ok(Route::SeveralShards(indices, commit))
     }
@@ -114,55 +104,16 @@ impl Gateway {
         validate_keys(&keys)?;
         self.verify_shards(&keys, context)?;
         if let [key] = &keys[..] {
-            let index = find_shard_index(key, context);
+            let index = self.shard_map.find_group_index(key);
             self.admit_request(Kind::KeyRead(key.len()), &[index], context)?;
             return Ok(ReadRoute::OneKey(index, keys.swap_remove(0)));
         }
-        let indices = list_shard_indices(keys.iter(), context);
+        let indices = self.list_group_indices(keys.iter());
         self.admit_request(
             Kind::SnapshotRead(count_read_bytes(&keys)),
             &indices,
             context,
         )?;
         Ok(ReadRoute::SeveralKeys(indices, keys))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_complete_nonempty_tag_counts() {
-        let cases = [
-            ("a{b}c{d}", Some("b")),
-            ("{{b}}", Some("{b")),
-            ("a{}b{c}", None),
-            ("a{b", None),
-            ("}a{", None),
-        ];
-        for (key, expected) in cases {
-            assert_eq!(
-                find_tag(key.as_bytes()),
-                expected.map(str::as_bytes),
-                "key {key}"
-            );
-        }
-        assert_eq!(
-            compute_shard_index(b"file/{42}/size", 64),
-            compute_shard_index(b"42", 64)
-        );
-    }
-
-    #[test]
-    fn sequential_keys_spread_evenly() {
-        let mut key_counts = [0; 64];
-        for number in 0..64_000 {
-            key_counts[compute_shard_index(format!("key{number}").as_bytes(), 64)] += 1;
-        }
-        assert!(
-            key_counts.iter().all(|count| (850..1150).contains(count)),
-            "{key_counts:?}"
-        );
     }
 }

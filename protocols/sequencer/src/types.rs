@@ -1,6 +1,7 @@
 //! The messages between sources, the sequencer and subscribers.
 
 use crate::{DirectVote, SessionId};
+pub use global_order::{Decision, Run, TransactionId};
 use pavane::prelude::*;
 
 /// The length of a source's log.
@@ -31,18 +32,6 @@ pub struct Report {
     pub log_start: u64,
     /// The votes since the last report. The entries of `progress` precede their transactions.
     pub votes: Vec<DirectVote>,
-}
-
-/// Identifies one attempt of a transaction, together with its subscriber.
-#[pavane::data]
-#[derive(Copy, Default, PartialOrd, Ord)]
-pub struct TransactionId {
-    /// The boot nonce of the subscriber.
-    pub boot_nonce: u64,
-    /// Counts the subscriber's attempts.
-    pub number: u64,
-    /// Distinguishes the requests of subscribers with equal boot nonces.
-    pub request_hash: u64,
 }
 
 /// A transaction that all of its sources have prepared.
@@ -77,49 +66,6 @@ pub enum Verdict {
     Refused,
     /// The request or the cut was lost. Only its sources will learn the decision.
     Unknown,
-}
-
-/// Consecutive entries of one source that have consecutive positions.
-#[pavane::data]
-#[derive(Copy, Default)]
-pub struct Run {
-    /// The local index of the first entry.
-    pub first_index: u64,
-    /// Its global position.
-    pub first_position: u64,
-    /// The number of entries.
-    pub length: u64,
-}
-
-impl Run {
-    /// Returns the index after the last entry.
-    pub fn get_end_index(&self) -> u64 {
-        self.first_index.saturating_add(self.length)
-    }
-
-    /// Returns the position after the last entry.
-    pub fn get_end_position(&self) -> u64 {
-        self.first_position.saturating_add(self.length)
-    }
-
-    /// Returns the position of the entry at `index`, if the run contains it.
-    pub fn find_position(&self, index: u64) -> Option<u64> {
-        let offset = index.checked_sub(self.first_index)?;
-        (offset < self.length).then(|| self.first_position + offset)
-    }
-}
-
-/// Tells a source that a transaction has committed.
-#[pavane::data]
-#[derive(Copy)]
-pub struct Decision {
-    /// [`Transaction::id`].
-    pub id: TransactionId,
-    /// The position of the transaction.
-    pub position: u64,
-    /// Exceeds the version of every earlier entry of the global log, provided that a source gives
-    /// each of its own entries one more than its highest version or its [version floor](crate::Source::get_version_floor).
-    pub version: u64,
 }
 
 /// The part of a cut that concerns one source.

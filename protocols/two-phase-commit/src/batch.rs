@@ -20,6 +20,8 @@ const EXPECTED_VALUE_BYTES: usize = 512;
 #[pavane::data]
 #[derive(Default)]
 pub struct Batch {
+    /// The epoch of the map by which the coordinator routed the operations.
+    pub map_epoch: u64,
     /// The keys whose newest values are read.
     pub keys: Vec<Key>,
     /// Commits whose keys are all on the shard.
@@ -101,6 +103,11 @@ impl Participant {
         waiting_parts: &mut Vec<DirectPart>,
         context: &mut Context,
     ) -> BatchReply {
+        // This group has yet to learn of that map, by which it may own the keys. An older map is harmless,
+        // since each key is compared with `owned_shards`.
+        if batch.map_epoch > self.owned_shards.epoch {
+            return BatchReply::default();
+        }
         self.store.prefetch_batch(&batch.keys, &batch.commits);
         if self.source.has_urgent_slice() {
             self.apply_slices(context);

@@ -61,7 +61,8 @@ impl Participant {
     pub(crate) fn age_archive(&mut self, context: &mut Context) {
         let limits = ArchiveLimits {
             retention: self.log_retention,
-            byte_count: self.retained_bytes,
+            byte_count: (self.retained_bytes)
+                .saturating_mul(self.owned_shards.count_shards() as u64),
         };
         if let Some((state, writer)) = self
             .get_log_state(context)

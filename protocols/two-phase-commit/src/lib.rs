@@ -36,7 +36,8 @@ pub use reply::{Reply, convert_verdict};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use shard_store::{
     Action, Attempt, ByteString, ClientId, Commit, Condition, Header, Item, Key, LogEntry,
-    LogFragment, Outcome, Part, Payload, Store, Value, Write, json_integer,
+    LogFragment, Outcome, OwnedShards, Part, Payload, RefusalReason, ShardMap, Store, Value, Write,
+    compute_shard_index, find_tag, json_integer,
 };
 pub use slices::Passes;
 pub use transaction::Plan;
@@ -83,6 +84,8 @@ choreography! {
         include source: sequencer::Source,
         /// Keys, undecided parts of transactions, recent commits and the outcomes of requests.
         durable store: Store,
+        /// The keys that it accepts. An including role that routes by hash sets it at its start.
+        owned_shards: OwnedShards,
         /// Versions and the length of the log.
         durable counters: Cell<Counters>,
         /// The decisions of the last slice that did not fit into the step that took it, by position.
@@ -148,15 +151,15 @@ choreography! {
         parameter version_retention: Duration = Duration::from_secs(1),
         /// The least time for which a retry finds its outcome. A shipped client retries for 30 s.
         parameter outcome_retention: Duration = Duration::from_secs(50),
-        /// So many of the latest outcomes are kept whatever their age.
+        /// So many of the latest outcomes are kept for each of `owned_shards`, whatever their age.
         parameter min_outcome_count: u32 = 1 << 18,
-        /// The number of outcomes beyond which the oldest are dropped, despite the previous two.
+        /// The number of outcomes for each shard beyond which the oldest are dropped, despite the previous two.
         parameter outcome_window: u32 = 1 << 25,
         /// The clients that also keep the last of their dropped outcomes. Others keep only its request id.
         parameter idle_client_limit: u32 = 1 << 18,
         /// The time for which the global log stays on disk.
         parameter log_retention: Duration = Duration::from_secs(360),
-        /// The disk space of this shard's log beyond which its oldest commits are dropped earlier.
+        /// The disk space of the log, for each of `owned_shards`, beyond which its oldest commits are dropped earlier.
         parameter retained_bytes: u64 = sequencer::RETAINED_BYTES,
         /// The same as the sequencer's. The log stays on disk only if `retained_bytes` exceeds it.
         parameter min_retained_bytes: u64 = sequencer::MIN_RETAINED_BYTES,

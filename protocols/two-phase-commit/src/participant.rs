@@ -3,8 +3,8 @@
 use crate::locks::compute_weight;
 use crate::transaction::{Vote, VoteOutcome};
 use crate::{
-    Action, Attempt, Blocker, Commit, CommitReply, Header, Outcome, Part, Participant, Reply,
-    UndoQueue, Waiter, Write,
+    Action, Attempt, Blocker, Commit, CommitReply, Header, Outcome, Part, Participant,
+    RefusalReason, Reply, UndoQueue, Waiter, Write,
 };
 use pavane::prelude::*;
 use sequencer::{Decision, Progress, Transaction, TransactionId};
@@ -23,6 +23,9 @@ const RETRIED_TIMEOUT_DIVISOR: u32 = 10;
 
 /// The age of outcomes is measured in this fraction of `outcome_retention`.
 pub(crate) const OUTCOME_MARK_COUNT: u32 = 16;
+
+/// The store's index of outcomes has pointers of 31 bits.
+const MAX_OUTCOME_COUNT: u32 = 1 << 30;
 
 /// The counters of a shard.
 #[pavane::data]
@@ -47,6 +50,12 @@ pub(crate) enum BlockReason {
     Full,
     /// It has a conflict, and the sequencer has yet to store this leader's term.
     UnconfirmedTerm,
+}
+
+impl BlockReason {
+    fn create_refusal(reason: RefusalReason) -> Self {
+        Self::Answered(Reply::Finished(Outcome::Refused(reason)).into())
+    }
 }
 
 impl Participant {
@@ -91,6 +100,9 @@ impl Participant {
     ) -> Option<BlockReason> {
         if !self.source.is_serving() {
             return Some(BlockReason::Answered(Reply::TimedOut.into()));
+        }
+        if !(attempt.commit.iter_keys()).all(|key| self.owned_shards.contains_key(key)) {
+            return Some(BlockReason::create_refusal(RefusalReason::WrongGroup));
         }
         self.count_weight(compute_weight(&attempt.commit));
         self.apply_slices(context);
@@ -287,10 +299,15 @@ impl Participant {
 
     pub(crate) fn get_retry_limits(&self) -> RetryLimits {
         let expired_mark = self.outcome_marks.get(OUTCOME_MARK_COUNT as usize);
+        let scale = |count: u32| {
+            count
+                .saturating_mul(self.owned_shards.count_shards() as u32)
+                .min(MAX_OUTCOME_COUNT)
+        };
         RetryLimits {
             expired_end: expired_mark.copied().unwrap_or(0),
-            min_outcome_count: self.min_outcome_count,
-            outcome_window: self.outcome_window,
+            min_outcome_count: scale(self.min_outcome_count),
+            outcome_window: scale(self.outcome_window),
             idle_client_limit: self.idle_client_limit,
         }
     }
@@ -368,6 +385,7 @@ impl Participant {
                         VoteOutcome::ConfirmedConflict
                     }
                     Outcome::Conflict | Outcome::Expired => VoteOutcome::Rejected(outcome),
+                    Outcome::Refused(_) => VoteOutcome::Rejected(outcome),
                     Outcome::Reused => VoteOutcome::Reused,
                     _ => VoteOutcome::Finished(outcome),
                 };

@@ -201,7 +201,10 @@ impl Participant {
         let read_key = |key: &Key| {
             let is_readable =
                 is_serving && byte_count <= BATCH_BYTES && self.locks.is_current(key, mark);
-            if !is_readable || (!self.can_reply().is_ready() && self.has_large_value(key)) {
+            if !is_readable
+                || !self.owned_shards.contains_key(key)
+                || (!self.can_reply().is_ready() && self.has_large_value(key))
+            {
                 return None;
             }
             let mut value_bytes = 0;

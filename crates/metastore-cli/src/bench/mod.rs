@@ -165,7 +165,7 @@ pub async fn run_bench(
     let lease_id = RunId(lease_ids[0][..].try_into()?);
     let run = Arc::new(Run::with_lease_id(
         workload,
-        store.shard_count as usize,
+        store.group_count as usize,
         lease_id,
     ));
     let own_keys = match options.coordinator {

@@ -4,8 +4,8 @@ use super::{Archive, Span};
 use crate::history::{History, merge_histories};
 use crate::record::{Change, Record, read_change, read_integer, write_payload};
 use crate::{Attempt, Payload};
+use global_order::{Run, TransactionId};
 use pavane::bytes::Bytes;
-use sequencer::{Run, TransactionId};
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, ops::Range};
 

@@ -1,7 +1,7 @@
 use super::*;
 use crate::{Append, Commit, RetryLimits, Store, Write};
+use global_order::Run;
 use pavane::bytes::Bytes;
-use sequencer::Run;
 use std::{ops::Range, time::Duration};
 
 /// The only shard of a cluster. The request id of each commit is its position.

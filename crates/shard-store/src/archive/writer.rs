@@ -3,7 +3,7 @@
 use super::{Archive, Boundary};
 use crate::Store;
 use crate::record::{Record, write_integer};
-use sequencer::{Run, TransactionId};
+use global_order::{Run, TransactionId};
 use std::{ops::Range, time::Duration};
 
 /// A span ends at this size, or with the second in which it began.

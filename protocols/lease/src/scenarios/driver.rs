@@ -107,7 +107,7 @@ choreography! {
             match outcome {
                 Outcome::Committed { position, .. } => context.emit(&FencedWrite { token, position }),
                 Outcome::Conflict => context.emit(&StaleToken),
-                Outcome::Expired | Outcome::Reused | Outcome::Unknown => {}
+                Outcome::Expired | Outcome::Refused(_) | Outcome::Reused | Outcome::Unknown => {}
             }
         }
     }

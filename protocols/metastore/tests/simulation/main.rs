@@ -18,6 +18,7 @@ mod requests;
 mod retries;
 mod rollbacks;
 mod sequencer_outage;
+mod shard_map;
 mod shares;
 mod stalled_shards;
 mod stopped_shard_floods;

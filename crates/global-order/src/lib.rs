@@ -1,0 +1,56 @@
+//! The positions in the global log, which a sequencer assigns and its sources store.
+
+/// Identifies one attempt of a transaction, together with its subscriber.
+#[pavane::data]
+#[derive(Copy, Default, PartialOrd, Ord)]
+pub struct TransactionId {
+    /// The boot nonce of the subscriber.
+    pub boot_nonce: u64,
+    /// Counts the subscriber's attempts.
+    pub number: u64,
+    /// Distinguishes the requests of subscribers with equal boot nonces.
+    pub request_hash: u64,
+}
+
+/// Consecutive entries of one source that have consecutive positions.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct Run {
+    /// The local index of the first entry.
+    pub first_index: u64,
+    /// Its global position.
+    pub first_position: u64,
+    /// The number of entries.
+    pub length: u64,
+}
+
+impl Run {
+    /// Returns the index after the last entry.
+    pub fn get_end_index(&self) -> u64 {
+        self.first_index.saturating_add(self.length)
+    }
+
+    /// Returns the position after the last entry.
+    pub fn get_end_position(&self) -> u64 {
+        self.first_position.saturating_add(self.length)
+    }
+
+    /// Returns the position of the entry at `index`, if the run contains it.
+    pub fn find_position(&self, index: u64) -> Option<u64> {
+        let offset = index.checked_sub(self.first_index)?;
+        (offset < self.length).then(|| self.first_position + offset)
+    }
+}
+
+/// Tells a source that a transaction has committed.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Decision {
+    /// The attempt that committed.
+    pub id: TransactionId,
+    /// The position of the transaction.
+    pub position: u64,
+    /// Exceeds the version of every earlier entry of the global log, provided that a source gives
+    /// each of its own entries one more than its highest version or its version floor.
+    pub version: u64,
+}

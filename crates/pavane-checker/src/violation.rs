@@ -53,6 +53,13 @@ impl Violation {
         let message = message.into();
         Self { kind, message }
     }
+
+    /// Creates the violation of a step whose repetition had other outcomes.
+    pub(crate) fn report_different_runs() -> Self {
+        let message = "two runs of this step gave different results; local code must \
+                       depend only on its role, its variables and `context`";
+        Self::new(ViolationKind::Nondeterminism, message)
+    }
 }
 
 impl fmt::Display for Violation {

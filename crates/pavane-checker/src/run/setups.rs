@@ -10,17 +10,18 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::strategy::Finding;
 use super::supervisor::Supervision;
 use super::{CheckArguments, Checker, ScenarioReport, Verdict};
-use crate::machine::{InitialState, Machine};
+use crate::machine::InitialState;
 use crate::scenario::Scenario;
 use crate::search::{Engine, Progress};
 use crate::system::{SystemMachine, advance_choices, start_setup};
 use crate::transitions::Transitions;
+use crate::violation::Violation;
 
 /// The most outcomes of steps in a setup, beside the first of each. With more, the result is incomplete.
 const BRANCH_LIMIT: usize = 4_096;
 
-/// The choices of a run, with its end unless it fails.
-type SetupEnd = (Vec<usize>, Option<InitialState>);
+/// The choices of a run, with its result if it has finished.
+type SetupEnd = (Vec<usize>, Option<Result<InitialState, Violation>>);
 
 /// Lists the distinct ends of the setup, or only a run that fails. Returns `None` at a limit.
 fn list_setup_ends(
@@ -28,15 +29,19 @@ fn list_setup_ends(
     transitions: &Transitions,
     progress: &Progress,
 ) -> Option<Vec<SetupEnd>> {
-    let Ok(Ok(first_run)) = transitions.run_guarded(0, |_| start_setup(machine)) else {
-        return Some(vec![SetupEnd::default()]);
+    let first_run = match transitions
+        .run_guarded(0, |_| start_setup(machine))
+        .flatten()
+    {
+        Ok(run) => run,
+        Err(violation) => return Some(vec![(Vec::new(), Some(Err(violation)))]),
     };
     // Each run, with the fingerprints along it.
     let mut pending = vec![(first_run, Vec::new())];
     let (mut ends, mut fingerprints, mut branch_count) = (Vec::new(), BTreeSet::new(), 0);
     while let Some((run, path)) = pending.pop() {
         if run.has_ended() {
-            ends.push((run.choices.clone(), Some(run.into_initial_state())));
+            ends.push((run.choices.clone(), Some(Ok(run.into_initial_state()))));
             continue;
         }
         let mut round_choices = Vec::new();
@@ -44,8 +49,8 @@ fn list_setup_ends(
             let mut next = run.clone();
             next.choices.extend(&round_choices);
             let key = xxh3_128(&encode(&(path.len(), &next.choices)));
-            if transitions.run_guarded(key, |_| next.run_round()) != Ok(Ok(())) {
-                return Some(vec![(next.choices, None)]);
+            if let Err(violation) = transitions.run_guarded(key, |_| next.run_round()).flatten() {
+                return Some(vec![(next.choices, Some(Err(violation)))]);
             }
             next.choices.resize(next.option_counts.len(), 0);
             let has_branch =
@@ -109,7 +114,7 @@ impl Checker {
             state
                 .into_iter()
                 .for_each(|state| _ = machine.store_initial_state(state));
-            machine.import_reads(&setup_machine.export_reads());
+            machine.import_setup_records(setup_machine);
             self.search_variants(&scenario, &machine, &arguments.deduct_time(start))
         };
         let supervision = Supervision {

@@ -22,7 +22,7 @@ mod topology;
 mod waits;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use pavane_core::{
     Delivery, FrameId, Message, Parameters, PartInfo, PointInfo, System, decode, encode,
@@ -52,7 +52,8 @@ pub struct SystemMachine {
     volatile_fields: Vec<String>,
     /// The requests of each client, then those of the setup.
     clients: Vec<Vec<EncodedRequest>>,
-    initial_state: OnceLock<InitialState>,
+    initial_state: OnceLock<Result<InitialState, Violation>>,
+    setup_traffic: Mutex<setup::SetupTraffic>,
     is_tracing: bool,
     pub(crate) applied_bounds: bounds::AppliedBounds,
     /// For each group, whether the code of a node has read its members or its size.
@@ -96,6 +97,7 @@ impl SystemMachine {
             volatile_fields: volatile_fields.to_vec(),
             clients,
             initial_state: OnceLock::new(),
+            setup_traffic: Mutex::default(),
             is_tracing: false,
             applied_bounds: Default::default(),
         };
@@ -127,10 +129,15 @@ impl SystemMachine {
     }
 
     /// Keeps the result of the setup, so that it need not run again.
-    pub(crate) fn store_initial_state(&self, mut state: InitialState) -> &InitialState {
-        state.goals |= self.scenario.earlier_coverage.goals;
-        state.sites.extend(&self.scenario.earlier_coverage.sites);
-        self.initial_state.get_or_init(|| state)
+    pub(crate) fn store_initial_state(
+        &self,
+        mut result: Result<InitialState, Violation>,
+    ) -> &Result<InitialState, Violation> {
+        if let Ok(state) = &mut result {
+            state.goals |= self.scenario.earlier_coverage.goals;
+            state.sites.extend(&self.scenario.earlier_coverage.sites);
+        }
+        self.initial_state.get_or_init(|| result)
     }
 
     pub(crate) fn list_parts(&self) -> impl Iterator<Item = &'static PartInfo> {
@@ -198,14 +205,26 @@ impl SystemMachine {
         NodeView::new(node, index, self.plan.layout.nodes[index].group, kind_name)
     }
 
+    /// Runs the user code that a node evaluates between steps. `node` has just listed its actions.
+    fn verify_conditions_and_gauges(
+        &self,
+        index: usize,
+        node: &mut pavane_core::Node,
+    ) -> Option<Violation> {
+        let violation =
+            timing::find_timing_dependence(node, |reads| self.record_reads(index, reads));
+        // A status request calls this in any state, so its panic would end the node.
+        node.list_gauges();
+        violation
+    }
+
     /// Describes `state` without its deposed leader.
     fn inspect_node(&self, index: usize, state: &[u8]) -> StateInfo {
         self.read_node(index, state, |header, node| {
             node.set_timing(Default::default());
             let actions = self.list_actions(index, &header, node);
             let has_hints = node.get_timing_reads().combination_count > 0;
-            let timing_violation =
-                timing::find_timing_dependence(node, |reads| self.record_reads(index, reads));
+            let timing_violation = self.verify_conditions_and_gauges(index, node);
             let mut infos = Vec::from_iter(
                 actions
                     .iter()
@@ -219,8 +238,6 @@ impl SystemMachine {
                     .filter(|pair| pair.1)
                     .for_each(|(info, _)| info.kind = ActionKind::Hinted);
             }
-            // A status request calls this in any state, so its panic would end the node.
-            node.list_gauges();
             let view = self.create_view(index, node);
             let scenario = &self.scenario;
             let is_reached = |goal: &Goal| matches!(goal, Goal::Node(holds) if holds(&view));
@@ -330,13 +347,12 @@ impl Machine for SystemMachine {
     }
 
     fn create_initial_state(&self) -> Result<InitialState, Violation> {
-        if let Some(state) = self.initial_state.get() {
-            return Ok(state.clone());
+        if let Some(result) = self.initial_state.get() {
+            return result.clone();
         }
         // No other thread waits for this run, which may never return.
-        Ok(self
-            .store_initial_state(setup::create_initial_state(self)?)
-            .clone())
+        self.store_initial_state(setup::create_initial_state(self))
+            .clone()
     }
 
     fn inspect_state(&self, index: usize, state: &[u8]) -> StateInfo {
@@ -596,9 +612,11 @@ impl Machine for SystemMachine {
     ) -> Option<String> {
         let omission =
             crate::instrumentation::get_uninspected_code().or(self.applied_bounds.get_omission());
-        omission
-            .cloned()
-            .or_else(|| self.find_mailbox_excess(peak_in_flight, messages))
+        omission.cloned().or_else(|| {
+            let traffic = self.lock_setup_traffic().clone();
+            let peak_in_flight = peak_in_flight.max(traffic.peak_in_flight);
+            self.find_mailbox_excess(peak_in_flight, &mut traffic.chain_messages(messages))
+        })
     }
 
     fn export_reads(&self) -> Vec<u8> {
@@ -618,6 +636,7 @@ impl Machine for SystemMachine {
     }
 
     fn check_messages(&self, messages: &mut dyn Iterator<Item = &[u8]>) -> Result<(), Violation> {
-        join_laws::check_join_laws(self, messages)
+        let traffic = self.lock_setup_traffic().clone();
+        join_laws::check_join_laws(self, &mut traffic.chain_messages(messages))
     }
 }

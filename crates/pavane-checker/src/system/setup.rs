@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::MutexGuard;
 
 use pavane_core::{ActionKind, encode};
 
@@ -18,6 +19,36 @@ use crate::violation::{Violation, ViolationKind};
 
 /// The most steps, for each node, before the setup counts as endless.
 const STEP_LIMIT_PER_NODE: usize = 5_000;
+
+/// The messages of all runs of a setup, for the verifications that follow a search.
+#[derive(Clone, Default)]
+pub(super) struct SetupTraffic {
+    messages: BTreeSet<Vec<u8>>,
+    pub peak_in_flight: usize,
+}
+
+impl SetupTraffic {
+    /// Iterates over the messages of the setup, then over `search_messages`.
+    pub fn chain_messages<'a, 'b: 'a>(
+        &'a self,
+        search_messages: impl Iterator<Item = &'b [u8]>,
+    ) -> impl Iterator<Item = &'a [u8]> {
+        let messages = self.messages.iter().map(Vec::as_slice);
+        messages.chain(search_messages.map(|message| -> &'a [u8] { message }))
+    }
+}
+
+impl SystemMachine {
+    pub(super) fn lock_setup_traffic(&self) -> MutexGuard<'_, SetupTraffic> {
+        (self.setup_traffic.lock()).expect("no thread panics under this lock")
+    }
+
+    /// Copies what `setup_machine` has recorded during the runs of the setup.
+    pub(crate) fn import_setup_records(&self, setup_machine: &Self) {
+        self.import_reads(&setup_machine.export_reads());
+        *self.lock_setup_traffic() = setup_machine.lock_setup_traffic().clone();
+    }
+}
 
 /// A setup that has run up to the start of a round.
 #[derive(Clone)]
@@ -51,6 +82,18 @@ pub(crate) fn compute_setup_refusal_site(request_index: u32) -> u64 {
 
 fn create_error(message: String) -> Violation {
     Violation::new(ViolationKind::Setup, message)
+}
+
+/// Returns the outcomes of `run_step`, or a violation if a second run has other ones.
+fn run_twice(run_step: impl Fn() -> Vec<Outcome>) -> Vec<Outcome> {
+    let outcomes = run_step();
+    if outcomes == run_step() {
+        return outcomes;
+    }
+    vec![Outcome {
+        violation: Some(Violation::report_different_runs()),
+        ..Outcome::default()
+    }]
 }
 
 /// Runs the setup with the choices of its scenario.
@@ -90,7 +133,7 @@ pub(crate) fn start_setup(machine: &SystemMachine) -> Result<SetupRun<'_>, Viola
         option_counts: Vec::new(),
     };
     for node in 0..node_count {
-        let outcomes = machine.start_node(node);
+        let outcomes = run_twice(|| machine.start_node(node));
         if outcomes.len() > 1 {
             let message = "an `on start` procedure makes a choice or keeps a random duration in its first step; put a `yield` before it";
             return Err(create_error(message.to_owned()));
@@ -99,7 +142,7 @@ pub(crate) fn start_setup(machine: &SystemMachine) -> Result<SetupRun<'_>, Viola
     }
     // Otherwise the search begins in this state.
     if !scenario.setup.is_empty() {
-        run.check_invariants(0..node_count)?;
+        run.check_nodes(0..node_count)?;
     }
     for step in &scenario.setup {
         if let SetupStep::Exclude(name) = step {
@@ -216,6 +259,11 @@ impl SetupRun<'_> {
         (self.machine).record_setup_disk(node, &outcome.state, &mut self.disks[node]);
         self.state.nodes[node] = outcome.state;
         self.active_nodes.insert(node);
+        let mut traffic = self.machine.lock_setup_traffic();
+        traffic.messages.extend(outcome.messages.iter().cloned());
+        let in_flight = self.inboxes.iter().map(VecDeque::len).sum::<usize>();
+        traffic.peak_in_flight = (in_flight + outcome.messages.len()).max(traffic.peak_in_flight);
+        drop(traffic);
         for message in outcome.messages {
             let destinations = self.machine.inspect_message(&message).destinations;
             self.active_nodes.extend(&destinations);
@@ -233,13 +281,13 @@ impl SetupRun<'_> {
     }
 
     fn run_input(&mut self, node: usize, input: NodeInput<'_>) -> Result<(), Violation> {
-        let outcomes = self.machine.run_step(node, &self.state.nodes[node], input);
+        let outcomes = run_twice(|| self.machine.run_step(node, &self.state.nodes[node], input));
         self.apply_outcomes(node, outcomes)?;
-        self.check_invariants(node..node + 1)
+        self.check_nodes(node..node + 1)
     }
 
-    /// Checks the invariants that are not deferred, after a change of `nodes`.
-    fn check_invariants(&mut self, nodes: Range<usize>) -> Result<(), Violation> {
+    /// Checks the conditions, the gauges and the invariants that are not deferred, after a change of `nodes`.
+    fn check_nodes(&mut self, nodes: Range<usize>) -> Result<(), Violation> {
         let machine = self.machine;
         let (scenario, layout) = (&machine.scenario, &machine.plan.layout);
         let is_active = |name: &String| !scenario.deferred_invariants.contains(name);
@@ -253,7 +301,10 @@ impl SetupRun<'_> {
         };
         let mut changes = Vec::new();
         for index in nodes {
-            machine.read_node(index, &self.state.nodes[index], |_, node| {
+            machine.read_node(index, &self.state.nodes[index], |header, node| {
+                node.set_timing(Default::default());
+                machine.list_actions(index, &header, node);
+                (machine.verify_conditions_and_gauges(index, node)).map_or(Ok(()), Err)?;
                 let node = machine.create_view(index, node);
                 for (property, check) in scenario.view_checks.iter().enumerate() {
                     let is_invariant =

@@ -25,7 +25,7 @@ use crate::machine::{
     ViewPropertyKind,
 };
 use crate::symmetry::{CompletedCall, SymmetryVerifier};
-use crate::violation::{Violation, ViolationKind};
+use crate::violation::Violation;
 
 /// Hash tags that separate the kinds of values. A state's tag is its node's index.
 const MESSAGE_TAG: u64 = u64::MAX;
@@ -363,9 +363,7 @@ impl Transitions {
             // An equal result on renamed members counts as one repetition.
             let first_repetition = usize::from(symmetry == Some(Ok(())));
             if is_repeated && (first_repetition..self.repeat_count).any(differs) {
-                let message = "two runs of this step gave different results; local code must \
-                               depend only on its role, its variables and `context`";
-                return Err(Violation::new(ViolationKind::Nondeterminism, message));
+                return Err(Violation::report_different_runs());
             }
             if let (Some(verifier), Some(Err(asymmetry))) = (verifier, symmetry) {
                 verifier.report_asymmetry(&*self.machine, &call, asymmetry);

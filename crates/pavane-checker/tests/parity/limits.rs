@@ -103,6 +103,16 @@ fn a_sender_that_exceeds_the_default_mailbox_limit_does_not_pass() {
 }
 
 #[test]
+fn the_default_mailbox_limit_applies_to_the_setup() {
+    let step = Setup::request("producer", stream::Request { count: 1030 });
+    crate::assert_incomplete(
+        describe_system(),
+        create_nodes().add_setup(step),
+        "mailbox_limit",
+    );
+}
+
+#[test]
 fn an_overloaded_role_sheds_a_message() {
     let scenario = create_nodes()
         .add_request("producer", push::Request {})

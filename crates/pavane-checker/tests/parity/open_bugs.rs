@@ -9,15 +9,6 @@ use crate::support::assert_fails;
 const PERIOD: Duration = Duration::from_millis(1);
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-#[pavane::data]
-pub struct First(usize);
-
-impl Join for First {
-    fn join(self, _: Self) -> Self {
-        self
-    }
-}
-
 choreography! {
     protocol OpenBugs;
 
@@ -54,11 +45,6 @@ choreography! {
     on timer expire at front: Front from self.timer {
         front.{ self.is_expired = true; }
     }
-
-    on request gather_first() at front: Front {
-        let peers: [Peer] = front.(context.list_members::<Peer>());
-        peers.(First(context.choose(2))) -> front._: join First until all;
-    }
 }
 
 fn create_scenario() -> Scenario {
@@ -79,15 +65,4 @@ fn a_timeout_that_a_new_frame_restarts_never_expires() {
 fn a_timer_that_a_loop_seldom_renews_never_expires() {
     let scenario = create_scenario().add_request("front", poll_timer::Request {});
     assert_fails(describe_system(), scenario, ViolationKind::Livelock);
-}
-
-/// The messages of the setup are not interned.
-#[test]
-#[should_panic(expected = "open: passed")]
-fn the_laws_of_a_join_in_the_setup_are_verified() {
-    let step = Setup::request("front", gather_first::Request {});
-    let scenario = create_scenario()
-        .add_nodes(nodes::peer(), 2)
-        .add_setup(step);
-    assert_fails(describe_system(), scenario, ViolationKind::JoinLaw);
 }

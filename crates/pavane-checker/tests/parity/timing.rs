@@ -155,6 +155,16 @@ fn flags_and_ranks_vary_independently() {
 }
 
 #[test]
+fn gauges_are_evaluated_between_the_steps_of_the_setup() {
+    let scenario = [u8::MAX, 0]
+        .into_iter()
+        .fold(create_nodes(), |scenario, value| {
+            scenario.add_setup(Setup::request("peer", write_when_due::Request { value }))
+        });
+    assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);
+}
+
+#[test]
 fn a_panic_of_a_gauge_is_a_violation() {
     let scenario = create_nodes().add_request("peer", write_when_due::Request { value: u8::MAX });
     assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);

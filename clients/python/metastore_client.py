@@ -43,7 +43,7 @@ ASSIGNMENT_PROCEDURES = frozenset({"assign_leases", "release_assigned_leases"})
 RETRIABLE_STATUS_CODES = frozenset({408, 429, 500, 503, 504})
 MAX_FORK_DELAY_SECONDS = 30.0
 
-# The policy and its constants are those of the Rust client, in crates/metastore-cli/src/balancer.
+# The policy and its constants are those of crates/metastore-client/src/balancer.
 REQUESTS_PER_PROBE = 64
 MAX_PROBE_COUNT = 256
 PROBE_TIMEOUT_SECONDS = 5.0

@@ -10,7 +10,7 @@ use metastore::{
 };
 use metastore_cli::bench::{Report, pool_reports, run_bench};
 use metastore_cli::workload::Workload;
-use metastore_cli::{Gateways, StoreClient, StoreError};
+use metastore_client::{Gateways, StoreClient, StoreError};
 use serde::Serialize;
 
 use crate::arguments::{

@@ -13,9 +13,9 @@ use pavane::runtime::client::codec::{Response, decode_response};
 use pavane::runtime::client::{Channel, ClientError, ReadState};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::Gateways;
-use crate::balancer::Balancer;
 use crate::workload::Clients;
+use metastore_client::Gateways;
+use metastore_client::balancer::Balancer;
 
 /// A connection with more unsent bytes takes no further request.
 const MAX_QUEUED_BYTES: usize = 16 << 20;

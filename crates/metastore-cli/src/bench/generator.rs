@@ -11,8 +11,8 @@ use smallvec::{SmallVec, smallvec};
 
 use super::run::Run;
 use super::verifier::{Condition, RequestIdentity, Write};
-use crate::balancer::Duplication;
 use crate::workload::{Operation, OperationKind, Placement, Ranking, ZipfSampler, mix_bits};
+use metastore_client::balancer::Duplication;
 
 /// After this many samples on shards that a request already has, it takes a second key on one.
 const MAX_PLACEMENT_ATTEMPT_COUNT: usize = 2048;

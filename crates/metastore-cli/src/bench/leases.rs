@@ -12,8 +12,8 @@ use metastore::{
 
 use super::report::Environment;
 use super::run::{Run, RunId};
-use crate::StoreClient;
 use crate::workload::Leases;
+use metastore_client::StoreClient;
 
 const ACQUISITION_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

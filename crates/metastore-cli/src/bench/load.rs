@@ -20,9 +20,9 @@ use super::run::Run;
 use super::statistics::Statistics;
 use super::verification::Input;
 use super::worker::Worker;
-use crate::Gateways;
-use crate::balancer::Balancer;
 use crate::workload::Workload;
+use metastore_client::Gateways;
+use metastore_client::balancer::Balancer;
 
 /// The threads run for this long before the load starts, so that their handshakes are complete.
 const HANDSHAKE_DELAY: Duration = Duration::from_millis(250);

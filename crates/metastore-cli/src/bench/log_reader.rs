@@ -15,8 +15,8 @@ use super::log_relay::{LogRelay, LogSubscription};
 use super::run::Run;
 use super::verification::Input;
 use super::verifier::{LogSegment, Write};
-use crate::StoreClient;
 use crate::workload::Nonce;
+use metastore_client::StoreClient;
 
 const MAX_PAGE_LENGTH: u64 = 4096;
 /// Pages of large values are shorter, so that the pipeline holds no more than the log retains.

@@ -41,13 +41,13 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
 use crate::workload::{Workload, mix_bits};
-use crate::{Gateways, StoreClient};
 use faults::FaultSchedule;
 use group::Group;
 use history::History;
 use load::{Load, compute_thread_count, split_range};
 use log_reader::{LogFeed, follow_log, measure_log_lag};
 use log_relay::{LogRelay, LogSubscription, compute_key_fingerprint};
+use metastore_client::{Gateways, StoreClient};
 use pool::Share;
 pub use pool::pool_reports;
 use report::Environment;

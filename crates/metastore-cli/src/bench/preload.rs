@@ -13,8 +13,8 @@ use super::group::Group;
 use super::log_relay::{append_varint, read_u32, read_varint};
 use super::run::Run;
 use super::verifier::{Answers, KeyState, ReadItem, SendPoint};
-use crate::StoreClient;
 use crate::workload::{Nonce, append_value, verify_value};
+use metastore_client::StoreClient;
 
 const MAX_BATCH_KEY_COUNT: usize = 500;
 const MAX_BATCH_BYTES: usize = 1 << 20;

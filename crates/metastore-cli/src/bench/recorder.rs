@@ -10,7 +10,7 @@ use super::run::Run;
 use super::statistics::{Outcome, Statistics};
 use super::verifier::{Answers, ReadItem, SendPoint, SentCommit, ViolationKind, Write};
 use super::wire::ItemReader;
-use crate::balancer::Attempts;
+use metastore_client::balancer::Attempts;
 
 /// An outstanding request.
 pub struct Request {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log_reader::LostEntry;
 use super::verifier::{Answers, LogSegment, Verifier, ViolationKind, Violations};
-use crate::StoreError;
+use metastore_client::StoreError;
 
 /// Larger batches make fewer wakeups.
 const REPLAY_INTERVAL: Duration = Duration::from_millis(10);

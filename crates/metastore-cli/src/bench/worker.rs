@@ -15,7 +15,7 @@ use super::statistics::{Outcome, Statistics};
 use super::verification::Input;
 use super::verifier::SendPoint;
 use super::wire::encode_request;
-use crate::balancer::{Balancer, Decision};
+use metastore_client::balancer::{Balancer, Decision};
 
 /// Bounds the memory of an overloaded run. Further arrivals are dropped.
 const MAX_OUTSTANDING_COUNT: usize = 1_000_000;
@@ -196,7 +196,7 @@ impl<'a> Worker<'a> {
     }
 
     fn handle_refusal(&mut self, id: u64, gateway: usize, refusal: Refusal, now_us: u64) {
-        let is_permanent = crate::client::is_permanent_refusal(&refusal);
+        let is_permanent = metastore_client::is_permanent_refusal(&refusal);
         if !is_permanent {
             self.balancer.record_refusal(id, gateway, now_us);
         }

@@ -3,6 +3,8 @@
 //! A value is a function of its key index, a nonce and its length, and its first bytes are
 //! the nonce. A reader regenerates the value, so the nonce alone identifies it afterwards.
 
+pub use metastore_client::balancer::mix_bits;
+
 use std::num::NonZeroU32;
 
 use super::ValueSizes;
@@ -14,12 +16,6 @@ const QUANTILE_COUNT: usize = 4096;
 
 /// Identifies one value of a key.
 pub type Nonce = NonZeroU32;
-
-/// The wyrand mixing function.
-pub fn mix_bits(state: u64) -> u64 {
-    let product = u128::from(state) * u128::from(state ^ 0x8bb8_4b93_962e_acc9);
-    (product >> 64) as u64 ^ product as u64
-}
 
 /// Yields the bytes that follow the nonce, 8 at a time.
 fn generate_words(key: u32, nonce: Nonce, length: usize) -> impl Iterator<Item = [u8; 8]> {

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::process::{Child, Stdio};
 
 use metastore::LEASE_PREFIX;
-use metastore_cli::Gateways;
+use metastore_client::Gateways;
 use pavane::runtime::client::{Client, Partition};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};

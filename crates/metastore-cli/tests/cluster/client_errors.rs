@@ -1,6 +1,6 @@
 //! No mistake of a client gets a wrong answer, or affects another client.
 
-use metastore_cli::{Gateways, StoreClient, StoreError};
+use metastore_client::{Gateways, StoreClient, StoreError};
 use serde_json::{Value, json};
 
 use crate::support::{

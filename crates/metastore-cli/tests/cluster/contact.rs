@@ -1,7 +1,7 @@
 //! A gateway that its clients can reach, but the other nodes cannot.
 
 use metastore::read;
-use metastore_cli::Gateways;
+use metastore_client::Gateways;
 use pavane::RefusalKind;
 use pavane::runtime::client::{Client, ClientError, Partition};
 

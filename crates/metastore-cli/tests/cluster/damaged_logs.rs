@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use metastore::{Write, read_log};
-use metastore_cli::StoreClient;
+use metastore_client::StoreClient;
 
 use crate::backups::compile_library;
 use crate::processes::assert_failure;

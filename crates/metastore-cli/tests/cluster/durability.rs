@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use metastore::{CommitResponse, LogEntry, Write, commit, read_log};
-use metastore_cli::StoreClient;
+use metastore_client::StoreClient;
 
 use crate::support::{Cluster, SHARD_COUNT, list_keys_by_shard, load_topology, wait_until};
 

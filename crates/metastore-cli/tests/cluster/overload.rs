@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use metastore::{Write, commit, scan};
-use metastore_cli::Gateways;
+use metastore_client::Gateways;
 use pavane::RefusalKind;
 use pavane::runtime::client::{Client, ClientError};
 

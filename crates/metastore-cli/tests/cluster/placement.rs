@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use metastore::{Write, read};
-use metastore_cli::{Gateways, StoreClient};
+use metastore_client::{Gateways, StoreClient};
 use pavane::runtime::tls::{Identity, load_client_config};
 use serde_json::{Value, json};
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering;
 
-use metastore_cli::StoreError;
+use metastore_client::StoreError;
 use serde_json::Value;
 
 use crate::backups::{get_backup_path, read_tree, read_value, run_until_call, write_value};

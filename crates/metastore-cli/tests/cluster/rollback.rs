@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use metastore::{CommitResponse, Condition, Write, read_log, renew_lease};
-use metastore_cli::{StoreClient, StoreError};
+use metastore_client::{StoreClient, StoreError};
 use serde_json::json;
 
 use crate::support::{Cluster, call_gateway, expect_success, list_keys_by_shard};
@@ -132,7 +132,7 @@ async fn new_client_is_not_served_after_a_rollback_of_every_disk() {
 
 /// Returns a client that accepts any cluster at the gateways' addresses, and so outlasts a restore.
 fn create_address_client(cluster: &Cluster) -> StoreClient {
-    let mut gateways = metastore_cli::Gateways::load(cluster.get_directory()).unwrap();
+    let mut gateways = metastore_client::Gateways::load(cluster.get_directory()).unwrap();
     gateways.config.cluster_id = None;
     StoreClient::new(gateways).with_timeout(crate::support::TIMEOUT)
 }

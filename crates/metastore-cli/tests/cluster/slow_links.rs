@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use metastore_cli::{Gateways, StoreClient};
+use metastore_client::{Gateways, StoreClient};
 use serde_json::json;
 
 use crate::support::{Cluster, TIMEOUT, call_gateway, expect_success, load_topology, wait_until};

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use metastore::compute_shard_index;
-use metastore_cli::{Gateways, StoreClient};
+use metastore_client::{Gateways, StoreClient};
 use serde_json::Value;
 use tempfile::TempDir;
 

@@ -93,7 +93,8 @@ impl Gateways {
     }
 
     /// Returns the indices of the gateways on this machine.
-    pub(crate) async fn list_local_gateways(&self) -> Vec<usize> {
+    #[doc(hidden)]
+    pub async fn list_local_gateways(&self) -> Vec<usize> {
         let lookups = self
             .addresses
             .iter()
@@ -286,7 +287,8 @@ impl StoreClient {
     }
 
     /// Spreads the calls over the healthy `preferred_gateways`, or over all gateways if it is empty.
-    pub(crate) fn with_round_robin(self, preferred_gateways: Vec<usize>) -> Self {
+    #[doc(hidden)]
+    pub fn with_round_robin(self, preferred_gateways: Vec<usize>) -> Self {
         Self {
             affinity: None,
             near_gateways: Some(preferred_gateways),
@@ -588,7 +590,7 @@ fn is_from_other_cluster(error: &ClientError) -> bool {
 }
 
 /// Whether every gateway would refuse the request in this way.
-pub(crate) fn is_permanent_refusal(refusal: &Refusal) -> bool {
+pub fn is_permanent_refusal(refusal: &Refusal) -> bool {
     matches!(refusal.kind, RefusalKind::Invalid | RefusalKind::Expired)
         && !is_unknown_procedure(refusal)
 }

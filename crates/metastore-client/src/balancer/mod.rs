@@ -10,7 +10,6 @@ mod tests;
 
 use foldhash::HashMap;
 
-use crate::workload::mix_bits;
 use health::{Health, MAX_LAG};
 
 /// A probe sends one request to two gateways at once. Probes are at least this far apart.
@@ -129,6 +128,13 @@ pub struct Balancer {
 
 fn convert_to_fraction(hash: u64) -> f64 {
     (hash >> 40) as f64 / (1 << 24) as f64
+}
+
+/// The wyrand mixing function.
+#[inline]
+pub fn mix_bits(state: u64) -> u64 {
+    let product = u128::from(state) * u128::from(state ^ 0x8bb8_4b93_962e_acc9);
+    (product >> 64) as u64 ^ product as u64
 }
 
 impl Balancer {

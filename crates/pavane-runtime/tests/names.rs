@@ -60,10 +60,37 @@ fn second_spelling_of_a_name_or_domain_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "a Cyrillic letter makes another domain")]
 fn homoglyph_of_another_script_is_refused() {
-    let result = parse_machines("domain", ["zone-a", "zone-\u{430}"]);
-    assert!(result.is_err(), "a Cyrillic letter makes another domain");
+    for key in ["name", "domain"] {
+        assert_refused(
+            key,
+            ["zone-a", "zone-\u{430}"],
+            r"(zone-\u{430} and zone-a)",
+        );
+        for [first, second] in [
+            ["zone-B", "zone-\u{412}"],
+            ["zone-b", "Zone_\u{412}"],
+            ["ZONE-V", "zone-\u{3bd}"],
+            ["RACK-I", "RACK_\u{406}"],
+            ["rack-3", "rack_\u{417}"],
+            ["rack-10", "rack-1\u{41e}"],
+            ["rack-10", "rack-1O"],
+            ["pea", "\u{440}\u{435}\u{430}"],
+            ["\u{30ab}", "\u{529b}"],
+            ["\u{d55c}", "\u{1112}\u{1161}\u{11ab}"],
+        ] {
+            assert_refused(key, [first, second], "another spelling");
+            assert_refused(key, [second, first], "another spelling");
+        }
+        for values in [
+            ["rack-i", "rack-l"],
+            ["RACK-I", "RACK-L"],
+            ["rack-10", "rack-1o"],
+            ["зона-и", "зона-й"],
+        ] {
+            parse_machines(key, values).unwrap();
+        }
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 
 use rustls::pki_types::DnsName;
+use unicode_security::skeleton;
 
 use crate::network::resolve_addresses;
 use crate::tls::get_host;
@@ -95,9 +96,27 @@ pub(super) fn normalize_host(host: &str) -> String {
     }
 }
 
-/// Returns the same text for names that differ only in letter case, punctuation and leading zeros.
-pub(super) fn normalize_name(name: &str) -> String {
-    let characters = Vec::from_iter(name.to_lowercase().chars());
+/// Returns the normalized forms of `name`. Two spellings of one name have an equal form at some index.
+///
+/// Letters may be confusable (UTS 39) in one case only, as are the Latin `B` and U+0412, so each case has a form.
+pub(super) fn list_name_forms(name: &str) -> Vec<String> {
+    vec![
+        skeleton(name).collect(),
+        normalize_name(name),
+        normalize_name(&name.to_lowercase()),
+        normalize_name(&name.to_uppercase()),
+    ]
+}
+
+/// Returns the same text for names that differ only in non-ASCII homoglyphs, ASCII letter case, punctuation and
+/// leading zeros.
+fn normalize_name(name: &str) -> String {
+    // The skeleton of ASCII text would turn the digits 0 and 1 into letters.
+    let prototypes = name.chars().map(|c| match c.is_ascii() {
+        true => c.to_string(),
+        false => skeleton(&c.to_string()).collect(),
+    });
+    let characters = Vec::from_iter(String::from_iter(prototypes).to_lowercase().chars());
     let mut normalized = String::new();
     for run in characters.chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit()) {
         if run[0].is_ascii_digit() {
@@ -105,24 +124,35 @@ pub(super) fn normalize_name(name: &str) -> String {
             normalized.push('-');
             normalized.extend(run.iter().skip_while(|digit| **digit == '0'));
         } else {
-            normalized.extend(run.iter().filter(|c| c.is_alphanumeric()));
+            normalized.extend(run.iter().filter(|c| c.is_alphabetic() || !c.is_ascii()));
         }
     }
     normalized
 }
 
-/// The first spelling of each value, by its normalized form.
+/// The first spelling of each value, by the index and text of each normalized form.
 #[derive(Default)]
-pub(super) struct Spellings<'a>(BTreeMap<String, &'a str>);
+pub(super) struct Spellings<'a>(BTreeMap<(usize, String), &'a str>);
 
 impl<'a> Spellings<'a> {
-    /// Fails if an earlier text with the same `normalized` form differs from `text`.
-    pub fn add_spelling(&mut self, text: &'a str, normalized: String) -> Result<(), String> {
-        match *self.0.entry(normalized).or_insert(text) {
-            first if first == text => Ok(()),
-            first => Err(format!(
-                "is another spelling of {first:?}; write both alike, or make them clearly different"
-            )),
+    /// Fails if an earlier text with one of the same normalized `forms` differs from `text`.
+    pub fn add_spelling(&mut self, text: &'a str, forms: Vec<String>) -> Result<(), String> {
+        for key in forms.into_iter().enumerate() {
+            let first = *self.0.entry(key).or_insert(text);
+            if first != text {
+                let escapes = match first.is_ascii() && text.is_ascii() {
+                    true => String::new(),
+                    false => format!(
+                        " ({} and {})",
+                        text.escape_default(),
+                        first.escape_default()
+                    ),
+                };
+                return Err(format!(
+                    "is another spelling of {first:?}{escapes}; write both alike, or make them clearly different"
+                ));
+            }
         }
+        Ok(())
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use super::names::{
-    Spellings, is_loopback_host, normalize_host, normalize_name, validate_host, validate_name,
+    Spellings, is_loopback_host, list_name_forms, normalize_host, validate_host, validate_name,
 };
 use super::{ConfigError, SettingsOverrides, find_toml_line};
 
@@ -278,11 +278,11 @@ fn validate_spellings(machines: &[Spanned<MachineSpec>]) -> Result<(), (String, 
             ("host", machine.get_host(), &mut hosts),
             ("domain", machine.get_domain(), &mut domains),
         ] {
-            let normalized = match key {
-                "host" => validate_host(text).map(|()| normalize_host(text)),
-                _ => validate_name(text).map(|()| normalize_name(text)),
+            let forms = match key {
+                "host" => validate_host(text).map(|()| vec![normalize_host(text)]),
+                _ => validate_name(text).map(|()| list_name_forms(text)),
             };
-            let result = normalized.and_then(|normalized| spellings.add_spelling(text, normalized));
+            let result = forms.and_then(|forms| spellings.add_spelling(text, forms));
             result.map_err(|cause| {
                 let name = machine.name.escape_debug();
                 let message = format!("the {key} {text:?} of machine `{name}` {cause}");

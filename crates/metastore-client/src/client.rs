@@ -115,7 +115,7 @@ fn is_local_address(address: SocketAddr) -> bool {
 /// The reason for which a request has no result.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// A retry would fail in the same way: the request is invalid, or its data has expired.
+    /// A retry would fail in the same way: the request is invalid, its data has expired, or its group is full.
     #[error(transparent)]
     Permanent(ClientError),
     /// The store lacks a state that this client has seen, and no operator has restored it or accepted
@@ -591,8 +591,10 @@ fn is_from_other_cluster(error: &ClientError) -> bool {
 
 /// Whether every gateway would refuse the request in this way.
 pub fn is_permanent_refusal(refusal: &Refusal) -> bool {
-    matches!(refusal.kind, RefusalKind::Invalid | RefusalKind::Expired)
-        && !is_unknown_procedure(refusal)
+    matches!(
+        refusal.kind,
+        RefusalKind::Invalid | RefusalKind::Expired | RefusalKind::Full
+    ) && !is_unknown_procedure(refusal)
 }
 
 fn is_permanent(error: &ClientError) -> bool {

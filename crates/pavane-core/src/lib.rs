@@ -33,6 +33,8 @@ mod pacing;
 mod parameters;
 mod port;
 mod prefetch;
+#[doc(hidden)]
+pub mod proc_files;
 mod program;
 mod recovery;
 mod request;
@@ -40,6 +42,7 @@ mod responder;
 mod role;
 mod schema;
 mod settings;
+mod shortage;
 mod signal;
 mod slots;
 mod storage;
@@ -101,6 +104,7 @@ pub use schema::{
     StorageDescription, TypeProbe, convert_stored,
 };
 pub use settings::DEFAULT_MAILBOX_LIMIT;
+pub use shortage::{Shortage, ShortageLevel};
 pub use signal::{Condition, Signal};
 #[doc(hidden)]
 pub use slots::Slots;

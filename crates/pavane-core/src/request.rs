@@ -232,6 +232,8 @@ pub enum RefusalKind {
     Unavailable,
     /// The request may or may not take effect.
     Unknown,
+    /// The memory or disk for stored data is exhausted. This attempt had no effect.
+    Full,
 }
 
 /// The answer to a request that has no result.

@@ -85,6 +85,7 @@ pub(crate) enum Hint {
     Alignment(Duration),
     OutputCount,
     Pressure(u8),
+    Shortage,
 }
 
 /// The values that one step has read.

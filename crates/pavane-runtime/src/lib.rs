@@ -29,6 +29,7 @@ mod error;
 mod log_disk;
 mod log_text;
 mod memory;
+mod memory_limits;
 mod network;
 mod placement;
 mod process;

@@ -16,7 +16,8 @@ use crate::scrubber::Scrubber;
 
 /// The least size of a background read.
 const READ_AHEAD_BYTES: usize = 512 << 10;
-/// The free space that counts for no node. It covers the writes between two measurements.
+/// The free space that counts for no node, up to a quarter of the file system.
+/// It covers the writes between two measurements.
 const RESERVED_BYTES: u64 = 1 << 30;
 const FREE_SPACE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -141,9 +142,14 @@ impl Disk for LogDisk {
         {
             return byte_count;
         }
-        let byte_count = rustix::fs::statvfs(&self.path).ok().map(|status| {
-            (status.f_bavail * status.f_frsize).saturating_sub(RESERVED_BYTES) / self.sharing_count
-        });
+        let byte_count = rustix::fs::statvfs(&self.path)
+            .ok()
+            .filter(|status| status.f_blocks > 0)
+            .map(|status| {
+                let reserved_bytes = RESERVED_BYTES.min(status.f_blocks * status.f_frsize / 4);
+                (status.f_bavail * status.f_frsize).saturating_sub(reserved_bytes)
+                    / self.sharing_count
+            });
         self.free_space.set(Some((Instant::now(), byte_count)));
         byte_count
     }

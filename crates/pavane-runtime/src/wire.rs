@@ -119,6 +119,8 @@ pub(crate) enum Packet {
     },
     /// A `BackupRequest`, on the connection of a client with a node certificate.
     Backup { id: u64 },
+    /// The shortage of the sender, a replica of the same group.
+    Shortage(pavane_core::Shortage),
 }
 
 /// The packets with which peers detect a broken link, and find and release a relay.

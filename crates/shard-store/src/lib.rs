@@ -59,6 +59,9 @@ use undo::UndoBuffer;
 /// The typical size of an outcome in a checkpoint.
 const OUTCOME_BYTES: usize = 30;
 
+/// The typical memory of a key in the table, beyond its own bytes and those of its value.
+const KEY_OVERHEAD_BYTES: usize = 64;
+
 /// Where a commit is stored.
 #[pavane::data]
 #[derive(Copy)]
@@ -146,6 +149,24 @@ impl Store {
     /// Returns the total length of the keys and values.
     pub fn get_item_bytes(&self) -> usize {
         self.contents.table.get_byte_count()
+    }
+
+    /// Returns the approximate memory of the keys and values.
+    pub fn estimate_table_bytes(&self) -> usize {
+        self.get_item_bytes() + self.count_keys() * KEY_OVERHEAD_BYTES
+    }
+
+    /// Returns the most that `commit` adds to [`Self::estimate_table_bytes`]. What it frees does not count.
+    pub fn estimate_growth(&self, commit: &Commit) -> usize {
+        let count_bytes = |entry: Entry| {
+            entry
+                .get_version()
+                .map_or(0, |_| entry.count_bytes() + KEY_OVERHEAD_BYTES)
+        };
+        let entries = commit.writes.iter().map(Entry::predict_entry);
+        (entries
+            .map(|entry| count_bytes(entry).saturating_sub(count_bytes(self.get_entry(entry.key)))))
+        .sum()
     }
 
     /// Overlaps the cache misses of coming lookups of `keys`, and of running `commits`.

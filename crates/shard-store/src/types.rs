@@ -127,6 +127,10 @@ pub enum Outcome {
 pub enum RefusalReason {
     /// A group does not own the shard of a key that it received.
     WrongGroup,
+    /// It would grow a group in which a replica is short of memory.
+    MemoryFull,
+    /// The same for disk space.
+    DiskFull,
 }
 
 /// A key with its value and version, which are both `None` if it is absent.

@@ -138,12 +138,22 @@ pub(crate) fn convert_outcome(outcome: Outcome) -> Result<CommitResponse, Refusa
             RefusalKind::Unavailable,
             "the gateway sent a key to a group that does not own its shard; this attempt had no effect",
         )),
+        Outcome::Refused(RefusalReason::MemoryFull) => Err(refuse_as_full("memory")),
+        Outcome::Refused(RefusalReason::DiskFull) => Err(refuse_as_full("disk space")),
         Outcome::Unknown => Err(Refusal::new(
             RefusalKind::Unknown,
             "the outcome is unknown: a shard or the sequencer did not answer, or a key stayed locked; \
              retry with the same client_id and request_id",
         )),
     }
+}
+
+fn refuse_as_full(resource: &str) -> Refusal {
+    let message = format!(
+        "a replica of a written key is short of {resource}, and this attempt had no effect. Delete keys \
+         in commits that write no value, or give more {resource} to the node that `pavane cluster status` names"
+    );
+    Refusal::new(RefusalKind::Full, message)
 }
 
 pub(crate) fn convert_lease_outcome(

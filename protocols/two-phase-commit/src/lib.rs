@@ -14,6 +14,7 @@ mod claims;
 mod direct;
 mod gauges;
 mod global_log;
+mod growth;
 mod legacy_outcomes;
 mod locks;
 mod participant;
@@ -86,6 +87,8 @@ choreography! {
         durable store: Store,
         /// The keys that it accepts. An including role that routes by hash sets it at its start.
         owned_shards: OwnedShards,
+        /// The size beyond which the table may not grow, while a replica is short of memory or disk.
+        max_table_bytes: Option<usize>,
         /// Versions and the length of the log.
         durable counters: Cell<Counters>,
         /// The decisions of the last slice that did not fit into the step that took it, by position.

@@ -140,6 +140,9 @@ impl Participant {
         if let Some(blocker) = self.locks.find_blocker(attempt, waiter) {
             return Some(BlockReason::Blocked(blocker));
         }
+        if let Some(reason) = self.check_growth(&attempt.commit, context) {
+            return Some(BlockReason::create_refusal(reason));
+        }
         let is_full = !self.has_capacity()
             && (attempt.get_part().is_some()
                 || !self.can_append()

@@ -15,6 +15,7 @@ mod durability;
 #[path = "../executables/mod.rs"]
 mod executables;
 mod failed_starts;
+mod full_groups;
 mod http;
 mod leadership;
 mod leases;

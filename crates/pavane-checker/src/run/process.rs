@@ -1,14 +1,15 @@
 //! What the operating system imposes on the process: limits of memory, and signals to stop.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 
+use pavane_core::proc_files::{
+    CGROUP_LIMIT_FILE_NAMES, list_cgroup_directories, parse_memory_bytes,
+};
 use rustix::process::{Resource, getrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXCPU};
 
-/// The files of cgroup v2, then that of v1. Past `memory.high` a process almost stops.
-const LIMIT_FILE_NAMES: [&str; 3] = ["memory.max", "memory.high", "memory.limit_in_bytes"];
 /// The limits of virtual memory, each with its counter in the status of the process.
 const VIRTUAL_LIMITS: [(Resource, &str); 2] =
     [(Resource::As, "VmSize:"), (Resource::Data, "VmData:")];
@@ -41,12 +42,6 @@ fn read_file(path: impl AsRef<Path>) -> String {
     std::fs::read_to_string(path).unwrap_or_default()
 }
 
-/// Parses a line of `text` such as `VmRSS: 4 kB`.
-fn parse_memory_bytes(text: &str, name: &str) -> Option<usize> {
-    let value = text.lines().find_map(|line| line.strip_prefix(name))?;
-    Some(value.split_whitespace().next()?.parse::<usize>().ok()? << 10)
-}
-
 /// The memory that the process uses.
 #[derive(Clone, Copy)]
 pub(super) struct MemoryUsage {
@@ -67,41 +62,10 @@ pub(super) fn measure_memory() -> MemoryUsage {
     }
 }
 
-/// Lists the directories of the memory cgroups of a process and of their ancestors, given the texts of
-/// its files `cgroup` and `mountinfo`.
-fn list_cgroup_directories(cgroups: &str, mounts: &str) -> Vec<PathBuf> {
-    let paths = cgroups.lines().filter_map(|line| {
-        let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
-        (controllers
-            .split(',')
-            .any(|name| matches!(name, "" | "memory")))
-        .then_some(Path::new(path))
-    });
-    // A container may mount only its own part of a hierarchy.
-    let mounts = mounts
-        .lines()
-        .filter(|line| line.contains(" - cgroup"))
-        .filter_map(|line| {
-            let mut fields = line.split(' ').skip(3);
-            fields.next().zip(fields.next())
-        });
-    let mounts = mounts.chain([("/", "/sys/fs/cgroup"), ("/", "/sys/fs/cgroup/memory")]);
-    let list_directories = |path: &Path| {
-        let mounts = mounts.clone();
-        Vec::from_iter(mounts.filter_map(|(root, mount_point)| {
-            Some(Path::new(mount_point).join(path.strip_prefix(root).ok()?))
-        }))
-    };
-    paths
-        .flat_map(Path::ancestors)
-        .chain([Path::new("/")])
-        .flat_map(list_directories)
-        .collect()
-}
-
 fn find_cgroup_limit(cgroups: &str, mounts: &str) -> Option<usize> {
     let directories = list_cgroup_directories(cgroups, mounts).into_iter();
-    let paths = directories.flat_map(|directory| LIMIT_FILE_NAMES.map(|name| directory.join(name)));
+    let paths =
+        directories.flat_map(|directory| CGROUP_LIMIT_FILE_NAMES.map(|name| directory.join(name)));
     paths
         .filter_map(|path| read_file(path).trim().parse().ok())
         .min()

@@ -475,6 +475,14 @@ pub fn print_status(survey: ClusterStatus, as_json: bool) -> Result<()> {
     broken_links.iter().try_for_each(print_line)?;
     super::certificates::describe_expiry(&reports).map_or(Ok(()), print_line)?;
     for report in &reports {
+        for resource in ["memory", "disk"] {
+            if report.gauges.contains_key(&format!("{resource}_shortage")) {
+                print_line(format_args!(
+                    "node {} is short of {resource}, so its group may refuse to grow",
+                    report.name
+                ))?;
+            }
+        }
         for SuspendedInstance {
             id,
             procedure,

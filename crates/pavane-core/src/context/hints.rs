@@ -2,7 +2,7 @@
 //! it is not part of the state, and the checker tries several values in each step that reads one.
 
 use crate::timing::Hint;
-use crate::{Context, Member, TimingSample};
+use crate::{Context, Member, Shortage, TimingSample};
 use std::time::Duration;
 
 /// How much a machine has recently delayed all of its processes, in thousandths.
@@ -29,6 +29,9 @@ pub(crate) struct Hints {
     pub write_time: Duration,
     pub notice: Option<String>,
     pub pressure: MachinePressure,
+    pub shortage: Shortage,
+    /// See [`crate::Node::set_disk_limit`].
+    pub disk_limit_bytes: Option<u64>,
     /// The nodes of this group whose connection has failed since their last message.
     pub disconnected_peers: Vec<Member>,
 }
@@ -124,6 +127,20 @@ impl Context<'_> {
     /// Writes `text` to the node's log. Of several in one turn of the event loop, only the last is written.
     pub fn log_notice(&mut self, text: String) {
         self.environment.hints.notice = Some(text);
+    }
+
+    /// Returns the highest shortage among the running replicas of this node's group. A role that
+    /// stops growing at [`ShortageLevel::Low`](crate::ShortageLevel::Low) exhausts none of them.
+    #[inline]
+    pub fn get_shortage(&self) -> Shortage {
+        let environment = &self.environment;
+        if !environment.settings.reports_shortages {
+            return Shortage::default();
+        }
+        match environment.read_hint(Hint::Shortage, Shortage::SAMPLES.len() as u64) {
+            Some(index) => Shortage::SAMPLES[index as usize],
+            None => environment.hints.shortage,
+        }
     }
 
     /// Returns the pressure on this node's machine. It is zero if the whole group is on one machine.

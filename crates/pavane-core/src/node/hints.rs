@@ -1,7 +1,7 @@
 //! The runtime's side of `context/hints.rs`.
 
 use super::Node;
-use crate::{MachinePressure, Member, ReplicatedStateMachine};
+use crate::{MachinePressure, Member, ReplicatedStateMachine, Shortage, ShortageLevel};
 use std::time::Duration;
 
 impl Node {
@@ -37,6 +37,24 @@ impl Node {
     /// Sets the result of `Context::get_machine_pressure`.
     pub fn set_machine_pressure(&mut self, pressure: MachinePressure) {
         self.environment.hints.pressure = pressure;
+    }
+
+    /// Sets the result of `Context::get_shortage`.
+    pub fn set_shortage(&mut self, shortage: Shortage) {
+        self.environment.hints.shortage = shortage;
+    }
+
+    /// Treats the disk as full once the retained records of the write-ahead log have `byte_count` bytes.
+    pub fn set_disk_limit(&mut self, byte_count: u64) {
+        self.environment.hints.disk_limit_bytes = Some(byte_count);
+    }
+
+    /// Compares this node's free disk space with the size of its replicated role.
+    pub fn measure_disk_shortage(&mut self) -> ShortageLevel {
+        self.update_free_bytes();
+        (self.port.as_ref()).map_or(ShortageLevel::None, |port| {
+            port.host.storage.retention.get_shortage_level()
+        })
     }
 
     /// Announces that the connection to the node at `node_index` has failed, for

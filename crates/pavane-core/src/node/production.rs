@@ -165,9 +165,23 @@ impl Node {
         self.hosts
             .iter_mut()
             .for_each(|host| host.handle_synced(end_offset));
-        if let (Some(port), Some(disk)) = (&mut self.port, &self.environment.disk) {
-            port.host.storage.retention.free_bytes = disk.get_free_bytes();
+        self.update_free_bytes();
+        if let Some(port) = &mut self.port {
             port.host.storage.retention.sync_delay = self.environment.sync_delay;
+        }
+    }
+
+    pub(super) fn update_free_bytes(&mut self) {
+        let quota_bytes = (self.environment.hints.disk_limit_bytes).map(|limit_bytes| {
+            limit_bytes.saturating_sub(
+                self.production
+                    .end_offset
+                    .saturating_sub(self.get_retained_offset()),
+            )
+        });
+        if let (Some(port), Some(disk)) = (&mut self.port, &self.environment.disk) {
+            port.host.storage.retention.free_bytes =
+                disk.get_free_bytes().into_iter().chain(quota_bytes).min();
         }
     }
 

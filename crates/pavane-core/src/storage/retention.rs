@@ -4,8 +4,8 @@
 //! the retention and the interval shrink with the free disk space. See journal/log-from-disk.md.
 
 use super::DurableFields;
-use crate::PHASE_COUNT;
 use crate::settings::Settings;
+use crate::{PHASE_COUNT, ShortageLevel};
 use std::time::Duration;
 
 /// The factor by which retained entries lengthen the interval between two passes.
@@ -59,6 +59,16 @@ impl Retention {
         let spare_bytes = (self.free_bytes.unwrap_or(u64::MAX)).saturating_sub(reserved_bytes);
         let sixteenths = 16 * spare_bytes.min(reserved_bytes) / reserved_bytes;
         checkpoint_index - count * sixteenths / 16
+    }
+
+    /// A cycle of passes rewrites the state before the log is freed. The threshold lies below the free
+    /// space that retention leaves, so retained entries cause no shortage.
+    pub fn get_shortage_level(&self) -> ShortageLevel {
+        match self.free_bytes {
+            Some(0) => ShortageLevel::Critical,
+            Some(free_bytes) if free_bytes < self.phased_bytes / 4 * 3 => ShortageLevel::Low,
+            _ => ShortageLevel::None,
+        }
     }
 
     fn get_interval_limit(&self) -> u64 {

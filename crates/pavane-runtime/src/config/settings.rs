@@ -77,6 +77,10 @@ declare_settings! {
     /// to clients. With 0 it always does, and above 100 never. It costs a tenth more CPU, and below
     /// saturation it gains no latency (journal/lead-time.md).
     writer_thread_load_percent: u32 = 85,
+    /// The memory of a replica, if it may not use all that its machine and cgroups have free.
+    memory_limit_bytes: usize = usize::MAX,
+    /// The records in a replica's log, if it may not use all that its file system has free.
+    disk_limit_bytes: u64 = u64::MAX,
     /// The accepted connections of one node, past which a new one displaces the least useful client.
     max_connections: usize = 16_384,
     /// The time without an answer from a group's leader after which the group is probed.

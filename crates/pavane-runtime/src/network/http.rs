@@ -72,6 +72,7 @@ impl From<Refusal> for HttpError {
             RefusalKind::Expired => StatusCode::GONE,
             RefusalKind::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             RefusalKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            RefusalKind::Full => StatusCode::INSUFFICIENT_STORAGE,
             RefusalKind::Unknown => StatusCode::GATEWAY_TIMEOUT,
         };
         Self(status, refusal)

@@ -23,7 +23,7 @@ pub(super) struct Subscriber {
 }
 
 impl Server {
-    fn send_packet(&mut self, node_index: usize, packet: Packet, payload: Bytes) {
+    pub(super) fn send_packet(&mut self, node_index: usize, packet: Packet, payload: Bytes) {
         if node_index == self.node_index {
             self.local_packets.push_back((packet, payload));
         } else {
@@ -226,6 +226,10 @@ impl Server {
                     *subscriber.is_missed.get_or_insert_default() |= is_missed;
                 }
             }
+            Packet::Shortage(shortage) => (self.shortage_monitor.as_mut())
+                .filter(|_| self.membership.get_group_index(source) == self.group_index)
+                .ok_or(WireError::Unexpected)?
+                .add_report(source, shortage, self.now),
             Packet::Placement => drop(
                 self.receive_placement(&payload)
                     .map_err(WireError::Placement)?,

@@ -13,13 +13,14 @@ pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 /// Bucket `i` holds the durations up to `2^i` times this; the last one holds the rest.
 const FIRST_BUCKET_MICROS: u64 = 125;
 const BUCKET_COUNT: usize = 18;
-const OUTCOMES: [&str; 6] = [
+const OUTCOMES: [&str; 7] = [
     "ok",
     "invalid",
     "expired",
     "overloaded",
     "unavailable",
     "unknown",
+    "full",
 ];
 
 #[derive(Default)]
@@ -55,6 +56,7 @@ impl ProcedureMetrics {
             Some(RefusalKind::Overloaded) => 3,
             Some(RefusalKind::Unavailable) => 4,
             Some(RefusalKind::Unknown) => 5,
+            Some(RefusalKind::Full) => 6,
         };
         self.outcome_counts[index] += 1;
     }
@@ -154,6 +156,11 @@ impl Server {
     /// Returns the gauges that both the status and the metrics have.
     pub(super) fn list_gauges(&self) -> BTreeMap<&'static str, u64> {
         let mut gauges = self.node.list_gauges();
+        gauges.extend(
+            self.shortage_monitor
+                .iter()
+                .flat_map(|monitor| monitor.list_gauges()),
+        );
         gauges.extend(
             self.find_expiry_seconds()
                 .map(|seconds| (crate::tls::EXPIRY_GAUGE, seconds)),

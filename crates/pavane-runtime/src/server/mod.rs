@@ -15,6 +15,7 @@ mod pacing;
 mod pressure;
 mod router;
 mod service_record;
+mod shortage;
 mod startup;
 mod status;
 
@@ -124,6 +125,8 @@ pub(crate) struct Server {
     transferable_time: Option<Duration>,
     /// `None` unless the group spans several machines.
     pressure_sampler: Option<pressure::PressureSampler>,
+    /// `None` unless the node is a replica.
+    shortage_monitor: Option<shortage::ShortageMonitor>,
     /// The current second, and the number of warnings in it.
     warning_count: (u64, u32),
     input_buffer: Vec<u8>,
@@ -223,6 +226,7 @@ impl Server {
             self.node.set_machine_pressure(pressure);
         }
         self.poll_storage()?;
+        self.update_shortage();
         self.node.set_sync_delay(self.storage.get_sync_delay());
         self.read_connections();
         if is_batch_due && self.start_time.elapsed() > self.now + SECOND_READ_DELAY {

@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 use pavane_core::{Mode, Node, NodeConfig, NodeKind, System};
 
 use super::deployment::{Deployment, create_membership};
+use super::shortage::ShortageMonitor;
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
 use crate::config::{
     ClusterDirectory, ConfigError, DiskHistory, Durability, Grant, Manifest, get_listen_address,
     is_loopback_host,
 };
+use crate::memory_limits::MemoryLimits;
 use crate::network::{Connections, Peers, Share};
 use crate::replica_group::ReplicaGroup;
 use crate::storage::{Storage, recover_node};
@@ -79,6 +81,9 @@ impl Server {
         let create_node = || {
             let mut node = Node::new(kind, config.clone());
             node.set_rank(rank);
+            if settings.disk_limit_bytes < u64::MAX {
+                node.set_disk_limit(settings.disk_limit_bytes);
+            }
             node.set_suspensions(&suspension_file.suspensions);
             node
         };
@@ -119,6 +124,12 @@ impl Server {
         };
         Ok(Self {
             storage: Storage::spawn(writer, history, !is_replica, control.waker.clone())?,
+            shortage_monitor: (group.kind.is_replicated()).then(|| {
+                ShortageMonitor::new(MemoryLimits::new(
+                    settings.memory_limit_bytes,
+                    sharing_count,
+                ))
+            }),
             grant: None,
             suspension_file,
             peers: Peers::new(

@@ -13,6 +13,7 @@ mod queries;
 mod races;
 mod script_model;
 mod scripts;
+mod shortages;
 mod slow_holders;
 mod whole_store;
 
@@ -41,6 +42,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         queries::list_scenarios(),
         races::list_scenarios(),
         scripts::list_scenarios(),
+        shortages::list_scenarios(),
         slow_holders::list_scenarios(),
         whole_store::list_scenarios(),
         vec![fleet::create_scenario()],

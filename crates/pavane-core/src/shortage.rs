@@ -1,0 +1,59 @@
+//! How close the replicas of a group are to the end of their memory and disk. See journal/full-groups.md.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// How much of one resource remains.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub enum ShortageLevel {
+    /// The state may grow.
+    #[default]
+    None,
+    /// The rest is needed to operate the state at its current size.
+    Low,
+    /// That reserve is running out too.
+    Critical,
+}
+
+/// The result of `Context::get_shortage`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shortage {
+    /// Of the machine, the cgroups of the process, and the setting `memory_limit_bytes`.
+    pub memory: ShortageLevel,
+    /// Of the log's file system, and the setting `disk_limit_bytes`.
+    pub disk: ShortageLevel,
+}
+
+impl Shortage {
+    /// The values that the checker tries.
+    pub(crate) const SAMPLES: [Self; 4] = {
+        use ShortageLevel::{Critical, Low, None};
+        [
+            Self {
+                memory: None,
+                disk: None,
+            },
+            Self {
+                memory: Low,
+                disk: Low,
+            },
+            Self {
+                memory: Critical,
+                disk: None,
+            },
+            Self {
+                memory: None,
+                disk: Critical,
+            },
+        ]
+    };
+
+    /// Returns the higher level of each resource.
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            memory: self.memory.max(other.memory),
+            disk: self.disk.max(other.disk),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Tells every replica of a group when one of them runs short of memory or disk.
+//!
+//! The replicated role decides what to refuse. See journal/full-groups.md.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pavane_core::{Shortage, ShortageLevel};
+
+use super::Server;
+use crate::memory_limits::MemoryLimits;
+use crate::wire::Packet;
+
+/// The state grows only with the log, so an idle replica without a shortage measures nothing.
+const MEASUREMENT_LOG_BYTES: u64 = 1 << 20;
+/// The longest time between two measurements while the log grows, or a shortage lasts.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(50);
+/// The time for which the report of a replica counts, so that a stopped one does not block its group.
+const REPORT_LIFETIME: Duration = Duration::from_secs(5);
+
+pub(super) struct ShortageMonitor {
+    memory_limits: MemoryLimits,
+    /// The result of the last measurement.
+    own_shortage: Shortage,
+    measurement_time: Duration,
+    measured_log_bytes: u64,
+    /// The latest report of each replica, with its expiry, by node index.
+    reports: BTreeMap<usize, (Shortage, Duration)>,
+}
+
+impl ShortageMonitor {
+    pub fn new(memory_limits: MemoryLimits) -> Self {
+        Self {
+            memory_limits,
+            own_shortage: Shortage::default(),
+            measurement_time: Duration::ZERO,
+            measured_log_bytes: 0,
+            reports: BTreeMap::new(),
+        }
+    }
+
+    fn is_measurement_due(&self, now: Duration, log_bytes: u64) -> bool {
+        let interval = match log_bytes - self.measured_log_bytes {
+            0 if self.own_shortage == Shortage::default() => return false,
+            _ if self.measured_log_bytes == 0 => Duration::ZERO,
+            ..MEASUREMENT_LOG_BYTES => MEASUREMENT_INTERVAL,
+            _ => MIN_MEASUREMENT_INTERVAL,
+        };
+        now >= self.measurement_time + interval
+    }
+
+    pub fn add_report(&mut self, node_index: usize, shortage: Shortage, now: Duration) {
+        self.reports
+            .insert(node_index, (shortage, now + REPORT_LIFETIME));
+    }
+
+    /// Lists the levels of this node other than [`ShortageLevel::None`].
+    pub fn list_gauges(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let Shortage { memory, disk } = self.own_shortage;
+        let levels = [("memory_shortage", memory), ("disk_shortage", disk)].into_iter();
+        (levels.filter(|pair| pair.1 != ShortageLevel::None))
+            .map(|(name, level)| (name, level as u64))
+    }
+}
+
+impl Server {
+    /// Measures this node if that is due, and passes the shortage of its group to its roles.
+    pub(super) fn update_shortage(&mut self) {
+        let Some(monitor) = &mut self.shortage_monitor else {
+            return;
+        };
+        let previous = monitor.own_shortage;
+        let is_due = monitor.is_measurement_due(self.now, self.metrics.log_bytes);
+        if is_due {
+            (monitor.measurement_time, monitor.measured_log_bytes) =
+                (self.now, self.metrics.log_bytes);
+            monitor.own_shortage = Shortage {
+                memory: monitor.memory_limits.measure_shortage(),
+                disk: self.node.measure_disk_shortage(),
+            };
+        }
+        let shortage = monitor.own_shortage;
+        monitor.reports.retain(|_, report| report.1 > self.now);
+        let reports = monitor.reports.values().map(|report| report.0);
+        self.node
+            .set_shortage(reports.fold(shortage, Shortage::join));
+
+        if shortage != previous {
+            self.log_warning(format_args!(
+                "the shortage of memory is now {:?}, and that of disk {:?}",
+                shortage.memory, shortage.disk
+            ));
+        }
+        if is_due && shortage.join(previous) != Shortage::default() {
+            for node_index in self.membership.list_groups()[self.group_index]
+                .nodes
+                .clone()
+            {
+                if node_index != self.node_index {
+                    self.send_packet(node_index, Packet::Shortage(shortage), Bytes::new());
+                }
+            }
+        }
+    }
+}

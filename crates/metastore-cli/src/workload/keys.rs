@@ -1,10 +1,27 @@
 //! The workload's keys: a dense range of indices, and their text.
 
-use super::KeyShape;
+use super::{KeyShape, mix_bits};
 
 const INDEX_DIGIT_COUNT: usize = 8;
 const MEMBER_DIGIT_COUNT: usize = 4;
 const PADDING: u8 = b'.';
+
+/// An odd number, and its inverse modulo 2^64.
+const MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
+const INVERSE_MULTIPLIER: u64 = 0xF1DE_83E1_9937_733D;
+
+/// A bijection, which the inverse of `multiplier` reverses.
+fn permute_number(number: u64, multiplier: u64) -> u64 {
+    let product = number.wrapping_mul(multiplier);
+    (product ^ product >> 32).wrapping_mul(multiplier)
+}
+
+/// Iterates over the bytes of a random key, whose first eight determine `index`.
+fn iter_random_bytes(index: u32) -> impl Iterator<Item = u8> {
+    let first_word = permute_number(index.into(), MULTIPLIER);
+    std::iter::successors(Some(first_word), |&word| Some(mix_bits(!word)))
+        .flat_map(u64::to_be_bytes)
+}
 
 /// Converts between indices and keys.
 ///
@@ -16,6 +33,7 @@ pub struct KeySpace {
     digit_offset: usize,
     group_size: u32,
     total_count: u32,
+    is_random: bool,
 }
 
 impl KeySpace {
@@ -32,6 +50,7 @@ impl KeySpace {
             template,
             digit_offset: shape.prefix.len() + usize::from(is_grouped),
             group_size: shape.group_size,
+            is_random: shape.is_random,
             total_count: shape.count + shape.spare_count,
         }
     }
@@ -60,7 +79,10 @@ impl KeySpace {
         let start = output.len() + self.digit_offset;
         output.extend_from_slice(&self.template);
         let digits = &mut output[start..];
-        if self.group_size == 1 {
+        if self.is_random {
+            (digits.iter_mut().zip(iter_random_bytes(index)))
+                .for_each(|(digit, byte)| *digit = byte);
+        } else if self.group_size == 1 {
             write_digits(&mut digits[..INDEX_DIGIT_COUNT], index);
         } else {
             write_digits(&mut digits[..INDEX_DIGIT_COUNT], index / self.group_size);
@@ -81,6 +103,17 @@ impl KeySpace {
     pub fn parse_key(&self, key: &[u8]) -> Option<u32> {
         if key.len() != self.template.len() {
             return None;
+        }
+        if self.is_random {
+            let bytes = key.strip_prefix(&self.template[..self.digit_offset])?;
+            let index = permute_number(
+                u64::from_be_bytes(*bytes.first_chunk()?),
+                INVERSE_MULTIPLIER,
+            ) as u32;
+            let is_equal = iter_random_bytes(index)
+                .take(bytes.len())
+                .eq(bytes.iter().copied());
+            return (is_equal && index < self.total_count).then_some(index);
         }
         let mut end = self.digit_offset + INDEX_DIGIT_COUNT;
         let mut index = parse_digits(&key[self.digit_offset..end])?;
@@ -129,7 +162,23 @@ mod tests {
             prefix: "k/".into(),
             min_bytes: 18,
             group_size,
+            is_random: false,
         })
+    }
+
+    #[test]
+    fn random_keys_parse_back_and_have_no_order() {
+        let keys = KeySpace {
+            is_random: true,
+            ..build_key_space(1)
+        };
+        assert!((0..1000).all(|index| keys.parse_key(&keys.format_key(index)) == Some(index)));
+        let descents =
+            (1..1000).filter(|&index| keys.format_key(index) < keys.format_key(index - 1));
+        assert!((400..600).contains(&descents.count()));
+        let mut key = keys.format_key(7);
+        key[17] ^= 1;
+        assert_eq!(keys.parse_key(&key), None);
     }
 
     #[test]

@@ -97,6 +97,8 @@ pub struct KeyShape {
     pub min_bytes: usize,
     /// This many consecutive keys share a prefix and a shard.
     pub group_size: u32,
+    /// Whether all bytes after the prefix are pseudorandom, so that keys are created in no order.
+    pub is_random: bool,
 }
 
 impl Default for KeyShape {
@@ -107,6 +109,7 @@ impl Default for KeyShape {
             prefix: "bench/".into(),
             min_bytes: 0,
             group_size: 1,
+            is_random: false,
         }
     }
 }

@@ -153,6 +153,11 @@ impl Workload {
             0..=MAX_TOTAL_KEY_COUNT - keys.count,
         )?;
         require_range("keys.group_size", keys.group_size, 1..=MAX_KEY_COUNT as u32)?;
+        require(
+            "keys.is_random",
+            !keys.is_random || keys.group_size == 1,
+            "needs a `group_size` of 1",
+        )?;
         require_range("keys.min_bytes", keys.min_bytes, 0..=MAX_KEY_BYTES)?;
         require(
             "keys.prefix",

@@ -130,8 +130,6 @@ pub enum ActionKind {
     Start {
         /// Whether the fault-free continuation starts it.
         is_fair: bool,
-        /// Whether it is the expiry of a timer that a step can set again.
-        is_resettable: bool,
     },
     /// A start or wake that may never happen, because it needs a certain rank or a flag of a fault,
     /// or stands for any number of starts.
@@ -163,19 +161,20 @@ pub struct ActionInfo {
 /// When the action of a [`TimerInfo`] happens on a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimerKind {
-    /// A periodic or condition procedure starts at least this often.
-    Periodic(Duration),
+    /// A periodic procedure starts.
+    Periodic,
+    /// A condition procedure starts: at once, but no sooner than its interval after the previous start.
+    Condition,
+    /// A role sends its unacknowledged durable messages again.
+    Retransmission,
     /// A `Timer`, or one key of a `Timers`, expires.
     Field,
     /// A timeout of a frame expires.
-    Timeout {
-        /// A hash of the frame's id.
-        frame: u64,
-    },
+    Timeout,
     /// A `sleep` ends.
     Sleep,
-    /// A frame has had no step and no keepalive for this long.
-    Abandonment(Duration),
+    /// A frame that has had no step and no keepalive gives up.
+    Abandonment,
 }
 
 /// An action that waits for a deadline.
@@ -185,8 +184,17 @@ pub struct TimerInfo {
     pub action: usize,
     /// Identifies the timer in all states of its node.
     pub key: u64,
+    /// Like `key`, but equal for frames that differ only in the ids of their instances.
+    pub class: u64,
     /// What sets the deadline.
     pub kind: TimerKind,
+    /// The period, or the longest duration with which the search has armed the timer.
+    pub duration: Duration,
+}
+
+impl TimerInfo {
+    /// Is set in the key of a timer that is cancelled in each state without its action.
+    pub const FRAME_BIT: u64 = 1 << 63;
 }
 
 /// The timers of one state of one node.
@@ -194,8 +202,10 @@ pub struct TimerInfo {
 pub struct NodeTimers {
     /// Those that can fire.
     pub timers: Vec<TimerInfo>,
-    /// The frames that are inside a loop, as in [`TimerKind::Timeout`].
-    pub loop_frames: Vec<u64>,
+    /// The hashes of the ids of [`StateInfo::frames`].
+    pub frames: Vec<u64>,
+    /// Whether a frame is inside a loop, and so sends keepalives.
+    pub has_loop: bool,
 }
 
 /// The latest part of a run at one node.
@@ -453,8 +463,8 @@ pub trait Machine: Send + Sync {
         unreachable!("this machine has no join gathers")
     }
 
-    /// Lists the node and the index of each timeout, abandonment and resettable timer whose time the recent
-    /// steps of `nodes` have restarted. A loop that waits for a timeout postpones abandonments too.
+    /// Lists the node and the index of each abandonment that keepalives postpone: those of the loops that
+    /// have taken one of the recent steps of `nodes`, or wait for a timeout.
     fn list_postponed_actions(&self, _nodes: &[RecentSteps<'_>]) -> Vec<(usize, usize)> {
         Vec::new()
     }
@@ -464,8 +474,7 @@ pub trait Machine: Send + Sync {
         NodeTimers::default()
     }
 
-    /// Lists the key and the shortest duration of each timer of `next_state` that `input` arms in `state`,
-    /// apart from abandonments. The duration is zero if `input` may also cancel the timer or leave it unchanged.
+    /// Lists the key and the shortest duration of each timer that `input` arms on the way from `state` to `next_state`.
     fn list_armed_timers(
         &self,
         _node: usize,

@@ -38,6 +38,16 @@ pub enum ViolationKind {
     Undecided,
 }
 
+impl ViolationKind {
+    /// Returns whether the violation is that something does not happen.
+    pub fn is_wait(self) -> bool {
+        matches!(
+            self,
+            Self::Deadlock | Self::LeakedFrame | Self::Livelock | Self::Progress | Self::Undecided
+        )
+    }
+}
+
 /// A failed property.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Violation {

@@ -81,10 +81,10 @@ pub struct Observations {
     pub event_texts: Vec<String>,
     /// What each frame did, in order, if `Node::set_tracing` is on.
     pub activities: Vec<crate::Activity>,
-    /// The frame and the slot of each timeout that was armed, under the same condition.
-    pub started_timeouts: Vec<((crate::FrameId, u8), Duration)>,
-    /// The procedure's part and the key of each `Timer` that was set, under the same condition.
-    pub started_timers: Vec<(crate::PartId, Vec<u8>)>,
+    /// The part, frame, slot and duration of each timeout that was armed.
+    pub started_timeouts: Vec<(crate::PartId, crate::FrameId, u8, Duration)>,
+    /// The procedure's part, the key and the duration of each `Timer` that was set.
+    pub started_timers: Vec<(crate::PartId, Vec<u8>, Duration)>,
 }
 
 /// The arena from which payloads are split, so that a small message allocates nothing.

@@ -181,10 +181,8 @@ pub trait TimerSource {
     fn get_deadline(&self) -> Option<Duration>;
     /// Lists at most `limit` armed keys, earliest first.
     fn list_keys(&self, limit: usize) -> Vec<Vec<u8>>;
-    /// Lists the armed keys whose deadline is after `time`.
-    fn list_keys_after(&self, time: Duration) -> Vec<Vec<u8>>;
-    /// Gives each armed key any `deadline`, and returns the previous deadline of `key` if it is armed.
-    fn replace_deadlines(&mut self, key: &[u8], deadline: Option<Duration>) -> Option<Duration>;
+    /// Lists the armed keys whose deadline is after `time`, each with that deadline.
+    fn list_keys_after(&self, time: Duration) -> Vec<(Vec<u8>, Duration)>;
     /// Disarms a key that `list_keys` returned.
     fn disarm_key(&mut self, key: &[u8]);
 }
@@ -202,19 +200,9 @@ impl<K: Data + Ord + Clone> TimerSource for Timers<K> {
             .collect()
     }
 
-    fn list_keys_after(&self, time: Duration) -> Vec<Vec<u8>> {
+    fn list_keys_after(&self, time: Duration) -> Vec<(Vec<u8>, Duration)> {
         let entries = self.queue.iter().filter(|entry| entry.0 > time);
-        entries.map(|entry| encode(&entry.1)).collect()
-    }
-
-    fn replace_deadlines(&mut self, key: &[u8], deadline: Option<Duration>) -> Option<Duration> {
-        let previous = std::mem::take(self).deadlines;
-        for (key, &previous_deadline) in &previous {
-            self.set_deadline(key.clone(), deadline.unwrap_or(previous_deadline));
-        }
-        previous
-            .get(&decode(key).expect("list_keys encoded the key"))
-            .copied()
+        entries.map(|entry| (encode(&entry.1), entry.0)).collect()
     }
 
     fn disarm_key(&mut self, key: &[u8]) {
@@ -231,14 +219,8 @@ impl TimerSource for Timer {
         vec![Vec::new(); limit.min(self.is_set.into())]
     }
 
-    fn list_keys_after(&self, time: Duration) -> Vec<Vec<u8>> {
-        self.list_keys((self.deadline > time).into())
-    }
-
-    fn replace_deadlines(&mut self, _: &[u8], deadline: Option<Duration>) -> Option<Duration> {
-        let deadline = deadline.unwrap_or(self.deadline);
-        self.is_set
-            .then(|| std::mem::replace(&mut self.deadline, deadline))
+    fn list_keys_after(&self, time: Duration) -> Vec<(Vec<u8>, Duration)> {
+        Vec::from_iter((self.is_set && self.deadline > time).then_some((Vec::new(), self.deadline)))
     }
 
     fn disarm_key(&mut self, _: &[u8]) {

@@ -162,6 +162,7 @@ function selectLinkedRow() {
 function showHeader() {
   document.title = getElement("title").textContent = execution.title;
   const remarks = [formatCount(execution.nodes.length, "node"), ...execution.remarks];
+  if (execution.cycle_index !== null) remarks.push(`The steps from ${execution.cycle_index + 1} on can repeat for ever`);
   if (execution.omitted_step_count > 0) remarks.push(`${execution.omitted_step_count} further steps are not shown`);
   getElement("remarks").textContent = remarks.join(" \u00b7 ");
   for (const { file, first_line: line } of execution.source_edits) {

@@ -40,6 +40,8 @@ pub struct Execution {
     pub steps: Vec<Step>,
     /// The index of the first step of the fault-free continuation, if there is one.
     pub continuation_index: Option<usize>,
+    /// The index of the first of the final steps that can repeat for ever.
+    pub cycle_index: Option<usize>,
     /// The number of steps of the continuation that `steps` omits.
     pub omitted_step_count: usize,
     /// For a deadlock, a leaked frame or a lack of progress: the frames that must end and have not.

@@ -147,14 +147,17 @@ impl Checker {
         if arguments.checkpoint.is_some() {
             hash_scenario_source()?;
         }
-        let create =
-            |scenario: &&Scenario| self.create_machine(scenario, &arguments.volatile_field);
+        let scenarios = Vec::from_iter(scenarios.into_iter().map(|scenario| Scenario {
+            durations: Arc::default(),
+            ..scenario.clone()
+        }));
+        let create = |scenario: &Scenario| self.create_machine(scenario, &arguments.volatile_field);
         let machines = scenarios
             .iter()
             .map(create)
             .collect::<Result<Vec<_>, _>>()?;
         let reports = scenarios
-            .into_iter()
+            .iter()
             .zip(machines)
             .take_while(|_| !process::has_stop_signal())
             .map(|(s, m)| self.check_scenario(s, m, arguments));
@@ -203,33 +206,40 @@ impl Checker {
         report.contracts.extend(machine.list_contracts());
         report.client_count = scenario.clients.len();
         report.properties = report::list_properties(scenario, report.has_checked_quiescence);
-        let save_trace = |suffix: &str, violation, steps, notes: &mut Vec<String>| {
-            let trace = Trace {
-                version: trace::FORMAT_VERSION,
-                package: self.package.clone(),
-                scenario: scenario.name.clone(),
-                mutation: arguments.mutation.clone(),
-                volatile_fields: arguments.volatile_field.clone(),
-                protocol_fingerprint: protocol_fingerprint.clone(),
-                seed: arguments.seed,
-                variant_index: finding.scenario.variant_index,
-                setup_choices: finding.scenario.setup_choices.clone(),
-                allows_deadlock: finding.scenario.allows_deadlock,
-                collection_limit: finding.scenario.limits.collections,
-                model_version: trace::MODEL_VERSION,
-                violation,
-                steps,
+        let save_trace =
+            |suffix: &str, violation: Option<Violation>, steps, notes: &mut Vec<String>| {
+                let mut durations = scenario.durations.export_ranges();
+                let is_wait = violation
+                    .as_ref()
+                    .is_some_and(|violation| violation.kind.is_wait());
+                durations.retain(|_, [shortest, longest]| is_wait && shortest != longest);
+                let trace = Trace {
+                    version: trace::FORMAT_VERSION,
+                    package: self.package.clone(),
+                    scenario: scenario.name.clone(),
+                    mutation: arguments.mutation.clone(),
+                    volatile_fields: arguments.volatile_field.clone(),
+                    protocol_fingerprint: protocol_fingerprint.clone(),
+                    seed: arguments.seed,
+                    variant_index: finding.scenario.variant_index,
+                    setup_choices: finding.scenario.setup_choices.clone(),
+                    allows_deadlock: finding.scenario.allows_deadlock,
+                    collection_limit: finding.scenario.limits.collections,
+                    model_version: trace::MODEL_VERSION,
+                    durations,
+                    violation,
+                    steps,
+                };
+                let path = get_trace_directory(arguments).join(format!(
+                    "{}{suffix}.json",
+                    get_file_stem(scenario, arguments)
+                ));
+                trace
+                    .save(&path)
+                    .map_err(|error| notes.push(format!("cannot write {error}")))
+                    .ok()
+                    .map(|()| path)
             };
-            let path = get_trace_directory(arguments).join(format!(
-                "{}{suffix}.json",
-                get_file_stem(scenario, arguments)
-            ));
-            trace
-                .save(&path)
-                .map_err(|error| notes.push(format!("cannot write {error}")))
-                .ok()
-                .map(|()| path)
-        };
         if let Some((steps, mut execution)) = finding.counterexample {
             report.trace_path = save_trace("", report.violation.clone(), steps, &mut report.notes);
             execution.title = format!("{}: {}", self.package, scenario.name);
@@ -329,6 +339,8 @@ impl Checker {
             )
         })?;
         let mut scenario = crate::system::adapt_scenario_to_trace(scenario, &trace.steps);
+        scenario.durations = Arc::default();
+        scenario.durations.import_ranges(&trace.durations);
         scenario.variant_index = trace.variant_index;
         scenario.setup_choices.clone_from(&trace.setup_choices);
         scenario.omits_retries = trace.model_version < 2;

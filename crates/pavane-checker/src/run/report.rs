@@ -237,10 +237,6 @@ impl ScenarioReport {
         } else {
             0.0
         };
-        let has_sampled_renewals = transitions
-            .get_lookahead_counters()
-            .is_truncated
-            .load(std::sync::atomic::Ordering::Relaxed);
         let violation = exploration
             .counterexample
             .as_ref()
@@ -273,7 +269,7 @@ impl ScenarioReport {
             contracts: Vec::new(),
             has_checked_quiescence: exploration.has_checked_quiescence && layout.checks_quiescence,
             properties: Vec::new(),
-            sampled_values: BTreeSet::from_iter(has_sampled_renewals.then_some("timer renewals")),
+            sampled_values: BTreeSet::new(),
             bounds: bounds.collect(),
             sometimes: goals
                 .map(|(i, name)| (name.clone(), transitions.get_reached_goals() >> i & 1 == 1))

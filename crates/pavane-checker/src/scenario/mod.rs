@@ -204,6 +204,8 @@ pub struct Scenario {
     pub(crate) setup_choices: Vec<usize>,
     /// What the searches from other ends of the setup have reached.
     pub(crate) earlier_coverage: Coverage,
+    /// All searches of one check of the scenario share it.
+    pub(crate) durations: Arc<crate::system::DurationTable>,
     /// The procedures that [`Self::allow_refusals`] names.
     pub(crate) refusing_procedures: Vec<String>,
     /// The number of states at which an optional search, such as that of a variant, stops.

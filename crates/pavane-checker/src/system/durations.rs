@@ -1,94 +1,215 @@
 //! The periods and the durations of timers, which only the continuation compares.
 
-use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::RwLock;
 use std::time::Duration;
 
-use pavane_core::{Action, ActionKind, Node, encode};
+use pavane_core::{
+    Action, ActionKind, FrameId, Node, Observations, PartId, Timing, TimingSample, encode,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::encoding::StateHeader;
 use super::steps::NodeAction;
-use super::timing::visit_timings;
+use super::timing::{enumerate_outcomes, visit_timings};
+use super::waits::encode_frame_content;
 use super::{SystemMachine, get_gather_key};
 use crate::machine::{NodeInput, NodeTimers, TimerInfo, TimerKind};
 
-/// Marks a deadline that a step has not set.
-const UNCHANGED_DEADLINE: Duration = Duration::new(u64::MAX, 1);
+/// The shortest and the longest duration of each statement or field that has armed a timer.
+pub(crate) type DurationRanges = BTreeMap<u64, [u64; 2]>;
 
-fn compute_timer_key(action: &Action) -> u64 {
-    let part = action.part.map(|part| part.id);
-    xxh3_64(&encode(&(
-        part,
-        action.frame,
-        action.get_timeout_slot(),
-        action.get_timer_key(),
-    )))
+/// The durations that the steps of a search have armed, in nanoseconds. A state stores none, so the
+/// continuation gives each timer that is already armed the longest one of its site.
+#[derive(Default)]
+pub(crate) struct DurationTable(RwLock<DurationRanges>);
+
+impl DurationTable {
+    fn get_range(&self, site: u64) -> Option<[u64; 2]> {
+        let ranges = self.0.read().expect("no thread panics under this lock");
+        ranges.get(&site).copied()
+    }
+
+    fn get_longest(&self, site: u64) -> Duration {
+        Duration::from_nanos(self.get_range(site).map_or(0, |range| range[1]))
+    }
+
+    fn add_duration(&self, site: u64, nanoseconds: u64) {
+        let is_covered =
+            |[shortest, longest]: [u64; 2]| (shortest..=longest).contains(&nanoseconds);
+        if !self.get_range(site).is_some_and(is_covered) {
+            let mut ranges = self.0.write().expect("no thread panics under this lock");
+            let range = ranges.entry(site).or_insert([nanoseconds; 2]);
+            *range = [range[0].min(nanoseconds), range[1].max(nanoseconds)];
+        }
+    }
+
+    pub fn export_ranges(&self) -> DurationRanges {
+        (self.0.read().expect("no thread panics under this lock")).clone()
+    }
+
+    pub fn import_ranges(&self, ranges: &DurationRanges) {
+        for (&site, range) in ranges {
+            range.iter().for_each(|&end| self.add_duration(site, end));
+        }
+    }
 }
 
-/// Returns the longest period or interval of the procedure that `start` starts.
-fn measure_period(node: &mut Node, start: &Action) -> Option<Duration> {
+/// Identifies a timer in all states of one process.
+#[derive(borsh::BorshSerialize)]
+enum TimerKey<'a> {
+    Start(Option<PartId>),
+    Field(PartId, &'a [u8]),
+    Timeout(FrameId, u8),
+    Abandonment(FrameId),
+}
+
+impl TimerKey<'_> {
+    fn compute_hash(&self, process_index: usize) -> u64 {
+        let hash = xxh3_64(&encode(&(self, process_index)));
+        match self {
+            Self::Timeout(..) | Self::Abandonment(_) => hash | TimerInfo::FRAME_BIT,
+            Self::Start(_) | Self::Field(..) => hash & !TimerInfo::FRAME_BIT,
+        }
+    }
+}
+
+fn compute_site(part: PartId, timeout_slot: Option<u8>) -> u64 {
+    part.0.wrapping_add(timeout_slot.map_or(256, u64::from))
+}
+
+/// Lists the site, the key and the duration of each timeout and `Timer` that a step has armed.
+fn list_started_timers(
+    observations: &Observations,
+) -> impl Iterator<Item = (u64, TimerKey<'_>, Duration)> {
+    let timeouts = (observations.started_timeouts.iter()).map(|&(part, frame, slot, duration)| {
+        (
+            compute_site(part, Some(slot)),
+            TimerKey::Timeout(frame, slot),
+            duration,
+        )
+    });
+    let fields = (observations.started_timers.iter()).map(|(part, key, duration)| {
+        (
+            compute_site(*part, None),
+            TimerKey::Field(*part, key),
+            *duration,
+        )
+    });
+    timeouts.chain(fields)
+}
+
+/// Returns the longest period or interval of the procedure that `start` starts, without slow disks.
+fn measure_period(node: &mut Node, start: &Action) -> Duration {
     let mut period = None;
     visit_timings(|timing| {
-        node.set_timing(timing);
+        node.set_timing(Timing {
+            sample: TimingSample::Minimum,
+            ..timing
+        });
         period = period.max(node.get_start_interval(start));
         node.get_timing_reads()
     });
-    node.set_timing(Default::default());
-    period
+    node.set_timing(Timing::default());
+    period.unwrap_or_default()
+}
+
+/// Lists the states of the current process of a node and of those that it has replaced.
+fn list_processes(state: &[u8]) -> Vec<Vec<u8>> {
+    [
+        vec![state.to_vec()],
+        StateHeader::split_state(state).0.old_processes,
+    ]
+    .concat()
 }
 
 impl SystemMachine {
-    /// Lists the actions of the roles in `state`, each with its index.
-    fn list_core_actions(&self, index: usize, state: &[u8]) -> Vec<(usize, Action)> {
-        let actions = self.read_node(index, state, |header, node| {
-            self.list_actions(index, &header, node)
-        });
-        let select_action = |(position, action)| match action {
-            NodeAction::Core(action) => Some((position, action)),
-            _ => None,
+    /// Adds the durations that a step has armed under `timing` to the table of the scenario.
+    pub(super) fn record_durations(&self, observations: &Observations, timing: Timing) {
+        // In the first variant, the combination also selects samples.
+        let has_other_samples = self.scenario.variant_index == 1 && timing.combination > 0;
+        if timing.sample == TimingSample::Minimum && !has_other_samples {
+            for (site, _, duration) in list_started_timers(observations) {
+                let nanoseconds = duration.as_nanos().try_into().unwrap_or(u64::MAX);
+                self.scenario.durations.add_duration(site, nanoseconds);
+            }
+        }
+    }
+
+    fn inspect_timer<'a>(
+        &self,
+        node: &mut Node,
+        action: &'a Action,
+    ) -> Option<(TimerKind, TimerKey<'a>, Duration)> {
+        let (part, durations) = (action.part.map(|part| part.id), &self.scenario.durations);
+        if let Some(key) = action.get_timer_key() {
+            let duration = durations.get_longest(compute_site(part?, None));
+            return Some((TimerKind::Field, TimerKey::Field(part?, key), duration));
+        }
+        if let Some(slot) = action.get_timeout_slot() {
+            let kind = match action.kind {
+                ActionKind::Sleep => TimerKind::Sleep,
+                _ => TimerKind::Timeout,
+            };
+            let duration = durations.get_longest(compute_site(part?, Some(slot)));
+            return Some((kind, TimerKey::Timeout(action.frame?, slot), duration));
+        }
+        let (kind, duration) = match action.kind {
+            ActionKind::StartOnTimer => (TimerKind::Periodic, measure_period(node, action)),
+            ActionKind::StartOnCondition => (TimerKind::Condition, measure_period(node, action)),
+            ActionKind::Retransmit => (TimerKind::Retransmission, node.get_retransmit_interval()),
+            ActionKind::Abandon => (TimerKind::Abandonment, node.get_abandon_timeout()),
+            _ => return None,
         };
-        actions
-            .into_iter()
-            .enumerate()
-            .filter_map(select_action)
-            .collect()
+        Some((
+            kind,
+            action
+                .frame
+                .map_or(TimerKey::Start(part), TimerKey::Abandonment),
+            duration,
+        ))
     }
 
     /// See [`Machine::list_timers`](crate::machine::Machine::list_timers).
     pub(super) fn inspect_timers(&self, index: usize, state: &[u8]) -> NodeTimers {
-        // The main search has looked for renewals. With independent durations that costs far more.
-        if self.scenario.variant_index > 0 {
-            return NodeTimers::default();
-        }
-        let actions = self.list_core_actions(index, state);
-        self.read_node(index, state, |_, node| {
-            let loops = node
-                .list_frames()
-                .filter(|status| status.frame.is_some_and(|frame| frame.is_in_loop()));
-            let loops = Vec::from_iter(loops.map(|status| get_gather_key(status.id)));
-            let inspect_action = |(position, action): &(usize, Action)| {
-                let kind = match action.kind {
-                    _ if action.get_timer_key().is_some() => TimerKind::Field,
-                    ActionKind::StartOnTimer | ActionKind::StartOnCondition => {
-                        TimerKind::Periodic(measure_period(node, action)?)
-                    }
-                    ActionKind::Timeout => TimerKind::Timeout {
-                        frame: get_gather_key(action.frame?),
-                    },
-                    ActionKind::Sleep => TimerKind::Sleep,
-                    ActionKind::Abandon => TimerKind::Abandonment(node.get_abandon_timeout()),
-                    _ => return None,
-                };
-                Some(TimerInfo {
-                    action: *position,
-                    key: compute_timer_key(action),
-                    kind,
-                })
-            };
-            NodeTimers {
-                timers: actions.iter().filter_map(inspect_action).collect(),
-                loop_frames: loops,
+        let (mut result, mut action_offset) = (NodeTimers::default(), 0);
+        for (process_index, process) in list_processes(state).iter().enumerate() {
+            if process_index == 1 {
+                action_offset = self.inspect_leaders(index, state).actions.len();
             }
-        })
+            self.read_node(index, process, |header, node| {
+                let mut contents = BTreeMap::new();
+                for status in node.list_frames() {
+                    result.has_loop |= status.frame.is_some_and(|frame| frame.is_in_loop());
+                    (result.frames).extend(
+                        self.must_end(index, &status)
+                            .then(|| get_gather_key(status.id)),
+                    );
+                    contents.insert(status.id, encode_frame_content(&status));
+                }
+                let actions = self.list_actions(index, &header, node);
+                for (action, action_index) in actions.iter().zip(action_offset..) {
+                    if let NodeAction::Core(action) = action
+                        && let Some((kind, key, duration)) = self.inspect_timer(node, action)
+                    {
+                        let key = key.compute_hash(process_index);
+                        let hash_class = |frame| {
+                            xxh3_64(&encode(&(contents.get(&frame), action.get_timeout_slot())))
+                        };
+                        let class = action.frame.map_or(key, hash_class);
+                        result.timers.push(TimerInfo {
+                            action: action_index,
+                            key,
+                            class,
+                            kind,
+                            duration,
+                        });
+                    }
+                }
+                action_offset += actions.len();
+            });
+        }
+        result
     }
 
     /// See [`Machine::list_armed_timers`](crate::machine::Machine::list_armed_timers).
@@ -96,54 +217,65 @@ impl SystemMachine {
         &self,
         index: usize,
         state: &[u8],
-        input: NodeInput<'_>,
+        mut input: NodeInput<'_>,
         next_state: &[u8],
     ) -> Vec<(u64, Duration)> {
-        let actions = self
-            .list_core_actions(index, next_state)
-            .into_iter()
-            .map(|(_, action)| action);
-        let expiries = Vec::from_iter(actions.filter(|action| {
-            action.get_timeout_slot().is_some() || action.get_timer_key().is_some()
-        }));
-        if expiries.is_empty() {
+        let [sources, targets] = [state, next_state].map(list_processes);
+        let mut process_index = (1..sources.len())
+            .find(|&i| sources[i] != targets[i])
+            .unwrap_or(0);
+        if let NodeInput::Action(action) = input {
+            if let Some((old_index, action)) = self.find_old_action(index, state, action) {
+                (process_index, input) = (old_index + 1, NodeInput::Action(action));
+            } else if self.find_deposed_action(index, state, action).is_some() {
+                return Vec::new();
+            }
+        }
+        let (source, target) = (&sources[process_index], &targets[process_index]);
+        if let NodeInput::Message(bytes) = input
+            && super::failover::find_deposed_leader(source).is_some()
+            && self.classify_envelope(index, source, bytes) != crate::machine::Readiness::Ready
+        {
             return Vec::new();
         }
-        // For each outcome, the duration of each expiry that it arms.
-        let rows = RefCell::new(Vec::new());
-        self.list_outcomes(index, state, input, |step, node| {
-            let previous = Vec::from_iter(
-                expiries
-                    .iter()
-                    .map(|expiry| node.replace_timer_deadlines(expiry, Some(UNCHANGED_DEADLINE))),
-            );
-            node.set_tracing(true);
-            step.run_input(node, input);
-            let measure_duration = |(expiry, previous): (&Action, Option<Duration>)| {
-                if let Some(timeout) = expiry.frame.zip(expiry.get_timeout_slot()) {
-                    let mut started = node.get_observations().started_timeouts.iter();
-                    return Some(started.rfind(|entry| entry.0 == timeout)?.1);
+        let mut shortest = BTreeMap::new();
+        enumerate_outcomes(|choices, timing| {
+            self.modify_node(index, source, |header, node| {
+                node.set_choices(choices);
+                node.set_timing(timing);
+                let mut armed = BTreeMap::new();
+                let (outcome, option_counts, reads, _) =
+                    self.finish_step(index, header, node, |step, node| {
+                        node.set_tracing(true);
+                        step.run_input(node, input);
+                        while node.poll_output().is_some() {}
+                        let (timeout, observations) =
+                            (node.get_abandon_timeout(), node.get_observations());
+                        let frames = observations
+                            .activities
+                            .iter()
+                            .map(|activity| activity.name.frame);
+                        let timers = list_started_timers(observations)
+                            .map(|(_, key, duration)| (key, duration));
+                        let timers = timers
+                            .chain(frames.map(|frame| (TimerKey::Abandonment(frame), timeout)));
+                        armed
+                            .extend(timers.map(|(key, duration)| {
+                                (key.compute_hash(process_index), duration)
+                            }));
+                    });
+                if outcome.violation.is_none()
+                    && StateHeader::split_state(&outcome.state).1
+                        == StateHeader::split_state(target).1
+                {
+                    for (key, duration) in armed {
+                        let entry = shortest.entry(key).or_insert(duration);
+                        *entry = duration.min(*entry);
+                    }
                 }
-                let deadline = node.replace_timer_deadlines(expiry, None);
-                (deadline != previous.map(|_| UNCHANGED_DEADLINE))
-                    .then(|| deadline.unwrap_or_default())
-            };
-            rows.borrow_mut().push(Vec::from_iter(
-                expiries.iter().zip(previous).map(measure_duration),
-            ));
+                (None, option_counts, reads)
+            })
         });
-        let rows = rows.take();
-        let find_shortest = |(column, expiry): (usize, &Action)| {
-            let mut durations = rows.iter().map(|row| row[column]);
-            let shortest = durations.clone().map(Option::unwrap_or_default).min()?;
-            durations
-                .any(|duration| duration.is_some())
-                .then(|| (compute_timer_key(expiry), shortest))
-        };
-        expiries
-            .iter()
-            .enumerate()
-            .filter_map(find_shortest)
-            .collect()
+        shortest.into_iter().collect()
     }
 }

@@ -31,6 +31,7 @@ use pavane_core::{
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
 pub(crate) use self::channels::adapt_scenario_to_trace;
+pub(crate) use self::durations::{DurationRanges, DurationTable};
 use self::encoding::{Envelope, Transmission};
 use self::plan::{Plan, get_procedure_key};
 use self::repetition::Repetition;
@@ -218,6 +219,14 @@ impl SystemMachine {
         violation
     }
 
+    /// Whether `frame` is a leak if it remains at node `index`.
+    fn must_end(&self, index: usize, frame: &pavane_core::FrameStatus<'_>) -> bool {
+        match self.scenario.is_collector_probe {
+            true => self.is_passive_initiator(index, frame),
+            false => self.plan.must_end(frame),
+        }
+    }
+
     /// Describes `state` without its deposed leader.
     fn inspect_node(&self, index: usize, state: &[u8]) -> StateInfo {
         self.read_node(index, state, |header, node| {
@@ -252,10 +261,7 @@ impl SystemMachine {
                 .find(|invariant| !(invariant.holds)(&view));
             let frames = node
                 .list_frames()
-                .filter(|frame| match scenario.is_collector_probe {
-                    true => self.is_passive_initiator(index, frame),
-                    false => self.plan.must_end(frame),
-                });
+                .filter(|frame| self.must_end(index, frame));
             let describe_frame = |status: pavane_core::FrameStatus<'_>| {
                 let (part, site) = (
                     status.part,
@@ -326,7 +332,6 @@ impl SystemMachine {
             (Core::StartOnCondition | Core::StartOnTimer, Some(budgets)) => create(
                 ActionKind::Start {
                     is_fair: rule.is_fair,
-                    is_resettable: action.get_timer_key().is_some(),
                 },
                 budgets,
             ),

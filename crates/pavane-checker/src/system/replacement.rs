@@ -29,7 +29,12 @@ impl SystemMachine {
     }
 
     /// Returns the index of an old process and of one of its actions, if `action` is not the current one's.
-    fn find_old_action(&self, index: usize, state: &[u8], action: usize) -> Option<(usize, usize)> {
+    pub(super) fn find_old_action(
+        &self,
+        index: usize,
+        state: &[u8],
+        action: usize,
+    ) -> Option<(usize, usize)> {
         let processes = Some(list_old_processes(state)).filter(|list| !list.is_empty())?;
         let mut action = action.checked_sub(self.inspect_leaders(index, state).actions.len())?;
         for (process_index, process) in processes.iter().enumerate() {

@@ -251,12 +251,12 @@ impl SystemMachine {
                 .map(|text| format!("emits {text}")),
         );
         outcome.violation = result.err();
-        outcome.activities = observations.activities;
         let timing_reads = node.get_timing_reads();
         self.record_reads(index, timing_reads);
         outcome.excluded_placements = self.find_excluded_placements(index, timing_reads);
         let hints = node.get_hint_values();
-        node.set_timing(Timing::default());
+        self.record_durations(&observations, node.set_timing(Timing::default()));
+        outcome.activities = observations.activities;
         (outcome, observations.option_counts, timing_reads, hints)
     }
 

@@ -1,9 +1,9 @@
-//! What the continuation needs to know about a long run: which timeouts are due, and what repeats.
+//! What the continuation needs to know about a long run: which abandonments are due, and what repeats.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use pavane_core::{ActionKind, FrameId, Name, PartId, encode};
+use pavane_core::{ActionKind, FrameId, FrameStatus, Name, encode};
 
 use super::SystemMachine;
 use super::encoding::Envelope;
@@ -25,67 +25,38 @@ fn remove_instance_id(mut bytes: &[u8], frame: FrameId) -> Vec<u8> {
     output
 }
 
-/// What the recent steps of a node can have restarted.
-#[derive(Default)]
-struct RestartedWaits {
-    /// The frames that have acted.
-    frames: BTreeSet<FrameId>,
-    timeouts: BTreeSet<(FrameId, u8)>,
-    timers: BTreeSet<(PartId, Vec<u8>)>,
-}
-
-impl RestartedWaits {
-    fn has_action(&self, action: &NodeAction) -> bool {
-        let NodeAction::Core(action) = action else {
-            return false;
-        };
-        match action.kind {
-            ActionKind::Abandon => action
-                .frame
-                .is_some_and(|frame| self.frames.contains(&frame)),
-            ActionKind::Timeout => action
-                .frame
-                .zip(action.get_timeout_slot())
-                .is_some_and(|timeout| self.timeouts.contains(&timeout)),
-            _ => action
-                .part
-                .zip(action.get_timer_key())
-                .is_some_and(|(part, key)| self.timers.contains(&(part.id, key.to_vec()))),
-        }
-    }
+/// Encodes a frame without the id of its instance and the indices of its loops, which only address messages.
+pub(super) fn encode_frame_content(status: &FrameStatus<'_>) -> Vec<u8> {
+    let text = format!("{:?}", status.frame);
+    let is_loop_index = |word: &str| word.starts_with("loop_") && word.ends_with("_index:");
+    let words = text.split(' ').zip([""].into_iter().chain(text.split(' ')));
+    let words = words.filter(|(_, previous)| !is_loop_index(previous));
+    encode(&(status.part.id, Vec::from_iter(words.map(|pair| pair.0))))
 }
 
 impl SystemMachine {
-    fn collect_restarted_waits(&self, index: usize, recent: &RecentSteps<'_>) -> RestartedWaits {
-        let waits = RefCell::new(RestartedWaits::default());
+    /// Lists the frames that have acted in the recent steps of a node.
+    fn list_active_frames(&self, index: usize, recent: &RecentSteps<'_>) -> BTreeSet<FrameId> {
+        let frames = RefCell::new(BTreeSet::new());
         for &(state, input) in &recent.steps {
             self.list_outcomes(index, state, input, |step, node| {
                 node.set_tracing(true);
                 step.run_input(node, input);
-                let (observations, mut waits) = (node.get_observations(), waits.borrow_mut());
-                waits.frames.extend(
-                    observations
-                        .activities
-                        .iter()
-                        .map(|activity| activity.name.frame),
-                );
-                waits
-                    .timeouts
-                    .extend(observations.started_timeouts.iter().map(|entry| entry.0));
-                waits
-                    .timers
-                    .extend(observations.started_timers.iter().cloned());
+                let activities = node.get_observations().activities.iter();
+                frames
+                    .borrow_mut()
+                    .extend(activities.map(|activity| activity.name.frame));
             });
         }
-        waits.into_inner()
+        frames.into_inner()
     }
 
-    /// Adds to `waits` the frames that keepalives for `receivers` reach.
+    /// Adds to `frames` the frames that keepalives for `receivers` reach.
     fn follow_keepalives(
         &self,
         nodes: &[RecentSteps<'_>],
         mut receivers: Vec<Name>,
-        waits: &mut [RestartedWaits],
+        frames: &mut [BTreeSet<FrameId>],
     ) {
         let mut visited = BTreeSet::new();
         while let Some(Name { member, frame }) = receivers.pop() {
@@ -98,11 +69,9 @@ impl SystemMachine {
                 .chain(member.get_node_index())
             {
                 if visited.insert((index, frame)) {
-                    waits[index].frames.extend(self.read_node(
-                        index,
-                        nodes[index].state,
-                        |_, node| node.trace_keepalive(frame, &mut receivers),
-                    ));
+                    frames[index].extend(self.read_node(index, nodes[index].state, |_, node| {
+                        node.trace_keepalive(frame, &mut receivers)
+                    }));
                 }
             }
         }
@@ -113,39 +82,40 @@ impl SystemMachine {
         &self,
         nodes: &[RecentSteps<'_>],
     ) -> Vec<(usize, usize)> {
-        let (mut waits, mut actions, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut frames, mut actions, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
         for (index, recent) in nodes.iter().enumerate() {
-            let restarted = self.collect_restarted_waits(index, recent);
+            let active_frames = self.list_active_frames(index, recent);
             self.read_node(index, recent.state, |header, node| {
                 let own_actions = self.list_actions(index, &header, node);
                 let timed_frames = own_actions.iter().filter_map(|action| match action {
-                    NodeAction::Core(action) if action.kind == ActionKind::Timeout => action.frame,
+                    NodeAction::Core(action) if action.get_timeout_slot().is_some() => action.frame,
                     _ => None,
                 });
-                for frame in timed_frames.chain(restarted.frames.iter().copied()) {
+                for frame in timed_frames.chain(active_frames.iter().copied()) {
                     receivers.extend(node.list_keepalive_receivers(frame));
                 }
                 actions.push(own_actions);
             });
-            waits.push(restarted);
+            frames.push(active_frames);
         }
-        self.follow_keepalives(nodes, receivers, &mut waits);
+        self.follow_keepalives(nodes, receivers, &mut frames);
         let pairs = (0..nodes.len())
             .flat_map(|index| (0..actions[index].len()).map(move |action| (index, action)));
-        pairs
-            .filter(|&(index, action)| waits[index].has_action(&actions[index][action]))
-            .collect()
+        let is_postponed = |&(index, action): &(usize, usize)| {
+            matches!(&actions[index][action], NodeAction::Core(action) if action.kind == ActionKind::Abandon
+                && action.frame.is_some_and(|frame| frames[index].contains(&frame)))
+        };
+        pairs.filter(is_postponed).collect()
     }
 
     /// Encodes the fields and frames of a state, or the address and payload of a message, without ids of frames.
     pub(super) fn encode_content(&self, item: Item<'_>) -> Vec<u8> {
         match item {
             Item::State(index, state) => self.read_node(index, state, |_, node| {
-                let mut frames = Vec::from_iter(node.list_frames().map(|status| {
-                    let mut bytes = encode(&status.part.id);
-                    status.frame.inspect(|frame| frame.encode(&mut bytes));
-                    remove_instance_id(&bytes, status.id)
-                }));
+                let mut frames = Vec::from_iter(
+                    node.list_frames()
+                        .map(|status| encode_frame_content(&status)),
+                );
                 frames.sort_unstable();
                 let mut fields = node.describe_state();
                 fields.retain(|(name, _)| !name.contains('@'));

@@ -315,14 +315,7 @@ impl TypedMachine for QuorumProtocol {
     fn inspect_state(&self, _: u8, state: &QuorumState) -> StateInfo {
         let describe_action = |action| {
             let (kind, budgets, gather) = match action {
-                Action::Start => (
-                    ActionKind::Start {
-                        is_fair: false,
-                        is_resettable: false,
-                    },
-                    STARTS,
-                    None,
-                ),
+                Action::Start => (ActionKind::Start { is_fair: false }, STARTS, None),
                 Action::Restart => (ActionKind::Restart, 0, None),
                 Action::ChoosePeer => (ActionKind::Internal, 0, None),
                 Action::Timeout(gather) => (

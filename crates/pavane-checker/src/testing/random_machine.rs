@@ -332,14 +332,7 @@ impl TypedMachine for RandomProtocol {
         let describe = |action| {
             let (kind, budgets, gather) = match action {
                 Action::Wake => (ActionKind::Internal, 0, None),
-                Action::Start => (
-                    ActionKind::Start {
-                        is_fair: false,
-                        is_resettable: false,
-                    },
-                    STARTS,
-                    None,
-                ),
+                Action::Start => (ActionKind::Start { is_fair: false }, STARTS, None),
                 Action::Timeout(gather) => (ActionKind::Timeout, TIMEOUTS, Some(u64::from(gather))),
                 Action::Restart => (ActionKind::Restart, RESTARTS, None),
                 Action::Backup => (ActionKind::Backup, RESTARTS, None),

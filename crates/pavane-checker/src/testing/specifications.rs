@@ -8,10 +8,7 @@ use super::typed_machine::{Encoded, TypedMachine, TypedOutcome, Value, create_la
 use crate::machine::*;
 
 const OPTIONAL_ACTION: ActionInfo = ActionInfo {
-    kind: ActionKind::Start {
-        is_fair: false,
-        is_resettable: false,
-    },
+    kind: ActionKind::Start { is_fair: false },
     budgets: 0,
     gather: None,
 };

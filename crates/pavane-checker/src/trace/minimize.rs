@@ -10,6 +10,8 @@ use crate::violation::{Violation, ViolationKind};
 
 /// The most steps, times the number of nodes, that one minimization tries.
 const WORK_LIMIT: usize = 3_000_000;
+/// A step of a continuation counts as this many, because it is rarely memoised.
+const CONTINUATION_STEP_COST: usize = 4;
 
 struct Minimizer<'a> {
     semantics: Semantics<'a>,
@@ -141,10 +143,10 @@ impl Minimizer<'_> {
             }
         }
         if result.is_ok() && self.runs_continuation {
-            let mut continuation = Vec::new();
+            let mut continuation = quiescence::Continuation::default();
             result =
                 quiescence::run_continuation(self.semantics.transitions, &state, &mut continuation);
-            self.work += continuation.len() * state.nodes.len();
+            self.work += CONTINUATION_STEP_COST * continuation.steps.len() * state.nodes.len();
         }
         result
             .err()

@@ -13,6 +13,7 @@ pub use self::minimize::minimize_counterexample;
 pub use self::replay::{Replay, ReplayEnd, replay_leniently, replay_steps};
 use crate::machine::Item;
 use crate::semantics::{GlobalState, Input, Semantics, Step};
+use crate::system::DurationRanges;
 use crate::transitions::Transitions;
 use crate::violation::Violation;
 
@@ -54,6 +55,9 @@ pub struct Trace {
     /// 1 up to version 0.5.0, in which no refused request is retried.
     #[serde(default)]
     pub model_version: u16,
+    /// For the continuation, the range of nanoseconds of each timer that the search has armed with several durations.
+    #[serde(default, skip_serializing_if = "DurationRanges::is_empty")]
+    pub durations: DurationRanges,
     /// The violation, or `None` for the witness of the peak number of messages in flight.
     pub violation: Option<Violation>,
     /// The schedule, after the setup.

@@ -164,7 +164,7 @@ impl<'a> Recorder<'a> {
     }
 
     /// Returns the index of the new message.
-    fn add_message(&mut self, id: MessageId, send_index: Option<usize>) -> usize {
+    pub fn add_message(&mut self, id: MessageId, send_index: Option<usize>) -> usize {
         let (record, index) = (
             self.transitions.get_message(id),
             self.execution.messages.len(),

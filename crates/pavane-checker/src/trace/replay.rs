@@ -14,6 +14,8 @@ use crate::violation::{Violation, ViolationKind};
 
 /// The most steps of the fault-free continuation that are recorded.
 const CONTINUATION_STEP_LIMIT: usize = 60;
+/// The same for one that ends in a cycle.
+const CYCLE_STEP_LIMIT: usize = 1_000;
 
 /// How a replay ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,32 +126,42 @@ fn run_steps(
             )));
         }
     }
-    let mut continuation = Vec::new();
+    let mut continuation = quiescence::Continuation::default();
     let Err(violation) = quiescence::run_continuation(transitions, &state, &mut continuation)
     else {
         return Ok(ReplayEnd::Passed);
     };
+    let quiescence::Continuation {
+        steps: mut continuation,
+        retries,
+        cycle,
+    } = continuation;
+    let mut step_limit = CONTINUATION_STEP_LIMIT;
+    if let Some([start, end]) = cycle.filter(|cycle| cycle[1] <= CYCLE_STEP_LIMIT) {
+        continuation.truncate(end);
+        (step_limit, recorder.execution.cycle_index) = (end, Some(steps.len() + start));
+    }
     recorder.execution.continuation_index = (!continuation.is_empty()).then_some(steps.len());
     let semantics = Semantics {
         ignores_budgets: true,
         ..semantics
     };
-    for &step in continuation.iter().take(CONTINUATION_STEP_LIMIT) {
+    recorder.execution.omitted_step_count = continuation.len();
+    for (index, &step) in continuation.iter().enumerate().take(step_limit) {
+        for retry in retries.iter().filter(|retry| retry.step_index == index) {
+            retry.apply_to(&mut state);
+            recorder.add_message(retry.request, (steps.len() + index).checked_sub(1));
+        }
         let enabled = semantics
             .find_step(&state, step)
             .expect("the continuation took this step");
-        recorder.run_step(&semantics, &mut state, &enabled)?;
+        recorder.execution.omitted_step_count -= 1;
+        // Invariants and monitors do not apply to every part of a continuation.
+        if recorder.run_step(&semantics, &mut state, &enabled).is_err() {
+            break;
+        }
     }
-    recorder.execution.omitted_step_count =
-        continuation.len().saturating_sub(CONTINUATION_STEP_LIMIT);
-    let concerns_waiting_frames = matches!(
-        violation.kind,
-        ViolationKind::Deadlock
-            | ViolationKind::LeakedFrame
-            | ViolationKind::Progress
-            | ViolationKind::Undecided
-    );
-    if concerns_waiting_frames && recorder.execution.omitted_step_count == 0 {
+    if violation.kind.is_wait() && recorder.execution.omitted_step_count == 0 {
         recorder.record_waiting_frames(&state);
     }
     Err(violation)

@@ -17,6 +17,9 @@ impl Display for Transcript<'_> {
                     "\nFaults stop here, and the budgets no longer apply."
                 )?;
             }
+            if execution.cycle_index == Some(index) {
+                writeln!(formatter, "\nThe steps from here on can repeat for ever.")?;
+            }
             let name = &execution.nodes[step.node].name;
             writeln!(formatter, "\n{:>3}. {name} {}", index + 1, step.description)?;
             for site in &step.sites {

@@ -1,30 +1,16 @@
 //! What the continuation asks about the timers of interned states, memoised.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use super::{Cause, Memo, StateId, Transitions};
-use crate::machine::{ActionKind, Item, NodeInput, NodeTimers};
+use super::{Cause, Memo, MessageId, StateId, Transitions};
+use crate::machine::{ActionKind, Item, NodeInput, NodeTimers, RecentSteps, TimerInfo, TimerKind};
+use crate::semantics::{GlobalState, Input, Step};
 
 /// A state, an input, and the state after it.
 type StepKey = (StateId, Cause, StateId);
 
-/// What the runs that look for renewals of timers have done so far.
-#[derive(Default)]
-pub(crate) struct LookaheadCounters {
-    /// The steps of the runs that found none.
-    pub step_count: AtomicU64,
-    /// Whether a run has fired one timer many times without repeating a state.
-    pub has_long_run: AtomicBool,
-    /// The most firings of one timer before a renewal that took several periods. A counterexample may
-    /// need that it is found again.
-    pub renewal_firing_count: AtomicUsize,
-    /// Whether a run has skipped a timer that still reached new states.
-    pub is_truncated: AtomicBool,
-}
-
 pub(super) struct TimerTables {
-    lookahead_counters: LookaheadCounters,
+    message_hashes: Memo<MessageId, u128>,
     timers: Memo<StateId, NodeTimers>,
     armed_timers: Memo<StepKey, Vec<(u64, Duration)>>,
     content_hashes: Memo<StateId, u128>,
@@ -33,7 +19,7 @@ pub(super) struct TimerTables {
 impl TimerTables {
     pub fn new() -> Self {
         Self {
-            lookahead_counters: LookaheadCounters::default(),
+            message_hashes: Memo::new(0),
             timers: Memo::new(0),
             armed_timers: Memo::new(0),
             content_hashes: Memo::new(0),
@@ -42,8 +28,55 @@ impl TimerTables {
 }
 
 impl Transitions {
-    pub(crate) fn get_lookahead_counters(&self) -> &LookaheadCounters {
-        &self.timer_tables.lookahead_counters
+    fn convert_cause(&self, cause: Cause) -> NodeInput<'_> {
+        match cause {
+            Cause::Action(index) => NodeInput::Action(index),
+            Cause::Message(id) => NodeInput::Message(&self.get_message(id).bytes),
+        }
+    }
+
+    /// See [`Machine::list_postponed_actions`](crate::machine::Machine::list_postponed_actions).
+    pub(crate) fn list_postponed_steps(
+        &self,
+        state: &GlobalState,
+        recent: impl IntoIterator<Item = (StateId, Input)>,
+    ) -> Vec<Step> {
+        let records = state.nodes.iter().map(|&id| self.get_state(id));
+        let key = records.clone().fold(0, |key: u128, record| {
+            key.rotate_left(1) ^ !record.fingerprint
+        });
+        let mut nodes = Vec::from_iter(records.map(|record| RecentSteps {
+            state: &record.bytes,
+            steps: Vec::new(),
+        }));
+        for (id, input) in recent {
+            let source = self.get_state(id);
+            let step = input
+                .get_cause()
+                .map(|cause| (&*source.bytes, self.convert_cause(cause)));
+            nodes[source.node].steps.extend(step);
+        }
+        // The call only repeats steps that have not failed.
+        let actions = self.run_guarded(key, |machine| machine.list_postponed_actions(&nodes));
+        let create_step = |(node, index)| Step {
+            node: node as u32,
+            input: Input::Action(index as u32),
+            outcome: 0,
+        };
+        actions.into_iter().flatten().map(create_step).collect()
+    }
+
+    /// See [`Machine::hash_content`](crate::machine::Machine::hash_content).
+    pub(crate) fn hash_message_content(&self, message: MessageId) -> u128 {
+        let hash_content = || {
+            self.machine
+                .hash_content(Item::Message(&self.get_message(message).bytes))
+        };
+        *self
+            .timer_tables
+            .message_hashes
+            .get_or_insert(&message, hash_content)
+            .1
     }
 
     /// Returns the timers of `state`, without those that may never fire.
@@ -54,12 +87,40 @@ impl Transitions {
                 machine.list_timers(record.node, &record.bytes)
             });
             let mut result = result.unwrap_or_default();
-            result.timers.retain(|timer| {
-                details
-                    .actions
-                    .get(timer.action)
-                    .is_some_and(|action| action.kind != ActionKind::Hinted)
-            });
+            for (action, info) in details.actions.iter().enumerate() {
+                let index = result
+                    .timers
+                    .iter()
+                    .position(|timer| timer.action == action);
+                let is_instant = |timer: &TimerInfo| {
+                    timer.kind == TimerKind::Condition && timer.duration.is_zero()
+                };
+                match (info.kind, index) {
+                    (ActionKind::Hinted, Some(index)) => _ = result.timers.remove(index),
+                    (ActionKind::Internal, Some(index)) if is_instant(&result.timers[index]) => {
+                        _ = result.timers.remove(index)
+                    }
+                    // The machine gives no duration, as for the timers of a deposed leader.
+                    (
+                        ActionKind::Start { .. } | ActionKind::Timeout | ActionKind::Abandon,
+                        None,
+                    ) => {
+                        let key = action as u64 | TimerInfo::FRAME_BIT;
+                        result.timers.push(TimerInfo {
+                            action,
+                            key,
+                            class: key,
+                            kind: TimerKind::Sleep,
+                            duration: Duration::ZERO,
+                        });
+                    }
+                    _ => {}
+                }
+            }
+            result
+                .timers
+                .retain(|timer| timer.action < details.actions.len());
+            result.frames.resize(details.frames.len(), 0);
             result
         };
         self.timer_tables
@@ -77,10 +138,7 @@ impl Transitions {
     ) -> &[(u64, Duration)] {
         let list_timers = || {
             let (source, target) = (self.get_state(state), self.get_state(next_state));
-            let input = match cause {
-                Cause::Action(index) => NodeInput::Action(index),
-                Cause::Message(id) => NodeInput::Message(&self.get_message(id).bytes),
-            };
+            let input = self.convert_cause(cause);
             // The call only repeats a step that has not failed.
             let result = self.run_guarded(!source.fingerprint, |machine| {
                 machine.list_armed_timers(source.node, &source.bytes, input, &target.bytes)

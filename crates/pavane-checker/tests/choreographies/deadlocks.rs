@@ -93,7 +93,7 @@ fn a_wait_that_a_timer_ends_beyond_its_budget_is_no_deadlock() {
 
 #[test]
 fn a_wait_beside_an_unbounded_counter_is_undecided_whether_or_not_it_ends() {
-    for expiry_tick in [0, 5_000] {
+    for expiry_tick in [0, 50_000] {
         let scenario = create_scenario(1)
             .set_parameter("expiry_tick", expiry_tick)
             .set_parameter("last_tick", u32::MAX);

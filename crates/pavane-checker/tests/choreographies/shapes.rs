@@ -148,7 +148,7 @@ choreography! {
         backups.{ store_if_newer(&mut self.stored, version); }
     }
 
-    on timer refresh at backup: Backup every (DELAY) {
+    on timer refresh at backup: Backup every (10 * DELAY) {
         backup.{ self.heartbeat_count = 0; }
     }
 

@@ -120,24 +120,25 @@ fn an_endless_wait_is_a_violation() {
 fn a_limit_of_the_continuation_is_no_verdict() {
     let await_ticks = |tick_count| create_scenario(await_ticks::Request { tick_count });
     let scan_rows = |row_count| create_scenario(scan_after_timeouts::Request { row_count });
-    for (short, long, expected) in [
-        (await_ticks(500), await_ticks(2_100), "limit of 2000 "),
+    for (short, long) in [
+        (await_ticks(2_100), await_ticks(13_000)),
         (
-            await_ticks(50).require_progress(&["tick"]),
             await_ticks(100).require_progress(&["tick"]),
-            "limit of 60 ",
+            await_ticks(13_000).require_progress(&["tick"]),
         ),
         (
-            scan_rows(400).require_progress(&[]),
             scan_rows(600).require_progress(&[]),
-            "limit of 500 ",
+            scan_rows(13_000).require_progress(&[]),
         ),
     ] {
         assert_passes(describe_system(), short);
         let (report, _) = check_with(describe_system(), long, |_| {});
         assert_eq!(report.result, Verdict::Incomplete, "{report}");
         assert!(report.violation.is_none() && report.trace_path.is_some());
-        assert!(format!("{report:#}").contains(expected), "{report}");
+        assert!(
+            format!("{report:#}").contains("limit of 12000 steps"),
+            "{report}"
+        );
     }
 }
 

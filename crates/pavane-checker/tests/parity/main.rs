@@ -17,7 +17,6 @@ mod limits;
 mod local_roles;
 mod network;
 mod old_disks;
-mod open_bugs;
 mod own_messages;
 mod renamings;
 mod renewed_waits;

@@ -30,7 +30,7 @@ choreography! {
     protocol Polling;
 
     role Front { expired_key: Option<u8>, timers: Timers<u8>, renewal: Option<Renewal>, is_odd: bool, period_count: u32 }
-    role Back { is_ready: bool, is_ticking: bool, has_ticked: bool }
+    role Back { is_ready: bool, is_ticking: bool, has_ticked: bool, is_monitored: bool }
 
     node front { Front }
     node back { Back }
@@ -97,6 +97,9 @@ choreography! {
             if renewal == Renewal::ByTimer {
                 self.timers.set(2, DELAY, context);
             }
+            if renewal == Renewal::EveryTenthPeriod {
+                self.timers.set(0, 100 * DELAY, context);
+            }
             self.renewal = Some(renewal);
         }
         wait front.(self.expired_key.is_some());
@@ -161,6 +164,36 @@ choreography! {
                 back.{ self.is_ticking = false; }
             }
             back.{ self.has_ticked = false; }
+        }
+    }
+
+    on request await_silence_in_calls() at back: Back {
+        back.{ self.is_ticking = true; }
+        while back.(self.is_ticking) { call await_tick() at back; }
+    }
+
+    procedure await_tick() at back: Back {
+        wait back.(self.has_ticked) timeout (10_000 * DELAY) else { back.{ self.is_ticking = false; } }
+        back.{ self.has_ticked = false; }
+    }
+
+    on request await_silence_in_instances() at back: Back {
+        back.{ (self.is_ticking, self.is_monitored) = (true, true); }
+        wait back.(!self.is_ticking);
+    }
+
+    on condition monitor_ticks at back: Back when (self.is_monitored && self.is_ticking) {
+        call await_tick() at back;
+    }
+
+    on request poll_timer(timeout_count: u32) at front: Front {
+        let mut count: u32 = front.(0);
+        while front.(self.expired_key.is_none()) {
+            front.{
+                if count == 0 { self.timers.set(0, timeout_count * DELAY, context); }
+                count = (count + 1) % 1_000;
+            }
+            sleep front.(DELAY);
         }
     }
 
@@ -311,4 +344,26 @@ fn a_timer_whose_renewal_takes_many_steps_never_expires() {
         pavane::checker::run::Verdict::Passed,
         "{report}"
     );
+}
+
+#[test]
+fn a_timeout_that_a_new_frame_restarts_never_expires() {
+    for scenario in [
+        create_scenario("back", await_silence_in_calls::Request {}),
+        create_scenario("back", await_silence_in_instances::Request {}),
+    ] {
+        assert_fails(describe_system(), scenario, ViolationKind::Deadlock);
+    }
+}
+
+#[test]
+fn a_timer_that_a_loop_seldom_renews_never_expires() {
+    let poll_timer =
+        |timeout_count| create_scenario("front", poll_timer::Request { timeout_count });
+    assert_fails(
+        describe_system(),
+        poll_timer(1_001),
+        ViolationKind::Livelock,
+    );
+    assert_passes(describe_system(), poll_timer(999));
 }

@@ -132,11 +132,11 @@ impl Context<'_> {
 
     /// Arms the frame's timeout `slot` (below 255), replacing an earlier one.
     pub fn start_timeout(&mut self, slot: u8, duration: Duration) {
-        if self.environment.is_tracing {
+        if self.environment.is_checked() {
             let observations = &mut self.environment.observations;
             observations
                 .started_timeouts
-                .push(((self.frame, slot), duration));
+                .push((self.part.id, self.frame, slot, duration));
         }
         self.services
             .effects

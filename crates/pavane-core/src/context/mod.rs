@@ -250,6 +250,8 @@ impl Context<'_> {
     }
 
     pub(crate) fn get_deadline(&self, duration: Duration) -> Duration {
-        self.environment.get_deadline(duration)
+        // In a checked node, a deadline of zero marks a timer that the step has not set.
+        let minimum = Duration::from_nanos(self.environment.is_checked().into());
+        self.environment.get_deadline(duration.max(minimum))
     }
 }

@@ -263,26 +263,12 @@ impl RoleExecutor {
             if let TriggerKind::Timer(get_source) = trigger.info.kind {
                 let keys =
                     get_source(self.role.get_role(trigger.part)).list_keys_after(environment.now);
-                let timers = keys.into_iter().map(|key| (trigger.part.id, key));
+                let timers = keys
+                    .into_iter()
+                    .map(|(key, deadline)| (trigger.part.id, key, deadline));
                 environment.observations.started_timers.extend(timers);
             }
         }
-    }
-
-    /// See [`Node::replace_timer_deadlines`](crate::Node::replace_timer_deadlines).
-    pub fn replace_timer_deadlines(
-        &mut self,
-        expiry: &Action,
-        deadline: Option<Duration>,
-    ) -> Option<Duration> {
-        let Target::Trigger { index, key } = &expiry.target else {
-            return None;
-        };
-        let trigger = &self.triggers[*index];
-        let TriggerKind::Timer(get_source) = trigger.info.kind else {
-            return None;
-        };
-        get_source(self.role.get_role(trigger.part)).replace_deadlines(key, deadline)
     }
 
     /// See [`Node::get_start_interval`](crate::Node::get_start_interval).

@@ -47,16 +47,10 @@ impl Node {
             .collect()
     }
 
-    /// Gives any `deadline` to each armed key of the timer field of `expiry`, which may be an action of another
-    /// state. Returns the previous deadline of its own key, if that is armed. The time of a checked node is 0.
-    pub fn replace_timer_deadlines(
-        &mut self,
-        expiry: &Action,
-        deadline: Option<Duration>,
-    ) -> Option<Duration> {
-        self.get_host(expiry.host_index)
-            .0
-            .replace_timer_deadlines(expiry, deadline)
+    /// Returns the `retransmit_interval` that the node has on a cluster.
+    pub fn get_retransmit_interval(&self) -> Duration {
+        let parameters = &self.environment.config.parameters;
+        crate::settings::Settings::new(parameters, crate::Mode::Production).retransmit_interval
     }
 
     /// Returns the `abandon_timeout` that the node has on a cluster.
@@ -182,9 +176,7 @@ impl Node {
         for host_index in 0..self.count_hosts() {
             let is_replicated = host_index == self.hosts.len();
             let (host, mut step_context) = self.get_host(host_index);
-            if step_context.environment.is_tracing {
-                host.observe_timers(&mut step_context);
-            }
+            host.observe_timers(&mut step_context);
             let log = step_context.environment.entry_reads.simulated_log.as_mut();
             host.settle_changes(is_replicated, log.map(|log| &mut log.payloads));
             host.verify_notifications(&mut step_context);

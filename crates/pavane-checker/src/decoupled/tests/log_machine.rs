@@ -205,10 +205,7 @@ impl TypedMachine for LogProtocol {
             .filter(|tenure| !tenure.1)
             .map(|tenure| &tenure.0[..]);
         let create_action = |budget: u32| ActionInfo {
-            kind: ActionKind::Start {
-                is_fair: false,
-                is_resettable: false,
-            },
+            kind: ActionKind::Start { is_fair: false },
             budgets: 1 << budget,
             gather: None,
         };

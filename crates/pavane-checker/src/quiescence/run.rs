@@ -1,0 +1,434 @@
+//! A run without faults on a virtual clock. Messages and steps take no time, and timers fire in the
+//! order of their deadlines.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use super::clock::{Clock, Cycle, Deadline};
+use super::{Retry, rank_step};
+use crate::machine::{ActionKind, PlacementMask, TimerInfo, TimerKind};
+use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
+use crate::transitions::{StateId, Transitions};
+use crate::violation::{Violation, ViolationKind};
+
+/// The most steps toward one goal, and the further ones for each node.
+const STEP_LIMIT: usize = 10_000;
+const STEP_LIMIT_PER_NODE: usize = 2_000;
+/// After this many consecutive steps for each node, each takes [`BUSY_STEP_DURATION`], so that a loop starves no timer.
+const INSTANT_STEP_LIMIT_PER_NODE: usize = 500;
+const BUSY_STEP_DURATION: Duration = Duration::from_micros(100);
+/// A cycle with choices is traversed this often, each time with other ones, before it counts as endless.
+const TRAVERSAL_LIMIT: usize = 256;
+/// Most runs end after fewer timers than this, and need no hashes of their states.
+const UNRECORDED_VISIT_COUNT: usize = 3;
+/// The node index of the clients' timer.
+const CLIENT_NODE: u32 = u32::MAX;
+
+/// Why a run does not reach its goal.
+#[derive(Clone, Copy)]
+pub(super) enum End {
+    /// No step is enabled.
+    Stuck,
+    /// Some steps can repeat for ever.
+    Cycle(Cycle),
+    /// It still reaches new states after this many steps.
+    StepLimit(usize),
+}
+
+/// What a run waits for.
+pub(super) trait Goal {
+    /// Is called whenever time is about to pass.
+    fn is_reached(&mut self, run: &Run<'_>) -> bool;
+
+    /// Is called after each step.
+    fn observe_state(&mut self, _run: &Run<'_>) -> Result<(), Violation> {
+        Ok(())
+    }
+}
+
+fn create_step(node: u32, timer: &TimerInfo) -> Step {
+    Step {
+        node,
+        input: Input::Action(timer.action as u32),
+        outcome: 0,
+    }
+}
+
+pub(super) struct Run<'a> {
+    pub semantics: Semantics<'a>,
+    pub state: GlobalState,
+    /// Each step, with the state of its node before it and the index of its event on the clock.
+    pub steps: Vec<(Step, StateId, usize)>,
+    /// The search varies a node's hints from step to step, which only adds behaviours to a safety
+    /// property, but could add a way to make progress that no cluster has.
+    placement: PlacementMask,
+    /// Whether a step has other outcomes under the other placement.
+    pub depends_on_placement: bool,
+    /// Whether the procedures that the scenario does not call fair start too.
+    has_all_starts: bool,
+    /// Whether a timer has expired that a start which is not fair could have postponed.
+    pub has_overtaken_start: bool,
+    /// Whether invariants and monitors apply. Otherwise a step that fails is not taken.
+    pub is_checked: bool,
+    /// The first such failure.
+    pub failure: Option<Violation>,
+    failed_inputs: HashSet<(StateId, Input)>,
+    /// The timer after which the clients retry.
+    pub retry_timer: Option<TimerInfo>,
+    /// The number of timer and condition procedures that have started.
+    pub start_count: usize,
+    /// The fields of a [`Continuation`](super::Continuation).
+    pub cycle: Option<[usize; 2]>,
+    pub retries: Vec<Retry>,
+    clock: Clock,
+    /// The number of steps up to the latest one that had an alternative.
+    choice_index: usize,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(
+        transitions: &'a Transitions,
+        state: &GlobalState,
+        placement: PlacementMask,
+    ) -> Self {
+        Self {
+            semantics: Semantics {
+                ignores_budgets: true,
+                ..Semantics::new(transitions)
+            },
+            state: state.clone(),
+            steps: Vec::new(),
+            placement,
+            depends_on_placement: false,
+            has_all_starts: false,
+            has_overtaken_start: false,
+            is_checked: true,
+            failure: None,
+            failed_inputs: HashSet::new(),
+            retry_timer: None,
+            start_count: 0,
+            cycle: None,
+            retries: Vec::new(),
+            clock: Clock::default(),
+            choice_index: 0,
+        }
+    }
+
+    pub fn enable_all_starts(&mut self) {
+        self.has_all_starts = true;
+    }
+
+    pub fn has_all_starts(&self) -> bool {
+        self.has_all_starts
+    }
+
+    /// Returns `violation` if `end` proves it, and otherwise reports it as undecided.
+    pub fn judge_end(&mut self, end: End, violation: Violation) -> Violation {
+        match end {
+            End::Stuck => {}
+            End::Cycle(cycle) => self.cycle = Some(cycle.first_traversal),
+            End::StepLimit(step_count) => {
+                let message = format!(
+                    "the continuation still reaches new states at its limit of {step_count} steps, so it cannot tell a long wait from this: {violation}"
+                );
+                return Violation::new(ViolationKind::Undecided, message);
+            }
+        }
+        violation
+    }
+
+    /// Sets [`Self::retry_timer`], which the run clears after `duration`.
+    pub fn arm_retry_timer(&mut self, duration: Duration) {
+        self.retry_timer = Some(TimerInfo {
+            action: 0,
+            key: 0,
+            class: 0,
+            kind: TimerKind::Sleep,
+            duration,
+        });
+        self.clock.arm_timers(CLIENT_NODE, &[(0, duration)]);
+        self.clock.clear_visits();
+    }
+
+    /// Takes steps until `goal` is reached, or else returns why it is not.
+    pub fn advance_until(&mut self, goal: &mut impl Goal) -> Result<Option<End>, Violation> {
+        let node_count = self.state.nodes.len();
+        let step_limit = STEP_LIMIT + STEP_LIMIT_PER_NODE * node_count;
+        let (mut instant_count, mut visit_count, mut cycle) = (0, 0, None::<Cycle>);
+        self.clock.clear_visits();
+        for _ in 0..step_limit {
+            goal.observe_state(self)?;
+            let instant_step = self.select_instant_step();
+            instant_count = instant_step.map_or(0, |_| instant_count + 1);
+            if let Some(step) =
+                instant_step.filter(|_| instant_count <= INSTANT_STEP_LIMIT_PER_NODE * node_count)
+            {
+                self.take_step(step)?;
+                continue;
+            }
+            if goal.is_reached(self) {
+                return Ok(None);
+            }
+            let mut timer = self.select_timer();
+            visit_count += 1;
+            if visit_count > UNRECORDED_VISIT_COUNT {
+                let next_class =
+                    timer.map_or(0, |(node, timer, _)| timer.class.wrapping_add(node.into()));
+                let hash = self.hash_content().wrapping_add(next_class.into());
+                cycle = self.clock.visit_state(hash, self.steps.len());
+                if cycle.is_some_and(|cycle| {
+                    self.choice_index <= cycle.step_index
+                        || cycle.traversal_count >= TRAVERSAL_LIMIT
+                }) {
+                    break;
+                }
+                timer = self.select_timer();
+            }
+            match (timer, instant_step) {
+                (Some((node, timer, deadline)), _)
+                    if instant_step.is_none() || deadline.time <= self.clock.now =>
+                {
+                    self.fire_timer(node, timer, deadline)?;
+                }
+                (_, Some(step)) => {
+                    self.clock.now += BUSY_STEP_DURATION.as_nanos();
+                    self.take_step(step)?;
+                }
+                _ => return Ok(Some(End::Stuck)),
+            }
+        }
+        Ok(Some(cycle.map_or(End::StepLimit(step_limit), End::Cycle)))
+    }
+
+    /// Hashes the nodes and the distinct messages without the ids of instances, which never repeat.
+    pub fn hash_content(&self) -> u128 {
+        let transitions = self.semantics.transitions;
+        let mut hashes = Vec::from_iter(
+            self.state
+                .network
+                .iter()
+                .map(|&id| transitions.hash_message_content(id)),
+        );
+        hashes.sort_unstable();
+        hashes.dedup();
+        let nodes = self
+            .state
+            .nodes
+            .iter()
+            .map(|&id| transitions.hash_state_content(id));
+        let nodes = nodes
+            .zip(0..)
+            .map(|(hash, node)| hash.wrapping_mul(2 * node + 1));
+        nodes.chain(hashes).fold(0, u128::wrapping_add)
+    }
+
+    /// Picks one of the mandatory steps that wait for no deadline.
+    fn select_instant_step(&mut self) -> Option<Step> {
+        let (transitions, seed) = (self.semantics.transitions, self.steps.len() as u64);
+        let (mut best, mut step_count) = (None, 0);
+        self.semantics.visit_inputs(
+            &self.state,
+            |_| true,
+            |EnabledStep {
+                 step, is_mandatory, ..
+             }| {
+                let is_timer = |index: u32| {
+                    let timers = &transitions
+                        .get_timers(self.state.nodes[step.node as usize])
+                        .timers;
+                    timers.iter().any(|timer| timer.action == index as usize)
+                };
+                if is_mandatory
+                    && !self.has_failed(step.node, step.input)
+                    && !matches!(step.input, Input::Action(index) if is_timer(index))
+                {
+                    let candidate = (rank_step(transitions, step, seed), step);
+                    best = Some(best.map_or(candidate, |best| candidate.min(best)));
+                    step_count += 1;
+                }
+            },
+        );
+        if step_count > 1 {
+            self.choice_index = self.steps.len() + 1;
+        }
+        best.map(|(_, step)| step)
+    }
+
+    fn has_failed(&self, node: u32, input: Input) -> bool {
+        self.failed_inputs
+            .contains(&(self.state.nodes[node as usize], input))
+    }
+
+    fn is_excluded(&self, node: u32, timer: &TimerInfo) -> bool {
+        let details = self
+            .semantics
+            .transitions
+            .get_details(self.state.nodes[node as usize]);
+        !self.has_all_starts
+            && details.actions[timer.action].kind == ActionKind::Start { is_fair: false }
+    }
+
+    /// Returns the earliest of the timers that this run fires, or with `is_excluded` of the others.
+    fn find_earliest_timer(&mut self, is_excluded: bool) -> Option<(u32, TimerInfo, Deadline)> {
+        let transitions = self.semantics.transitions;
+        let mut timers = Vec::from_iter(
+            self.retry_timer
+                .filter(|_| !is_excluded)
+                .map(|timer| (CLIENT_NODE, timer)),
+        );
+        for (&id, node) in self.state.nodes.iter().zip(0..) {
+            let own = transitions.get_timers(id).timers.iter();
+            timers.extend(
+                own.filter(|timer| {
+                    !self.has_failed(node, Input::Action(timer.action as u32))
+                        && self.is_excluded(node, timer) == is_excluded
+                })
+                .map(|&timer| (node, timer)),
+            );
+        }
+        let timers = timers
+            .into_iter()
+            .map(|(node, timer)| (node, timer, self.clock.get_deadline(node, &timer)));
+        let mut timers = Vec::from_iter(timers);
+        let time = timers.iter().map(|(_, _, deadline)| deadline.time).min()?;
+        timers.retain(|(_, _, deadline)| deadline.time == time);
+        if timers.len() > 1 && !is_excluded {
+            self.choice_index = self.steps.len() + 1;
+        }
+        let seed = self.steps.len() as u64;
+        timers
+            .into_iter()
+            .min_by_key(|(node, timer, _)| rank_step(transitions, create_step(*node, timer), seed))
+    }
+
+    fn select_timer(&mut self) -> Option<(u32, TimerInfo, Deadline)> {
+        self.find_earliest_timer(false)
+    }
+
+    fn has_loop(&self) -> bool {
+        (self.state.nodes.iter()).any(|&id| self.semantics.transitions.get_timers(id).has_loop)
+    }
+
+    /// Returns whether a keepalive has reached the frame that `step` abandons, since the event `event_index`.
+    fn has_keepalive(&self, step: Step, event_index: usize) -> bool {
+        let recent = self
+            .steps
+            .iter()
+            .rev()
+            .take_while(|entry| entry.2 > event_index);
+        let recent = HashSet::<_>::from_iter(recent.map(|&(step, source, _)| (source, step.input)));
+        (self
+            .semantics
+            .transitions
+            .list_postponed_steps(&self.state, recent))
+        .contains(&step)
+    }
+
+    fn fire_timer(
+        &mut self,
+        node: u32,
+        timer: TimerInfo,
+        deadline: Deadline,
+    ) -> Result<(), Violation> {
+        self.clock.now = self.clock.now.max(deadline.time);
+        if node == CLIENT_NODE {
+            self.retry_timer = None;
+            return Ok(());
+        }
+        let step = create_step(node, &timer);
+        // Only a loop sends keepalives.
+        let may_have_keepalive = timer.kind == TimerKind::Abandonment && self.has_loop();
+        let is_expiry = matches!(timer.kind, TimerKind::Timeout | TimerKind::Field);
+        if (is_expiry || may_have_keepalive) && !self.has_overtaken_start {
+            let start = self.find_earliest_timer(true);
+            self.has_overtaken_start =
+                start.is_some_and(|(_, _, start)| start.time <= self.clock.now);
+        }
+        let next_duration = if is_expiry {
+            Duration::ZERO
+        } else {
+            timer.duration
+        };
+        self.clock.arm_timers(node, &[(timer.key, next_duration)]);
+        if may_have_keepalive && self.has_keepalive(step, deadline.event_index) {
+            return Ok(());
+        }
+        self.take_step(step)
+    }
+
+    /// Takes the input of `step`, with a pseudorandom outcome, or with one that fails a check.
+    fn take_step(&mut self, step: Step) -> Result<(), Violation> {
+        let (transitions, source) = (
+            self.semantics.transitions,
+            self.state.nodes[step.node as usize],
+        );
+        let cause = step
+            .input
+            .get_cause()
+            .expect("the continuation loses no message");
+        if let Input::Action(index) = step.input {
+            let action = &transitions.get_details(source).actions[index as usize];
+            self.start_count += usize::from(
+                matches!(action.kind, ActionKind::Start { .. } | ActionKind::Internal)
+                    && action.gather.is_none(),
+            );
+            // Properties may rely on the scenario's own `limit_starts`.
+            self.is_checked &= action.kind != ActionKind::Start { is_fair: false }
+                || action.budgets & !transitions.get_layout().default_start_budgets == 0;
+        }
+        let mut outcomes =
+            Vec::from_iter(transitions.list_transitions(source, cause).iter().zip(0..));
+        self.depends_on_placement |= outcomes
+            .iter()
+            .any(|(next, _)| next.excluded_placements.is_power_of_two());
+        outcomes.retain(|(next, _)| next.excluded_placements & self.placement == 0);
+        if outcomes.len() > 1 {
+            self.choice_index = self.steps.len() + 1;
+        }
+        let failing_index = outcomes
+            .iter()
+            .position(|(next, _)| self.is_checked && next.violation.is_some());
+        let random_index =
+            rank_step(transitions, step, !(self.steps.len() as u64)) as usize % outcomes.len();
+        let (transition, outcome) = outcomes[failing_index.unwrap_or(random_index)];
+        let step = Step { outcome, ..step };
+        let enabled = EnabledStep {
+            step,
+            transition: Some(transition),
+            budgets: 0,
+            is_mandatory: false,
+        };
+        let failure = (transition.violation.as_deref())
+            .filter(|violation| violation.kind != ViolationKind::Invariant);
+        if let Some(violation) = failure.filter(|_| !self.is_checked) {
+            self.failure.get_or_insert_with(|| violation.clone());
+            self.failed_inputs.insert((source, step.input));
+            return Ok(());
+        }
+        let armed = match failure {
+            Some(_) => &[],
+            None => transitions.list_armed_timers(source, cause, transition.state),
+        };
+        self.steps
+            .push((step, source, self.clock.arm_timers(step.node, armed)));
+        if self.is_checked {
+            return self
+                .semantics
+                .apply_step(&mut self.state, &enabled)
+                .map(drop);
+        }
+        let is_dead = |nodes: &[_], message| self.semantics.is_dead(nodes, message);
+        // A node invariant that fails ends the step before its messages are sent.
+        if self
+            .semantics
+            .apply_node_step(&mut self.state, &enabled, &mut 0, is_dead)
+            .is_err()
+        {
+            transition
+                .messages
+                .iter()
+                .for_each(|&message| self.state.insert_message(message));
+        }
+        Ok(())
+    }
+}

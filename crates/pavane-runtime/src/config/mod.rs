@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 pub(crate) use checksummed_file::{load_checksummed, save_checksummed};
 pub use directory::ClusterDirectory;
 pub(crate) use directory::write_file_atomically;
-pub(crate) use disk::{DiskHistory, Durability, ProgressUpdate};
+pub(crate) use disk::{DiskHistory, Durability};
 pub use disk::{Grant, PermitRequest, PermitScope};
 pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
 pub(crate) use names::is_loopback_host;

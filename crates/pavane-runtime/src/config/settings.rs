@@ -56,7 +56,7 @@ impl<'de> Deserialize<'de> for RemovedSetting {
 }
 
 declare_settings! {
-    removed: [target_socket_call_rate, batch_lead_time, max_read_interval, surplus_replica_interval, wake_paced_peers]
+    removed: [max_inline_sync_bytes, target_socket_call_rate, batch_lead_time, max_read_interval, surplus_replica_interval, wake_paced_peers]
     /// The longest time for which a loaded node holds output to batch it. A leader's batches are at
     /// most seven times as far apart. Zero disables pacing.
     #[serde(with = "humantime_serde")]
@@ -70,9 +70,6 @@ declare_settings! {
     /// older requests once their queue has stood for 15 times as long.
     #[serde(with = "humantime_serde")]
     max_queue_delay: Duration = Duration::from_millis(200),
-    /// The longest record that a follower syncs on its event loop, which saves two thread wakeups.
-    /// Zero leaves every sync to the log's thread.
-    max_inline_sync_bytes: usize = 256 << 10,
     /// The busy percentage of the event loop from which a second thread encrypts and writes its output
     /// to clients. With 0 it always does, and above 100 never. It costs a tenth more CPU, and below
     /// saturation it gains no latency (journal/lead-time.md).

@@ -147,7 +147,7 @@ impl Server {
                     Reply::Result(encode(&self.export_records(backup_id, offsets)?))
                 }
             },
-            Upload { .. } if self.storage.get_history().get_permit_request().is_none() => {
+            Upload { .. } if self.storage.get_status().permit_request.is_none() => {
                 return Err("its directory awaits no permit".to_owned());
             }
             Upload {

@@ -47,7 +47,7 @@ impl Server {
         let Some(grant) = grant else {
             return Ok(());
         };
-        if self.storage.get_history().get_permit_request() != Some(grant.request)
+        if self.storage.get_status().permit_request != Some(grant.request)
             || self.has_leader_entries()
         {
             return Err("its directory does not await this permit".to_owned());
@@ -63,8 +63,8 @@ impl Server {
 
     /// Returns the problem of a node whose directory needs a permit.
     pub(super) fn get_permit_problem(&self) -> Option<&'static str> {
-        let history = self.storage.get_history();
-        match (history.get_permit_request(), history.is_exported()) {
+        let status = self.storage.get_status();
+        match (status.permit_request, status.is_exported) {
             (Some(_), true) => Some(EXPORTED_PROBLEM),
             (None, true) => Some(DISABLED_PROBLEM),
             (Some(_), false) => {

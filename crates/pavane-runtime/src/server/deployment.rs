@@ -302,9 +302,9 @@ impl Server {
         let description = NodeDescription {
             placement: self.deployment.placement.clone(),
             build: self.deployment.build.clone(),
-            has_incomplete_log: self.storage.is_incomplete(),
-            has_current_disk: self.storage.get_history().is_active(),
-            permit_request: self.storage.get_history().get_permit_request(),
+            has_incomplete_log: self.storage.get_status().is_incomplete,
+            has_current_disk: self.storage.get_status().is_active,
+            permit_request: self.storage.get_status().permit_request,
             storage_conflicts,
             certificate_history: (self.deployment.certificates.as_ref())
                 .map(Certificates::get_history),

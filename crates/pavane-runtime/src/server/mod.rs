@@ -32,9 +32,9 @@ use tokio::sync::broadcast;
 
 use crate::NodeError;
 use crate::config::{ClusterId, Grant, NodeEntry, Settings};
+use crate::log_store::Storage;
 use crate::log_text::escape_log_text;
 use crate::network::{Connections, Peers, Waker};
-use crate::storage::Storage;
 use crate::suspensions::SuspensionFile;
 use crate::wire::Packet;
 use clients::Clients;
@@ -239,11 +239,6 @@ impl Server {
         self.handle_failures();
         self.update_pacing();
         self.run_node();
-        if self.storage.has_inline_record() {
-            // The node's time stands still, so no timer fires before the waiting input is read.
-            self.poll_storage()?;
-            self.run_node();
-        }
         Ok(())
     }
 
@@ -290,15 +285,8 @@ impl Server {
             // The changes may name nodes that the placement record lacks.
             return;
         }
-        // Whatever a follower could do during a sync would wait for that sync anyway.
-        let is_follower = self.node.get_port().is_some() && self.leadership.is_none();
-        let max_inline_bytes = if is_follower {
-            self.settings.max_inline_sync_bytes
-        } else {
-            0
-        };
         if !self.update_record_hold() {
-            (self.storage).submit_changes(&mut self.node, max_inline_bytes);
+            self.storage.submit_changes(&mut self.node);
         }
         self.record_rounds();
         self.peers.connect_peers(&mut self.connections, self.now);
@@ -337,11 +325,8 @@ impl Server {
 
     fn get_next_deadline(&self) -> Option<Duration> {
         let deadlines = [
-            (!self.local_packets.is_empty()
-                || self.storage.has_inline_record()
-                || self.has_outputs
-                || self.clients.is_interrupting())
-            .then_some(Duration::ZERO),
+            (!self.local_packets.is_empty() || self.has_outputs || self.clients.is_interrupting())
+                .then_some(Duration::ZERO),
             self.node.get_next_deadline(),
             self.router.get_next_deadline(),
             self.deployment.request_pause_deadline,

@@ -14,9 +14,9 @@ use crate::config::{
     is_loopback_host,
 };
 use crate::memory_limits::MemoryLimits;
+use crate::log_store::{Storage, recover_node};
 use crate::network::{Connections, Peers, Share};
 use crate::replica_group::ReplicaGroup;
-use crate::storage::{Storage, recover_node};
 use crate::suspensions::SuspensionFile;
 use crate::tls;
 

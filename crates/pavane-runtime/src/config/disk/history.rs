@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::superblock::{DirectoryState, Superblock, draw_lineage_id};
 use super::verdict::{Verdict, decide_verdict};
-use super::{NodeDisk, PermitRequest, PermitScope, ProgressUpdate, get_unix_time_ms};
+use super::{NodeDisk, PermitRequest, PermitScope, get_unix_time_ms};
 use crate::config::checksummed_file::{load_checksummed, save_checksummed};
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
 
@@ -252,13 +252,12 @@ impl DiskHistory {
         self.disk.progress.record_offset(end_offset)
     }
 
-    /// Returns the update that makes a later [`Self::record_sync`] of `end_offset` outlast a power loss. Without
-    /// one, that call syncs a new record.
-    pub fn prepare_progress_update(&self, end_offset: u64) -> Option<ProgressUpdate> {
-        self.disk.progress.prepare_update(end_offset)
+    /// Makes the latest [`Self::record_sync`] outlast a power loss.
+    pub fn sync_progress_record(&mut self) -> Result<(), ConfigError> {
+        self.disk.progress.update_record(true, |_| {})
     }
 
-    /// Call it in each turn of the event loop.
+    /// Call it after each sync, and periodically.
     pub fn poll_rename(&mut self) {
         self.disk.progress.poll_rename();
     }

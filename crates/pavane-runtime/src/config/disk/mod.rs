@@ -27,7 +27,6 @@ use file_id::read_file_id;
 pub(crate) use history::{DiskHistory, Durability};
 use legacy::{LINEAGE_NAME, LegacyTrust};
 pub use permit::{Grant, PermitRequest, PermitScope};
-pub(crate) use progress::ProgressUpdate;
 use progress::{Progress, ProgressRecord, StartSummary};
 use superblock::{
     DirectoryState, SUPERBLOCK_NAME, SUPERBLOCK_VERSION, Superblock, draw_lineage_id,

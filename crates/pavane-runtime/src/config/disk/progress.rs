@@ -5,7 +5,6 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -128,31 +127,6 @@ fn read_modification_time(path: &Path) -> Option<SystemTime> {
     fs::metadata(path).and_then(|file| file.modified()).ok()
 }
 
-/// A new offset of a progress record, which any thread can store.
-pub(crate) struct ProgressUpdate {
-    file: Arc<File>,
-    path: PathBuf,
-    record: ProgressRecord,
-}
-
-impl ProgressUpdate {
-    /// Writes and syncs the record. The log must already be synced up to its offset.
-    pub fn store_record(self) -> Result<(), ConfigError> {
-        write_record(&self.file, &self.path, &self.record, true)
-    }
-}
-
-fn write_record(
-    file: &File,
-    path: &Path,
-    record: &ProgressRecord,
-    needs_sync: bool,
-) -> Result<(), ConfigError> {
-    file.write_all_at(&pavane_core::encode(record), 0)
-        .and_then(|()| if needs_sync { file.sync_data() } else { Ok(()) })
-        .map_err(|error| ConfigError::from_io(path, error))
-}
-
 /// The progress records of one node.
 pub(super) struct Progress {
     record_directory: PathBuf,
@@ -163,7 +137,7 @@ pub(super) struct Progress {
     needs_rename: bool,
     record: Option<(PathBuf, ProgressRecord)>,
     /// The file of `record`, from [`Self::begin_recording`] on.
-    file: Option<Arc<File>>,
+    file: Option<File>,
 }
 
 impl Progress {
@@ -262,7 +236,7 @@ impl Progress {
             _ = fs::remove_file(old_path.with_extension(LINK_EXTENSION));
             fs::remove_file(old_path)?;
         }
-        (self.record, self.file) = (Some((path, record)), Some(Arc::new(file)));
+        (self.record, self.file) = (Some((path, record)), Some(file));
         Ok(())
     }
 
@@ -274,19 +248,6 @@ impl Progress {
             .get_record()
             .is_some_and(|record| record.end_offset == 0);
         self.update_record(is_first, |record| record.end_offset = end_offset)
-    }
-
-    /// Returns a durable form of [`Self::record_offset`], if the node is recording.
-    pub fn prepare_update(&self, end_offset: u64) -> Option<ProgressUpdate> {
-        let (path, record) = self.record.clone()?;
-        Some(ProgressUpdate {
-            file: self.file.clone()?,
-            path,
-            record: ProgressRecord {
-                end_offset,
-                ..record
-            },
-        })
     }
 
     /// Renames the record if its offset has changed, at most once in [`RENAME_INTERVAL`].
@@ -333,7 +294,9 @@ impl Progress {
             return Ok(());
         };
         change(record);
-        write_record(file, path, record, needs_sync)
+        file.write_all_at(&pavane_core::encode(record), 0)
+            .and_then(|()| if needs_sync { file.sync_data() } else { Ok(()) })
+            .map_err(|error| ConfigError::from_io(path, error))
     }
 }
 

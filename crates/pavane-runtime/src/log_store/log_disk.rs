@@ -12,7 +12,7 @@ use bytes::Bytes;
 use pavane_core::Disk;
 use pavane_wal::{Error, Reader};
 
-use crate::scrubber::Scrubber;
+use super::scrubber::Scrubber;
 
 /// The least size of a background read.
 const READ_AHEAD_BYTES: usize = 512 << 10;
@@ -97,7 +97,7 @@ impl Disk for LogDisk {
     }
 
     fn record_unhandled_damage(&self) {
-        crate::unhandled_damage::mark_log(&self.path);
+        super::unhandled_damage::mark_log(&self.path);
     }
 
     fn poll_read(&self, offset: u64, length: usize) -> Poll<io::Result<Bytes>> {

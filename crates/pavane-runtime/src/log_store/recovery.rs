@@ -1,0 +1,103 @@
+//! Recovery from the write-ahead log.
+
+use std::path::Path;
+
+use pavane_core::Node;
+use pavane_wal::{Directory, Options, Writer};
+
+use super::log_disk::LogDisk;
+use super::salvage::find_log_end;
+use super::unhandled_damage;
+use crate::NodeError;
+use crate::config::DiskHistory;
+use crate::replica_group::ReplicaGroup;
+
+/// Replays the `directory` at `path` into a node from `create_node`, and starts that
+/// node. `group` is given if it can supply all its data. Otherwise corruption is an error.
+/// A node with the only copy of some data is not started if that is lost, unless `allow_lost_disk`.
+pub(crate) fn recover_node(
+    path: &Path,
+    directory: Directory,
+    group: Option<ReplicaGroup>,
+    allow_lost_disk: bool,
+    sharing_count: usize,
+    history: &mut DiskHistory,
+    create_node: impl Fn() -> Node,
+) -> Result<(Node, Writer), NodeError> {
+    let is_replica = group.is_some();
+    // Its log may belong to a history that a restore has discarded since, and would then never be replaced.
+    if is_replica && history.is_left_behind() {
+        let destination = directory.set_aside_outdated_files()?;
+        tracing::warn!(destination = %destination.display(), "set aside the log from before a move; rejoining with an empty disk");
+    }
+    let create_error = |error| NodeError::Recovery {
+        path: path.to_owned(),
+        error,
+    };
+    let replay_log = |starts_at_checkpoint, history: &mut DiskHistory| -> Result<_, NodeError> {
+        let mut node = create_node();
+        let mut recovery = directory.recover(Options {
+            starts_at_checkpoint,
+            copies_metadata: is_replica,
+            ..Options::default()
+        })?;
+        while let Some((offset, record)) = recovery.read_record()? {
+            node.recover(offset, &record).map_err(create_error)?;
+            recovery.copy_missing_metadata(|| node.list_payload_ranges(offset))?;
+        }
+        let damaged_ranges = recovery.take_damaged_ranges();
+        let writer = recovery.finish()?;
+        let disk = LogDisk::new(
+            writer.create_reader(),
+            path.to_owned(),
+            sharing_count,
+            damaged_ranges,
+        )?;
+        node.set_disk(Box::new(disk));
+        let recovery = history.record_start(writer.get_end_offset())?;
+        // A log decides itself whether its other replicas still have the data.
+        let has_lost_data = recovery.has_lost_disk
+            && !recovery.accepts_loss
+            && !allow_lost_disk
+            && (node.get_port().is_none() || history.has_unreplicated_data());
+        if !has_lost_data && !history.is_exported() {
+            node.start_after_recovery(rand::random(), recovery)
+                .map_err(create_error)?;
+        }
+        Ok((node, writer))
+    };
+    let Some(mut group) = group else {
+        return replay_log(false, history).map_err(|error| match error {
+            NodeError::Storage(error) if error.is_corruption() => NodeError::Corrupt(error),
+            error => error,
+        });
+    };
+    unhandled_damage::replace_marked_log(path, &directory, &mut group)?;
+    // After a failed write of a marker, `history` no longer describes the disk. After any other error, the
+    // replay of the whole log decides.
+    if let result @ (Ok(_) | Err(NodeError::Config(_))) = replay_log(true, history) {
+        return result;
+    }
+    let error = match replay_log(false, history) {
+        Err(NodeError::Storage(error)) if error.is_corruption() => error,
+        // A transient failure, which several machines may share, must not cost their logs.
+        Err(NodeError::Storage(first)) if first.is_unreadable() => {
+            match replay_log(false, history) {
+                Err(NodeError::Storage(error)) if error.to_string() == first.to_string() => {
+                    if !group.wait_for_complete_majority() {
+                        return Err(NodeError::Unreadable(error));
+                    }
+                    error
+                }
+                result => return result,
+            }
+        }
+        result => return result,
+    };
+    if let Some(end) = find_log_end(&directory, history, create_node()) {
+        history.save_lost_log_end(end)?;
+    }
+    let destination = directory.set_aside_files()?;
+    tracing::error!(%error, destination = %destination.display(), "set corrupt files aside; rejoining with an empty disk");
+    replay_log(false, history)
+}

@@ -6,7 +6,7 @@ and the disk's write rate, sampled from /proc while the load runs. Run `cargo bu
 
 The last line for each rate is a summary. `probe` has the p50, p99 and maximum, in ms, of a bare
 sync beside the cluster. `worst_seconds` has the seconds with the highest commit p99, each with that
-p99 and the probe's longest sync then: where both are high, the disk has stalled.
+p99, the probe's longest sync then, and the cores that the host was stealing.
 """
 
 import argparse
@@ -22,7 +22,7 @@ import urllib.request
 from collections import Counter
 from dataclasses import dataclass
 from datetime import datetime
-from itertools import groupby
+from itertools import groupby, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -207,6 +207,12 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
         second: round(max(sample.sync_ms for sample in members))
         for second, members in groupby(loaded_samples, lambda sample: int(sample.time - start))
     }
+    report["stolen_cores_by_second"] = {
+        second: (after.counters["cores_stolen"] - before.counters["cores_stolen"])
+        / (TICKS_PER_SECOND * (after.time - before.time))
+        for before, after in pairwise(samples)
+        for second in range(int(before.time - start), int(after.time - start))
+    }
     report["log_events"] = count_log_events(directory, time.time() - time.monotonic() + start)
     terms = {node["group"]: node["term"] for node in nodes if node["is_leader"]}
     leaders = [node for node in list_nodes(directory) if node["is_leader"]]
@@ -226,6 +232,7 @@ def format_summary(report: dict[str, Any]) -> str:
     # The load's start is known only to a second.
     worst_seconds = (
         f"{second}:{p99s[second]:.0f}/{max(stalls.get(second + n, 0) for n in (0, 1, 2))}"
+        f"/{report['stolen_cores_by_second'].get(second, 0):.0f}"
         for second in seconds
     )
     return (

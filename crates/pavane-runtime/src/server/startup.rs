@@ -13,8 +13,8 @@ use crate::config::{
     ClusterDirectory, ConfigError, DiskHistory, Durability, Grant, Manifest, get_listen_address,
     is_loopback_host,
 };
-use crate::memory_limits::MemoryLimits;
 use crate::log_store::{Storage, recover_node};
+use crate::memory_limits::MemoryLimits;
 use crate::network::{Connections, Peers, Share};
 use crate::replica_group::ReplicaGroup;
 use crate::suspensions::SuspensionFile;

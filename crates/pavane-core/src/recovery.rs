@@ -36,6 +36,9 @@ pub struct Recovery {
     /// assert!(recovery.id <= recovery.id);
     /// ```
     pub id: RecoveryId,
+    /// Equals that of the node's previous process only if the disk provably has every write that that process had
+    /// synced. It is `None` unless the node is one of several replicas, and in the checker without `Disk::Proven`.
+    pub continuity_id: Option<RecoveryId>,
     /// Whether the node's disk is known to be empty or possibly outdated, although the node has stored data before.
     pub has_lost_disk: bool,
     /// Whether the disk is lost only because its progress record is missing. The node reports the loss at each

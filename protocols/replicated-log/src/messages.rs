@@ -114,6 +114,7 @@ impl From<Epoch> for Recovery {
     fn from(epoch: Epoch) -> Self {
         Self {
             id: epoch.id,
+            continuity_id: None,
             has_lost_disk: false,
             is_disk_unverified: false,
             lost_log_end: None,

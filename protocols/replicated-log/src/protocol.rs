@@ -67,6 +67,12 @@ choreography! {
         has_verified_checkpoint: bool,
         /// The latest epoch of an append.
         epoch: Epoch,
+        /// Lets the next process vote without a rejoin.
+        durable voter_record: Cell<Option<crate::replica::VoterRecord>>,
+        /// [`Recovery::continuity_id`] of this node.
+        continuity_id: Option<RecoveryId>,
+        /// Present while `resume` is due.
+        resumption: Option<crate::replica::Resumption>,
         /// [`Recovery::id`] of this node.
         boot_id: RecoveryId,
         /// [`Recovery::restore_time_ms`] of this node.
@@ -442,7 +448,15 @@ choreography! {
         }
     }
 
-    // Rejoin. Raft trusts a restarted replica's disk; this log does not.
+    // Rejoin. Raft trusts a restarted replica's disk; this log does so only with a proof.
+
+    /// Lets a replica with a proven disk vote again, beside any replicas with which it has a majority.
+    on condition resume at replica: Replica when (self.is_resuming()) interval (HINT_INTERVAL) {
+        let peers: [Replica] = replica.(context.list_group().exclude(replica));
+        peers.(Max(self.stored_commits.get(replica).copied().unwrap_or_default())) -> replica.commits: join Max<EntryId>
+            until count(context.get_group_size() / 2) or timeout (self.get_resumption_timeout());
+        replica.{ self.end_resumption(commits.into_value(), context); }
+    }
 
     /// Admits a restarted replica once it holds an entry that was created after its restart and
     /// committed without it. That entry makes a majority refuse every candidate that the replica
@@ -462,7 +476,7 @@ choreography! {
     }
 
     /// Lets a recovery recognize an old disk or backup of this replica.
-    on timer announce_commit at replica: Replica from self.announcement_timer {
+    on timer announce_commit at replica: Replica from self.announcement_timer when (!self.is_resuming()) {
         let witnesses: [Replica] = replica.(context.list_group().exclude(replica));
         replica.(self.begin_announcement()) -> witnesses.commit: EntryId when (self.can_witness());
         witnesses.{ self.record_announcement(replica, commit); }

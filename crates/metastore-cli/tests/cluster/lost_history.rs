@@ -296,6 +296,8 @@ fn older_copies_are_named_and_answer_nothing() {
 fn equally_long_histories_that_diverged_are_refused() {
     let store = Store::start();
     let token = store.acquire_lease("");
+    let names = store.cluster.list_nodes("name", |_| true);
+    store.cluster.cut_power(&names);
     store.restart_nodes("", |name| store.copy_node(name, "nodes", "common"));
     store.wait_for_service();
     store.write_keys("first");

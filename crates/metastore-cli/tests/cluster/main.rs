@@ -1,5 +1,6 @@
 //! The whole system on real processes: `pavane cluster`, the store's nodes, and its clients.
 
+mod absent_replicas;
 mod backups;
 mod bench;
 mod broken_links;

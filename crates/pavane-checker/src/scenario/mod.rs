@@ -54,6 +54,8 @@ pub enum Suite {
 pub enum Disk {
     /// Everything that was synced.
     Intact,
+    /// The same, and the node keeps its [`Recovery::continuity_id`], as after a restart without a reboot.
+    Proven,
     /// Any earlier state of the disk, also from before the setup, with and without
     /// [`Recovery::has_lost_disk`].
     Old,

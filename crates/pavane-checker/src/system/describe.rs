@@ -158,6 +158,9 @@ impl SystemMachine {
             NodeAction::Restart(Disk::Empty) => {
                 return "crashes and restarts with an empty disk".to_owned();
             }
+            NodeAction::Restart(Disk::Proven) => {
+                return "crashes and restarts with a proven disk".to_owned();
+            }
             NodeAction::Restart(Disk::Replaced) => {
                 return "is replaced, and keeps running".to_owned();
             }

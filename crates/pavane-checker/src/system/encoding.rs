@@ -36,7 +36,7 @@ pub(super) struct StateHeader {
     pub restart_count: u32,
     /// The backups since the last restart, if restarts are limited per node.
     pub backup_count: u16,
-    /// The latest restarts that were failovers and kept the id of the recovery.
+    /// The latest restarts that kept an id of the recovery: failovers, or those with a proven disk.
     pub kept_recovery_count: u16,
     /// Sorted.
     pub pending_requests: Vec<ClientRequest>,

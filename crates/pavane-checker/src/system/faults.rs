@@ -66,7 +66,8 @@ impl Plan {
                 rule.budgets = budgets.add_budget(name, limit)?;
             }
             self.has_old_disks |= has_old_disk;
-            self.has_disk_faults |= disks.iter().any(|&disk| disk != Disk::Intact);
+            self.has_disk_faults |=
+                (disks.iter()).any(|disk| !matches!(disk, Disk::Intact | Disk::Proven));
             for group in self
                 .groups
                 .iter_mut()
@@ -135,6 +136,12 @@ impl Plan {
                 }
                 (rule.disks, rule.budgets) = (vec![Disk::Intact], default_budgets);
                 rule.per_node_limit = usize::MAX;
+            }
+            if rule.disks.contains(&Disk::Proven) {
+                return Err(format!(
+                    "`{}` runs unreplicated, so it has no `Disk::Proven`",
+                    kind.name
+                ));
             }
             rule.has_failovers = rule.disks.contains(&Disk::Intact);
         }

@@ -51,7 +51,7 @@ impl SystemMachine {
         disk: Disk,
     ) -> Vec<Recovery> {
         let loss_flags: &[bool] = match disk {
-            Disk::Intact | Disk::Replaced => &[false],
+            Disk::Intact | Disk::Proven | Disk::Replaced => &[false],
             Disk::Old => &[false, true],
             Disk::Empty => &[true],
         };

@@ -406,9 +406,9 @@ impl StepBuilder<'_> {
             NodeAction::Restart(Disk::Replaced) => self.replace_node(node),
             NodeAction::Restart(kind) => {
                 let disk = encode_disk(node);
-                if *kind == Disk::Intact {
+                if *kind != Disk::Old {
                     self.depose_leader(node);
-                    return self.restart_node(node, Disk::Intact, Some(&disk));
+                    return self.restart_node(node, *kind, Some(&disk));
                 }
                 let is_per_node =
                     self.machine.plan.get_group(self.index).1.per_node_limit < usize::MAX;
@@ -567,6 +567,13 @@ impl StepBuilder<'_> {
         if self.keeps_recovery {
             recovery.id =
                 RecoveryId::hash_parts(&compute_nonce(restart_count - u64::from(kept_count)));
+        }
+        if (self.machine.plan.get_group(self.index).1.disks).contains(&Disk::Proven) {
+            self.header.kept_recovery_count = if kind == Disk::Proven { kept_count } else { 0 };
+            let first_count = restart_count - u64::from(self.header.kept_recovery_count);
+            recovery
+                .continuity_id
+                .get_or_insert(RecoveryId::hash_parts(&compute_nonce(first_count)));
         }
         if let Err(error) = node.start_after_recovery(compute_nonce(restart_count), recovery) {
             panic!("the node cannot start: {error}");

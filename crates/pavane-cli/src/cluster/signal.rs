@@ -135,7 +135,12 @@ pub fn stop_nodes<'a>(
 pub fn stop_cluster(cluster: &Cluster) -> Result<()> {
     let node_count = stop_nodes(cluster, &cluster.manifest.nodes)?;
     print_line(format_args!("Stopped {}", format_count(node_count, "node")))?;
-    lock_node_directories(cluster, &cluster.manifest.nodes).map(drop)
+    let _locks = lock_node_directories(cluster, &cluster.manifest.nodes)?;
+    // The next start is a recovery, which compares the histories of all groups.
+    for node in &cluster.manifest.nodes {
+        pavane_runtime::config::erase_restart_proof(cluster.manifest.cluster_id, &node.name)?;
+    }
+    Ok(())
 }
 
 /// Lists those of `nodes` that run, and verifies that the others are stopped.

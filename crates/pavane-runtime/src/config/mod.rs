@@ -20,7 +20,7 @@ pub(crate) use checksummed_file::{load_checksummed, save_checksummed};
 pub use directory::ClusterDirectory;
 pub(crate) use directory::write_file_atomically;
 pub(crate) use disk::{DiskHistory, Durability};
-pub use disk::{Grant, PermitRequest, PermitScope};
+pub use disk::{Grant, PermitRequest, PermitScope, erase_restart_proof};
 pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
 pub(crate) use names::is_loopback_host;
 pub use names::{get_listen_address, parse_address, validate_name};

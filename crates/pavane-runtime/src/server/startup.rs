@@ -61,6 +61,7 @@ impl Server {
         let durability = Durability {
             has_durable_state: deployment.build.has_durable_state,
             is_replicated: group.kind.is_replicated(),
+            has_peers: group.kind.is_replicated() && group.nodes.len() > 1,
             has_unreplicated_data: deployment.build.has_unreplicated_data,
         };
         let mut history = DiskHistory::load(directory, &manifest, &entry, durability)?;

@@ -132,6 +132,7 @@ impl Replica {
             self.discard_log("its group's leader has another history", context);
         } else {
             self.voting_status = VotingStatus::Diverged;
+            self.update_voter_record();
             self.report_status(context);
         }
         self.accepts_loss

@@ -15,6 +15,7 @@ mod repair;
 mod replacement;
 mod replication;
 mod restore;
+mod resumption;
 mod witness;
 
 pub use backup::Pin;
@@ -24,3 +25,4 @@ pub use rebuild::Rebuild;
 pub use rejoin::VotingStatus;
 pub use repair::{Damage, EntryDiscarded, EntryQuery, EntryReport, RepairReply, RepairRequest};
 pub use restore::{OperatorRecord, Restore, RestoreStage};
+pub use resumption::{Resumption, VoterRecord};

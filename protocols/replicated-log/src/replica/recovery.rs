@@ -18,6 +18,7 @@ impl Replica {
             self.has_lost_log.set(true);
         }
         self.inspect_restore(recovery);
+        self.inspect_voter_record(recovery);
     }
 
     /// Whether the log may be outdated. An unverified one is stored as lost once a leader changes it.
@@ -133,6 +134,7 @@ impl Replica {
     pub(super) fn observe_epoch(&mut self, epoch: Epoch) {
         if epoch.term >= self.epoch.term {
             self.epoch = epoch;
+            self.update_voter_record();
         }
     }
 

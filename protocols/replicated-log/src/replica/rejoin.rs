@@ -53,6 +53,7 @@ impl Replica {
             self.is_disk_unverified = false;
             self.accepts_loss = false;
             self.store_operator_times();
+            self.update_voter_record();
             self.report_status(context);
         }
     }

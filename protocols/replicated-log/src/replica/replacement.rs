@@ -35,6 +35,7 @@ impl Replica {
         let member = context.get_member();
         if generations.get_generation(member) > self.generations.get_generation(member) {
             self.voting_status = VotingStatus::Replaced;
+            self.update_voter_record();
             self.report_status(context);
         }
         let is_current = !matches!(

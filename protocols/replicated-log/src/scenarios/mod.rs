@@ -13,6 +13,7 @@ mod operator;
 mod properties;
 mod quick;
 mod rebuilds;
+mod resumption;
 mod stored_history;
 mod timeouts;
 mod transfer;
@@ -47,6 +48,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         nightly::list_scenarios(),
         operator::list_scenarios(),
         rebuilds::list_scenarios(),
+        resumption::list_scenarios(),
         stored_history::list_scenarios(),
         timeouts::list_scenarios(),
         transfer::list_scenarios(),

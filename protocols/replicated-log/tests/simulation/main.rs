@@ -13,6 +13,7 @@ mod migration;
 mod old_disks;
 mod rebuilds;
 mod recovery;
+mod resumption;
 mod slow_catch_up;
 mod transfer;
 mod uncommitted_backups;

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use pavane::runtime::config::{ClusterDirectory, erase_restart_proof};
 use rand::prelude::*;
 
 use super::disk::{DiskFault, corrupt_segments, replace_directory};
@@ -45,9 +46,19 @@ impl Nemesis<'_> {
         }
     }
 
+    /// Kills `nodes`, and clears the memory of their machines.
+    fn cut_power(&self, nodes: &[&Node]) {
+        let cluster = self.run.cluster;
+        cluster.apply_action("kill", nodes.to_vec());
+        let manifest = (ClusterDirectory::new(cluster.get_directory()).load_manifest()).unwrap();
+        for node in nodes {
+            erase_restart_proof(manifest.cluster_id, &node.name).unwrap();
+        }
+    }
+
     pub(super) fn run_cold_restart(&mut self, fault: Fault, targets: &[&Node]) {
         let cluster = self.run.cluster;
-        cluster.apply_action("kill", &cluster.nodes);
+        self.cut_power(&Vec::from_iter(&cluster.nodes));
         if fault == Fault::ColdRestart {
             _ = fs::remove_dir_all(cluster.get_directory().join("backups"));
             self.backup_groups.clear();
@@ -69,7 +80,7 @@ impl Nemesis<'_> {
         }
         // Commits are then acknowledged while the shim is active, even on a stalled machine.
         self.commit_on_all_shards();
-        self.run.cluster.apply_action("kill", targets.to_vec());
+        self.cut_power(targets);
         self.restart_without_unsynced_writes(targets, 0.5);
     }
 
@@ -100,7 +111,7 @@ impl Nemesis<'_> {
         for node in &shard_nodes {
             run.cluster.write_control_file(node, DiskFault::SyncError);
         }
-        run.cluster.apply_action("kill", &run.cluster.nodes);
+        self.cut_power(&nodes);
         assert!(
             self.restart_without_unsynced_writes(&nodes, 0.0) > 0,
             "puts were acknowledged, but disk_shim.c intercepted no write"

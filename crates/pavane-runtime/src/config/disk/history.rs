@@ -1,8 +1,9 @@
 //! Applies the verdict on a node's directory at its start, and keeps the progress record current afterwards.
 
-use pavane_core::Recovery;
+use pavane_core::{Recovery, RecoveryId};
 use serde::{Deserialize, Serialize};
 
+use super::restart_proof::RestartProof;
 use super::superblock::{DirectoryState, Superblock, draw_lineage_id};
 use super::verdict::{Verdict, decide_verdict};
 use super::{NodeDisk, PermitRequest, PermitScope, get_unix_time_ms};
@@ -26,6 +27,8 @@ struct LostLog {
 pub(crate) struct Durability {
     pub has_durable_state: bool,
     pub is_replicated: bool,
+    /// Whether the node is one of several replicas.
+    pub has_peers: bool,
     /// See [`pavane_core::NodeKind::has_unreplicated_data`].
     pub has_unreplicated_data: bool,
 }
@@ -34,6 +37,7 @@ impl Durability {
     pub(super) const UNREPLICATED: Self = Self {
         has_durable_state: true,
         is_replicated: false,
+        has_peers: false,
         has_unreplicated_data: true,
     };
 }
@@ -51,6 +55,7 @@ pub(crate) struct DiskHistory {
     min_start_time_ms: u64,
     /// See [`Recovery::lost_log_end`].
     pub(super) lost_log_end: Option<(u64, u64)>,
+    restart_proof: Option<RestartProof>,
 }
 
 impl DiskHistory {
@@ -69,6 +74,7 @@ impl DiskHistory {
             end_offset: 0,
             min_start_time_ms: manifest.get_min_start_time_ms(),
             lost_log_end: None,
+            restart_proof: None,
         };
         history.lost_log_end =
             load_checksummed::<LostLog>(&history.disk.get_path(LOST_LOG_FILE), LOST_LOG_VERSION)?
@@ -93,6 +99,9 @@ impl DiskHistory {
         let is_current = decide_verdict(&facts) == Verdict::Current;
         let has_lost_disk = !is_current && (!accepts_loss || end_offset == 0);
 
+        let proven_id =
+            (disk.verify_restart_proof(end_offset)).filter(|_| verdict == Verdict::Current);
+
         let now_ms = get_unix_time_ms();
         let operator_time_ms =
             (self.acceptance_time_ms).unwrap_or(disk.superblock.operator_time_ms);
@@ -111,8 +120,9 @@ impl DiskHistory {
             Some(_) => disk.summary.is_incomplete |= end_offset == 0 || !is_current,
         }
         disk.summary.max_start_time_ms = now_ms.max(disk.summary.max_start_time_ms);
-        let recovery = Recovery {
+        let mut recovery = Recovery {
             id: Default::default(),
+            continuity_id: None,
             generation: disk.node.generation,
             // A loss may include the counters that an earlier start has derived from a clock that was ahead.
             start_time_ms: if accepts_loss {
@@ -137,7 +147,28 @@ impl DiskHistory {
         } else if !self.is_exported() {
             self.record_refusal(can_rejoin)?;
         }
+        if self.durability.has_peers {
+            recovery.continuity_id = self.begin_restart_proof(proven_id)?;
+        }
         Ok(recovery)
+    }
+
+    /// Returns `proven_id` or else a new id, unless the machine has no shared memory for this node.
+    fn begin_restart_proof(
+        &mut self,
+        proven_id: Option<RecoveryId>,
+    ) -> Result<Option<RecoveryId>, ConfigError> {
+        let id = proven_id.unwrap_or_else(|| RecoveryId::hash_parts(&rand::random::<u64>()));
+        self.restart_proof = RestartProof::create(&self.disk, id)
+            .inspect_err(|error| tracing::warn!(%error, "cannot create the restart proof, so the next start must rejoin"))
+            .ok();
+        self.update_restart_proof()?;
+        Ok(self.restart_proof.as_ref().map(|proof| proof.continuity_id))
+    }
+
+    fn update_restart_proof(&self) -> Result<(), ConfigError> {
+        (self.restart_proof.iter().filter(|_| self.is_active()))
+            .try_for_each(|proof| proof.record_offset(&self.disk, self.end_offset))
     }
 
     fn record_refusal(&mut self, can_rejoin: bool) -> Result<(), ConfigError> {
@@ -249,7 +280,8 @@ impl DiskHistory {
         if !is_joining && !self.is_active() {
             self.activate_directory()?;
         }
-        self.disk.progress.record_offset(end_offset)
+        self.disk.progress.record_offset(end_offset)?;
+        self.update_restart_proof()
     }
 
     /// Makes the latest [`Self::record_sync`] outlast a power loss.

@@ -10,6 +10,7 @@ mod history;
 mod legacy;
 mod permit;
 mod progress;
+mod restart_proof;
 mod superblock;
 mod verdict;
 
@@ -28,6 +29,7 @@ pub(crate) use history::{DiskHistory, Durability};
 use legacy::{LINEAGE_NAME, LegacyTrust};
 pub use permit::{Grant, PermitRequest, PermitScope};
 use progress::{Progress, ProgressRecord, StartSummary};
+pub use restart_proof::erase_restart_proof;
 use superblock::{
     DirectoryState, SUPERBLOCK_NAME, SUPERBLOCK_VERSION, Superblock, draw_lineage_id,
 };

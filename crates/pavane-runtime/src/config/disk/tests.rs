@@ -10,6 +10,7 @@ use crate::config::Topology;
 const REPLICA: Durability = Durability {
     has_durable_state: true,
     is_replicated: true,
+    has_peers: true,
     has_unreplicated_data: false,
 };
 
@@ -19,6 +20,12 @@ struct Machine {
     directory: ClusterDirectory,
     manifest: Manifest,
     durability: Durability,
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        _ = erase_restart_proof(self.manifest.cluster_id, "a-0-0");
+    }
 }
 
 impl Machine {
@@ -389,4 +396,39 @@ fn end_of_a_lost_log_applies_to_each_start_until_the_replica_votes() {
     // The directory is emptied or rolled back, except for the stored end.
     assert_eq!(run_node(0, true), None);
     assert_eq!(run_node(100, true), None);
+}
+
+#[test]
+fn continuity_id_is_kept_only_with_the_original_and_current_directory() {
+    let is_continued = |change_disk: fn(&mut Machine)| {
+        let mut machine = Machine::create(REPLICA);
+        let first_id = machine.start_node(None, 1).0.continuity_id.unwrap();
+        change_disk(&mut machine);
+        machine.start_node(None, 1).0.continuity_id.unwrap() == first_id
+    };
+    assert!(is_continued(|_| {}));
+    assert!(is_continued(|machine| drop(machine.start_node(None, 0))));
+    let changes: [fn(&mut Machine); 7] = [
+        |machine| machine.run_shell("rm -r $N"),
+        |machine| machine.run_shell("mv $N original; cp -a original $N"),
+        |machine| machine.accept_loss(),
+        |machine| machine.manifest.nodes[0].generation += 1,
+        |machine| erase_restart_proof(machine.manifest.cluster_id, "a-0-0").unwrap(),
+        // The node runs from another data directory in between.
+        |machine| {
+            machine.run_shell("mv data original; cp -a original data");
+            machine.start_node(None, 1);
+            machine.run_shell("rm -r data; mv original data");
+        },
+        // The log and the progress record return to a snapshot of their file system.
+        |machine| {
+            let mut history = machine.start_node(None, 1).1;
+            let end_offset = history.disk.progress.get_record().unwrap().end_offset;
+            history.record_sync(end_offset + 1, false).unwrap();
+            history.disk.progress.record_offset(end_offset).unwrap();
+            history.mark_voting().unwrap();
+            assert!(history.is_current(end_offset));
+        },
+    ];
+    assert_eq!(changes.map(is_continued), [false; 7]);
 }

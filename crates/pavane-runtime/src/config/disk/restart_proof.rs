@@ -1,0 +1,104 @@
+//! A file in shared memory that proves a replica's log current at its next start (journal/restart-proof.md).
+//!
+//! It outlives the process, but not the boot, and no snapshot of the data's file system includes it.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pavane_core::{Recovery, RecoveryId};
+use rustix::fs::OFlags;
+
+use super::NodeDisk;
+use super::file_id::read_boot_id;
+use crate::config::{ClusterId, ConfigError};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Contents {
+    continuity_id: RecoveryId,
+    /// See [`NodeDisk::hash_start`].
+    start_hash: u64,
+    /// No output has depended on a later offset of the log.
+    end_offset: u64,
+}
+
+/// All data directories of a cluster on one machine share the path, so a start from a copy voids the original's proof.
+fn get_proof_path(cluster_id: ClusterId, name: &str) -> PathBuf {
+    format!("/dev/shm/pavane-{cluster_id}-{name}").into()
+}
+
+/// Makes the next start of the node called `name` rejoin its group, as after a reboot.
+pub fn erase_restart_proof(cluster_id: ClusterId, name: &str) -> Result<(), ConfigError> {
+    let path = get_proof_path(cluster_id, name);
+    match fs::remove_file(&path) {
+        Err(error) if path.exists() => Err(ConfigError::from_io(&path, error)),
+        _ => Ok(()),
+    }
+}
+
+impl NodeDisk {
+    /// Identifies the directory, its generation, this boot, and the last start that the progress record knows.
+    fn hash_start(&self) -> Option<u64> {
+        let record = self.progress.get_record()?;
+        Some(Recovery::derive_id(&(
+            (record.record_file_id, record.summary.max_start_time_ms),
+            (self.superblock.lineage_id, self.file_ids),
+            (self.node.generation, record.boot_id),
+        )))
+    }
+
+    /// Returns the [`Recovery::continuity_id`] of the last process, if a log that ends at `end_offset` has all its writes.
+    pub(super) fn verify_restart_proof(&self, end_offset: u64) -> Option<RecoveryId> {
+        // Any user can create files in that directory.
+        let mut file = File::options()
+            .read(true)
+            .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32)
+            .open(get_proof_path(self.cluster_id, &self.node.name))
+            .ok()?;
+        let contents = Contents::deserialize_reader(&mut file).ok()?;
+        (file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw()
+            && self.progress.get_record()?.boot_id == read_boot_id()?
+            && contents.start_hash == self.hash_start()?
+            && contents.end_offset <= end_offset)
+            .then_some(contents.continuity_id)
+    }
+}
+
+/// The proof that this process maintains.
+pub(super) struct RestartProof {
+    file: File,
+    pub continuity_id: RecoveryId,
+}
+
+impl RestartProof {
+    /// Replaces the file of any earlier process, which may still run, by one that proves nothing yet.
+    pub fn create(disk: &NodeDisk, continuity_id: RecoveryId) -> Result<Self, ConfigError> {
+        erase_restart_proof(disk.cluster_id, &disk.node.name)?;
+        let file = (File::options().write(true).create_new(true).mode(0o600))
+            .open(get_proof_path(disk.cluster_id, &disk.node.name))
+            // This allocates the page, so that no update fails for lack of space.
+            .and_then(|file| file.write_all_at(&[0], 0).map(|()| file))
+            .map_err(|error| create_error(disk, error))?;
+        Ok(Self {
+            file,
+            continuity_id,
+        })
+    }
+
+    /// Call it before an output depends on the log up to `end_offset`.
+    pub fn record_offset(&self, disk: &NodeDisk, end_offset: u64) -> Result<(), ConfigError> {
+        let contents = Contents {
+            continuity_id: self.continuity_id,
+            start_hash: disk.hash_start().unwrap_or_default(),
+            end_offset,
+        };
+        (self.file.write_all_at(&pavane_core::encode(&contents), 0))
+            .map_err(|error| create_error(disk, error))
+    }
+}
+
+fn create_error(disk: &NodeDisk, error: io::Error) -> ConfigError {
+    ConfigError::from_io(&get_proof_path(disk.cluster_id, &disk.node.name), error)
+}

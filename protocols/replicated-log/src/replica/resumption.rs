@@ -1,0 +1,96 @@
+//! When a restarted replica votes again without a rejoin (journal/restart-proof.md).
+//!
+//! If its node proves that the disk has every synced write, a restart is that of Raft: the replica has lost no promise.
+
+use crate::Replica;
+use crate::messages::{EntryId, Epoch};
+use crate::replica::VotingStatus;
+use pavane::prelude::*;
+
+const MAX_TIMEOUT_EXPONENT: u8 = 4;
+
+/// Records that a replica is voting.
+#[pavane::data]
+#[derive(Copy)]
+pub struct VoterRecord {
+    /// The record is void under any other [`Recovery::continuity_id`].
+    continuity_id: RecoveryId,
+    epoch: Epoch,
+}
+
+/// The state of `resume`.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Resumption {
+    /// The end of the log at the start.
+    last: EntryId,
+    /// The attempts that have timed out, up to [`MAX_TIMEOUT_EXPONENT`].
+    timeout_count: u8,
+}
+
+impl Replica {
+    pub(super) fn inspect_voter_record(&mut self, recovery: Recovery) {
+        self.continuity_id = recovery.continuity_id;
+        if let Some(record) = *self.voter_record
+            && Some(record.continuity_id) == recovery.continuity_id
+        {
+            self.epoch = record.epoch;
+            self.resumption = Some(Resumption {
+                last: self.get_last(),
+                timeout_count: 0,
+            });
+        }
+    }
+
+    /// Call it whenever the voting status or the epoch has changed.
+    pub(super) fn update_voter_record(&mut self) {
+        if !matches!(
+            self.voting_status,
+            VotingStatus::Joining | VotingStatus::Admitted(_)
+        ) {
+            self.resumption = None;
+        }
+        let is_voter = self.is_voting() || self.is_resuming();
+        let create_record = |continuity_id| VoterRecord {
+            continuity_id,
+            epoch: self.epoch,
+        };
+        let record = self.continuity_id.filter(|_| is_voter).map(create_record);
+        self.voter_record.set(record);
+    }
+
+    pub(crate) fn is_resuming(&self) -> bool {
+        self.resumption.is_some()
+    }
+
+    pub(crate) fn get_resumption_timeout(&self) -> Duration {
+        self.heartbeat_interval * (1 << self.resumption.map_or(0, |state| state.timeout_count))
+    }
+
+    /// `commit` is the latest that half of the group has heard from this member, unless it has not answered. If the log lacked
+    /// that, another machine has had this member's address without a move, and the proof of this machine is outdated.
+    pub(crate) fn end_resumption(&mut self, commit: Option<Max<EntryId>>, context: &mut Context) {
+        let Some(Resumption {
+            last,
+            timeout_count,
+        }) = self.resumption.take()
+        else {
+            return;
+        };
+        let Some(Max(announced_commit)) = commit else {
+            let timeout_count = MAX_TIMEOUT_EXPONENT.min(timeout_count + 1);
+            self.resumption = Some(Resumption {
+                last,
+                timeout_count,
+            });
+            return;
+        };
+        if announced_commit <= last {
+            // A replica that rebuilds its role starts no election, so it displaces no leader that could serve at once.
+            self.commit_index = self.commit_index.max(self.find_proven_commit().index);
+            self.voting_status = VotingStatus::Voting;
+            self.report_status(context);
+        }
+        self.update_voter_record();
+    }
+}

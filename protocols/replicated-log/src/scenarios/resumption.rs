@@ -1,0 +1,78 @@
+//! Restarts whose node proves that its disk is current.
+
+use super::bounds::{Bounds, KIND, NONE, create_scenario, create_write};
+use super::lost_disks::create_lost_majority;
+use crate::Replica;
+use pavane::checker::prelude::*;
+use pavane::{Recovery, RecoveryId};
+
+/// Marks each restarted process by its `restore_time_ms`.
+fn count_restarts(restart_count: u32, recovery: Recovery) -> Vec<Recovery> {
+    vec![Recovery {
+        restore_time_ms: restart_count.into(),
+        ..recovery
+    }]
+}
+
+fn expect_resumed_leader(scenario: Scenario) -> Scenario {
+    scenario.map_recoveries(KIND, count_restarts).expect_node(
+        "a restarted replica is elected without a rejoin",
+        |node| {
+            node.get_role::<Replica>()
+                .is_some_and(|replica| replica.is_elected && replica.restore_time_ms > 0)
+        },
+    )
+}
+
+/// Every replica has a write after the setup, and none can catch up.
+fn create_written_group(name: &str, bounds: Bounds) -> Scenario {
+    const INVARIANT: &str = "a voter has the write";
+
+    create_scenario(name, 3, bounds)
+        .add_setup(Setup::request(KIND, create_write(0, 0)))
+        .add_node_invariant(INVARIANT, |node| {
+            node.get_role::<Replica>()
+                .is_none_or(|replica| !replica.is_voting() || replica.get_last().index == 2)
+        })
+        .defer_invariant(INVARIANT)
+}
+
+/// The machine proves a disk although the member has run elsewhere since, and has announced its commit there.
+fn create_outdated_proof(bounds: Bounds) -> Scenario {
+    let announce_commit = |scenario: Scenario, index| {
+        scenario.add_setup(Setup::start("announce_commit", Target::node(KIND, index)))
+    };
+    let scenario = create_written_group("outdated-proof", bounds)
+        .add_setup(Setup::start("send_heartbeat", KIND));
+    (0..3)
+        .fold(scenario, announce_commit)
+        .map_recoveries(KIND, |_, recovery| {
+            vec![Recovery {
+                continuity_id: Some(RecoveryId::default()),
+                has_lost_disk: false,
+                ..recovery
+            }]
+        })
+}
+
+#[rustfmt::skip]
+pub fn list_scenarios() -> Vec<Scenario> {
+    let disks = &[Disk::Proven, Disk::Old, Disk::Empty];
+    let failover = Bounds { elections: 1, writes: 1, can_all_restart: true, use_pre_vote: false, disks, ..NONE };
+    let proven = Bounds { disks: &[Disk::Proven], ..failover };
+    let omit_timeouts = |scenario: Scenario| scenario.limit_abandonments(0).limit_timeouts(0).set_suite(Suite::Nightly);
+    vec![
+        expect_resumed_leader(create_lost_majority("resumption", 3, failover)),
+        expect_resumed_leader(create_scenario("resumption-between-votes", 3, Bounds { elections: 2, writes: 0, ..proven })),
+        // A replica with an old disk restarts again before it has rejoined.
+        create_written_group("resumption-after-loss", Bounds { restarts: 2, heartbeats: 1, disks, ..NONE }),
+        create_scenario("resumption-after-recovery", 3, Bounds { recoveries: 1, elections: 0, writes: 0, ..proven })
+            .add_node_invariant("a voter knows the epoch of its last entry", |node| {
+                node.get_role::<Replica>().is_none_or(|replica| !replica.is_voting() || replica.epoch.term >= replica.get_last().term)
+            }),
+        create_outdated_proof(Bounds { restarts: 1, disks: &[Disk::Old], ..NONE }),
+        omit_timeouts(create_lost_majority("resumption-and-rejoin", 3, Bounds { rejoins: 1, ..failover })),
+        omit_timeouts(create_lost_majority("resumption-and-recovery", 3, Bounds { recoveries: 1, disks: &[Disk::Proven, Disk::Empty], ..failover })),
+        expect_resumed_leader(create_lost_majority("resumption", 13, failover)).set_suite(Suite::Nightly),
+    ]
+}

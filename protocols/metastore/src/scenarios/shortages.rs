@@ -30,7 +30,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
 }
 
 fn create_short_store(name: &str) -> Scenario {
-    create_plain_store(name, 1, 1)
+    create_plain_store(name, 1, 2)
         .set_parameter("reports_shortages", true)
         .expect_node("a shard limits its growth", |node| {
             (node.get_role::<Participant>()).is_some_and(|shard| shard.max_table_bytes.is_some())

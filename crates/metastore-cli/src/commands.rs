@@ -1,23 +1,25 @@
 //! What each command sends and prints.
 
+use std::ops::Range;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use metastore::{
     CommitResponse, Condition, Key, LeaseResponse, Write, acquire_lease, get_lease, get_lease_key,
-    hand_off_lease, read, read_log, release_lease, renew_lease, scan,
+    hand_off_lease, read, release_lease, renew_lease, scan,
 };
 use metastore_cli::bench::{Report, pool_reports, run_bench};
 use metastore_cli::workload::Workload;
-use metastore_client::{Gateways, StoreClient, StoreError};
+use metastore_client::{Gateways, LogReader, StoreClient, StoreError};
 use serde::Serialize;
 
 use crate::arguments::{
     Arguments, BenchArguments, ByteArgument, Command, CommitArguments, ConnectionArguments,
     GrantArguments, LeaseCommand,
 };
-use crate::output::{format_entry, format_field, format_item, print_error, print_line};
+use crate::output::{format_field, format_rows, print_error, print_line, print_lines};
 
 const PAGE_LENGTH: u64 = 4096;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -56,7 +58,7 @@ async fn run_store_command(
         client = client.with_identity(client_id.into(), request_id);
     }
     let session = Session {
-        client,
+        client: client.into(),
         is_json: json,
     };
     let is_success = match command {
@@ -161,7 +163,7 @@ fn load_workload(arguments: &BenchArguments) -> Result<Workload> {
 
 /// Each method returns false for a conflict or an absent key.
 struct Session {
-    client: StoreClient,
+    client: Arc<StoreClient>,
     is_json: bool,
 }
 
@@ -281,60 +283,66 @@ impl Session {
         after: Option<ByteArgument>,
         mut remaining_count: u64,
     ) -> Result<()> {
-        let mut request = scan::Request {
-            prefix: prefix.into(),
-            after: after.map(Into::into),
-            limit: 0,
+        let (prefix, is_json) = (Key::from(prefix), self.is_json);
+        let request_page = |after, remaining_count: u64| {
+            let request = scan::Request {
+                prefix: prefix.clone(),
+                after,
+                limit: remaining_count.min(PAGE_LENGTH) as u32,
+            };
+            let client = self.client.clone();
+            (remaining_count > 0).then(|| tokio::spawn(async move { client.call(&request).await }))
         };
-        while remaining_count > 0 {
-            request.limit = remaining_count.min(PAGE_LENGTH) as u32;
-            let page = self.client.call(&request).await?;
-            for item in page.items {
-                if !self.print_result(&item, || format_item(&item))? {
-                    return Ok(());
-                }
-                request.after = Some(item.key);
-                remaining_count -= 1;
+        let mut next_page = request_page(after.map(Into::into), remaining_count);
+        while let Some(task) = next_page.take() {
+            let page = task.await??;
+            remaining_count -= page.items.len() as u64;
+            if let Some(last) = page.items.last().filter(|_| page.has_more) {
+                next_page = request_page(Some(last.key.clone()), remaining_count);
             }
-            if !page.has_more {
+            ensure!(
+                !page.items.is_empty() || !page.has_more,
+                "the store returned an empty page before the end of the scan"
+            );
+            if !print_lines(&format_rows(&page.items, is_json)?)? {
                 break;
             }
         }
         Ok(())
     }
 
-    async fn print_log(
-        &self,
-        mut next_position: Option<u64>,
-        mut remaining_count: u64,
-        is_following: bool,
-    ) -> Result<()> {
-        let mut bounds = self.client.get_log_bounds().await?;
-        loop {
-            let mut from = next_position.unwrap_or(bounds.start);
+    async fn print_log(&self, from: Option<u64>, limit: u64, is_following: bool) -> Result<()> {
+        let is_json = self.is_json;
+        let create_reader = |bounds: &Range<u64>| {
+            let start = from.unwrap_or(bounds.start);
             let end = if is_following { u64::MAX } else { bounds.end };
-            let limit = (remaining_count.min(end.saturating_sub(from))).min(PAGE_LENGTH) as u32;
-            if limit == 0 {
-                return Ok(());
-            }
-            let page = match self.client.call(&read_log::Request { from, limit }).await {
+            let positions = start..end.min(start.saturating_add(limit));
+            LogReader::new(self.client.clone(), positions, move |_, entries| {
+                format_rows(&entries, is_json)
+            })
+        };
+        let mut bounds = self.client.get_log_bounds().await?;
+        let (mut reader, mut may_skip) = (create_reader(&bounds), from.is_none());
+        loop {
+            let page = match reader.read_page().await {
                 // The store may have dropped its oldest entries meanwhile.
-                Err(error @ StoreError::Permanent(_)) if next_position.is_none() => {
+                Err(error @ StoreError::Permanent(_)) if may_skip => {
+                    let start = bounds.start;
                     bounds = self.client.get_log_bounds().await?;
-                    ensure!(bounds.start > from, error);
+                    ensure!(bounds.start > start, error);
+                    reader = create_reader(&bounds);
                     continue;
                 }
                 result => result?,
             };
-            for entry in &page.entries {
-                if !self.print_result(entry, || format_entry(entry))? {
-                    return Ok(());
-                }
+            may_skip = false;
+            let Some(page) = page else {
+                return Ok(());
+            };
+            if !print_lines(&page.content?)? {
+                return Ok(());
             }
-            from += page.entries.len() as u64;
-            remaining_count -= page.entries.len() as u64;
-            next_position = Some(from);
-            if is_following && from >= page.next_position && remaining_count > 0 {
+            if page.positions.end >= page.log_end && !reader.is_finished() {
                 tokio::time::sleep(FOLLOW_INTERVAL).await;
             }
         }

@@ -249,7 +249,7 @@ impl Pool {
         gateway: usize,
         cell: ClientCell,
         request: Arc<[u8]>,
-    ) -> (usize, ClientCell, Result<Option<C::Response>, ClientError>) {
+    ) -> (usize, ClientCell, Result<Option<Vec<u8>>, ClientError>) {
         let result = match self.get_client(gateway, &cell).await {
             Ok(client) => self.witness.run_call::<C>(&client, &request).await,
             Err(error) => Err(error),
@@ -371,11 +371,16 @@ impl StoreClient {
 
     /// Sends `request` until it has a result, fails permanently, or the timeout expires.
     pub async fn call<C: Call>(&self, request: &C) -> Result<C::Response, StoreError> {
+        decode_response(&self.call_undecoded(request).await?)
+    }
+
+    /// Like [`Self::call`], but returns the encoding of the response.
+    pub(crate) async fn call_undecoded<C: Call>(&self, request: &C) -> Result<Vec<u8>, StoreError> {
         let deadline = Instant::now() + self.timeout.min(MAX_TIMEOUT);
         let PoolOwner(pool) = self.pool.get_or_init(|| self.create_pool()).await;
         if is_assignment::<C>() {
             let generation = self.run_call(pool, &get_assignment_generation::Request {}, deadline);
-            let request = add_generation(request, generation.await?);
+            let request = add_generation(request, decode_response(&generation.await?)?);
             return self.run_call(pool, &request, deadline).await;
         }
         let response = self.run_call(pool, request, deadline).await?;
@@ -394,7 +399,7 @@ impl StoreClient {
         pool: &Arc<Pool>,
         request: &C,
         deadline: Instant,
-    ) -> Result<C::Response, StoreError> {
+    ) -> Result<Vec<u8>, StoreError> {
         let id = self.call_count.fetch_add(1, Ordering::Relaxed);
         let encoded: Arc<[u8]> = pavane::encode(request).into();
         let start_attempt = |gateway, open_attempts: &mut OpenAttempts| {
@@ -536,6 +541,11 @@ impl StoreClient {
             witness: Witness::new(self.watermark_directory.clone()).into(),
         }))
     }
+}
+
+pub(crate) fn decode_response<T: pavane::Data>(bytes: &[u8]) -> Result<T, StoreError> {
+    pavane::decode(bytes)
+        .map_err(|error| StoreError::Permanent(ClientError::MalformedResponse(error)))
 }
 
 fn is_assignment<C: Call>() -> bool {

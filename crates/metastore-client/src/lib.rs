@@ -7,6 +7,7 @@
 #[doc(hidden)]
 pub mod balancer;
 mod client;
+mod log_reader;
 mod open_attempts;
 mod watermark_file;
 mod witness;
@@ -14,3 +15,4 @@ mod witness;
 #[doc(hidden)]
 pub use client::is_permanent_refusal;
 pub use client::{Gateways, StoreClient, StoreError};
+pub use log_reader::{LogPage, LogReader};

@@ -83,12 +83,13 @@ impl Witness {
         self.has_found_discard.load(Ordering::Relaxed)
     }
 
-    /// Sends the encoded `request` to `client`. Returns `None` if the history there lacks the watermark.
+    /// Sends the encoded `request` to `client`. Returns the encoded response, or `None` if the history
+    /// there lacks the watermark.
     pub async fn run_call<C: Call>(
         self: &Arc<Self>,
         client: &Client,
         request: &[u8],
-    ) -> Result<Option<C::Response>, ClientError> {
+    ) -> Result<Option<Vec<u8>>, ClientError> {
         self.open_file(client).await?;
         if self.has_found_loss.load(Ordering::Relaxed)
             && !self.verify_history(client, Watermark::default()).await?
@@ -101,8 +102,7 @@ impl Witness {
         let is_log_read = C::NAME == read_log::Request::NAME;
         let is_intact = is_intact && self.verify_log(client, received, is_log_read).await?;
         self.schedule_save();
-        let result = is_intact.then(|| pavane::decode(&response)).transpose();
-        result.map_err(ClientError::MalformedResponse)
+        Ok(is_intact.then_some(response))
     }
 
     /// Returns false if `received` is from another epoch.

@@ -8,20 +8,16 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use metastore::{LogEntry, read_log};
+use metastore::LogEntry;
+use metastore_client::{LogReader, StoreClient};
+use tokio::time::Instant;
 
-use super::log_relay::{LogRelay, LogSubscription};
+use super::log_relay::{Digest, LogRelay, LogSubscription};
 use super::run::Run;
 use super::verification::Input;
 use super::verifier::{LogSegment, Write};
 use crate::workload::Nonce;
-use metastore_client::StoreClient;
 
-const MAX_PAGE_LENGTH: u64 = 4096;
-/// Pages of large values are shorter, so that the pipeline holds no more than the log retains.
-const PAGE_BYTES: f64 = (2 << 20) as f64;
-const PIPELINED_PAGE_COUNT: usize = 16;
 /// The least time between two polls of the log's end.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -30,65 +26,38 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[error("the log had an entry at position {0}, and now ends before it")]
 pub struct LostEntry(pub u64);
 
-/// Passes the entries from `first_position` on to `handle_entries`, in order. Once `is_stopping`
-/// returns true, it reads the log to its current end and returns.
-pub async fn follow_log(
-    run: &Run,
+/// Passes the pages from `first_position` on to `convert` in parallel, and its results to `handle_page`
+/// in order. Once `is_stopping` returns true, it reads the log to its current end and returns.
+pub async fn follow_log<T: Send + 'static>(
     client: &Arc<StoreClient>,
     first_position: u64,
     is_stopping: impl Fn() -> bool,
-    mut handle_entries: impl FnMut(Vec<LogEntry>),
+    convert: impl Fn(u64, Vec<LogEntry>) -> T + Send + Sync + 'static,
+    mut handle_page: impl FnMut(T),
 ) -> Result<()> {
-    let page_length =
-        ((PAGE_BYTES / run.workload.values.get_mean_bytes()) as u64).clamp(1, MAX_PAGE_LENGTH);
-    let mut from = first_position;
-    loop {
-        let next_poll = tokio::time::sleep(POLL_INTERVAL);
-        let is_last_poll = is_stopping();
-        let response = client
-            .call(&read_log::Request {
-                from,
-                limit: page_length as u32,
-            })
-            .await?;
-        let end = response.next_position;
-        ensure!(end >= from, LostEntry(from - 1));
-        from += response.entries.len() as u64;
-        handle_entries(response.entries.into());
-        // Each page is a task, so that pages are decoded in parallel.
-        let pages = (from..end).step_by(page_length as usize).map(|start| {
-            let positions = start..end.min(start + page_length);
-            let task = tokio::spawn(read_range(client.clone(), positions));
-            async { task.await? }
-        });
-        let mut pages = stream::iter(pages).buffered(PIPELINED_PAGE_COUNT);
-        while let Some(entries) = pages.try_next().await? {
-            handle_entries(entries);
+    let mut reader = LogReader::new(client.clone(), first_position..u64::MAX, convert);
+    let (mut known_end, mut final_end) = (first_position, None);
+    let mut next_poll = Instant::now() + POLL_INTERVAL;
+    while let Some(page) = reader.read_page().await? {
+        let Range { start, end } = page.positions;
+        ensure!(page.log_end >= start, LostEntry(start - 1));
+        ensure!(end > start || start >= known_end, LostEntry(start));
+        known_end = known_end.max(page.log_end);
+        handle_page(page.content);
+        if final_end.is_none() && is_stopping() {
+            let log_end = client.get_log_bounds().await?.end;
+            ensure!(log_end >= known_end, LostEntry(known_end - 1));
+            (known_end, final_end) = (log_end, Some(log_end));
         }
-        from = from.max(end);
-        if is_last_poll {
-            return Ok(());
+        if final_end.is_some_and(|final_end| end >= final_end) {
+            break;
         }
-        next_poll.await;
+        if end >= known_end {
+            tokio::time::sleep_until(next_poll).await;
+            next_poll = Instant::now() + POLL_INTERVAL;
+        }
     }
-}
-
-/// Reads `positions`, which lie below a known end of the log.
-async fn read_range(client: Arc<StoreClient>, positions: Range<u64>) -> Result<Vec<LogEntry>> {
-    let mut entries = Vec::new();
-    let mut from = positions.start;
-    while from < positions.end {
-        let response = client
-            .call(&read_log::Request {
-                from,
-                limit: (positions.end - from) as u32,
-            })
-            .await?;
-        ensure!(!response.entries.is_empty(), LostEntry(from));
-        from += response.entries.len() as u64;
-        entries.extend(response.entries);
-    }
-    Ok(entries)
+    Ok(())
 }
 
 /// Samples the time from a position's acknowledgement until the log shows it, until `is_stopping` is
@@ -180,47 +149,22 @@ impl LogFeed {
         handle_segment: impl Fn(LogSegment),
     ) -> Result<()> {
         let (run, client) = (self.run.clone(), self.client.clone());
-        follow_log(&run, &client, self.next_position, is_stopping, |entries| {
-            let segment = self.digest_entries(&entries);
-            handle_segment(self.record_segment(segment));
-        })
-        .await
-    }
-
-    /// Verifies the values of `entries`, reduces them to a segment, and relays it.
-    fn digest_entries(&self, entries: &[LogEntry]) -> LogSegment {
-        let run = &self.run;
-        let mut segment = LogSegment::new(self.next_position);
-        let mut writes = Vec::with_capacity(2 * entries.len());
-        let mut write_ranges = Vec::with_capacity(entries.len());
-        for entry in entries {
-            let start = writes.len();
-            for write in &entry.writes {
-                let value = write.value.as_deref();
-                if let Some(key) = run.keys.parse_key(&write.key) {
-                    writes.push(Write {
-                        key,
-                        nonce: value.map(|value| segment.verify_value(key, value, entry.version)),
-                    });
-                } else if let Some(key) = run.parse_lease_key(&write.key) {
-                    writes.push(Write {
-                        key,
-                        nonce: value.map(|_| Nonce::MIN),
-                    });
+        let is_relayed = self.relay.is_some();
+        let convert =
+            move |position, entries: Vec<_>| digest_entries(&run, position, &entries, is_relayed);
+        follow_log(
+            &client,
+            self.next_position,
+            is_stopping,
+            convert,
+            |(segment, digest)| {
+                if let Some(relay) = &self.relay {
+                    relay.publish_digest(digest, segment.get_next_position());
                 }
-            }
-            write_ranges.push(start..writes.len());
-            let identity = run.id.parse_identity(&entry.client_id, entry.request_id);
-            segment.add_entry(entry.position, entry.version, identity, &writes[start..]);
-        }
-        if let Some(relay) = &self.relay {
-            let entry_writes = write_ranges.iter().map(|range| &writes[range.clone()]);
-            relay.publish_entries(
-                entries.iter().zip(entry_writes),
-                segment.get_next_position(),
-            );
-        }
-        segment
+                handle_segment(self.record_segment(segment));
+            },
+        )
+        .await
     }
 
     /// This is how the commits of other processes and the current lease tokens become known.
@@ -240,4 +184,34 @@ impl LogFeed {
         self.run.record_position(self.next_position - 1);
         segment
     }
+}
+
+/// Verifies the values of `entries`, and reduces them to a segment. The digest is empty unless `is_relayed`.
+fn digest_entries(
+    run: &Run,
+    first_position: u64,
+    entries: &[LogEntry],
+    is_relayed: bool,
+) -> (LogSegment, Digest) {
+    let (mut segment, mut digest) = (LogSegment::new(first_position), Digest::default());
+    let mut writes = Vec::new();
+    for entry in entries {
+        writes.clear();
+        for write in &entry.writes {
+            let value = write.value.as_deref();
+            if let Some(key) = run.keys.parse_key(&write.key) {
+                let nonce = value.map(|value| segment.verify_value(key, value, entry.version));
+                writes.push(Write { key, nonce });
+            } else if let Some(key) = run.parse_lease_key(&write.key) {
+                let nonce = value.map(|_| Nonce::MIN);
+                writes.push(Write { key, nonce });
+            }
+        }
+        let identity = run.id.parse_identity(&entry.client_id, entry.request_id);
+        segment.add_entry(entry.position, entry.version, identity, &writes);
+        if is_relayed {
+            digest.add_entry(entry, &writes);
+        }
+    }
+    (segment, digest)
 }

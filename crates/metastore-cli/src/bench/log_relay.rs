@@ -7,6 +7,7 @@
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
+use foldhash::HashMap;
 use metastore::LogEntry;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -19,7 +20,7 @@ use super::run::{Run, RunId};
 use super::verifier::{LogSegment, RequestIdentity, Write};
 use crate::workload::{KeySpace, Nonce, Workload, mix_bits};
 
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
 /// A subscriber with more unsent frames is disconnected. A frame is one page or one poll of the log.
 const MAX_QUEUED_FRAME_COUNT: usize = 4096;
 /// Exceeds the digest of the largest page.
@@ -58,60 +59,92 @@ pub fn read_u32(input: &mut &[u8]) -> Option<u32> {
     Some(u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?))
 }
 
-/// Each of `entries` comes with its writes to the workload's keys. Only the commits of the run
-/// `run_id` keep their identity.
-fn encode_frame<'a>(
-    run_id: &RunId,
-    entries: impl Iterator<Item = (&'a LogEntry, &'a [Write])>,
-) -> Vec<u8> {
-    let mut frame = vec![0; size_of::<u32>()];
-    let mut previous_position = 0;
-    for (entry, writes) in entries {
-        let identity = run_id.parse_identity(&entry.client_id, entry.request_id);
-        append_varint(&mut frame, entry.position.wrapping_sub(previous_position));
-        previous_position = entry.position;
-        append_varint(&mut frame, entry.version);
-        let header = (writes.len() as u64) << 1 | u64::from(identity.is_some());
-        append_varint(&mut frame, header);
-        if let Some(identity) = identity {
-            append_varint(&mut frame, identity.client_index.into());
-            append_varint(&mut frame, identity.request_id);
+/// One page of the log, for all subscribers. A frame is its length, the length of the subscriber's own
+/// `identities`, those, and `entries`.
+#[derive(Default)]
+pub struct Digest {
+    /// Each entry's position and version as differences, and its writes to the workload's keys.
+    entries: Vec<u8>,
+    /// For each run, the index, the client and the request id of each of its entries.
+    identities: HashMap<RunId, Vec<u8>>,
+    entry_count: u64,
+    last_position: u64,
+    last_version: u64,
+}
+
+impl Digest {
+    pub fn add_entry(&mut self, entry: &LogEntry, writes: &[Write]) {
+        if let Some(run_id) = entry.client_id.first_chunk().copied().map(RunId)
+            && let Some(identity) = run_id.parse_identity(&entry.client_id, entry.request_id)
+        {
+            let output = self.identities.entry(run_id).or_default();
+            for number in [
+                self.entry_count,
+                identity.client_index.into(),
+                identity.request_id,
+            ] {
+                append_varint(output, number);
+            }
         }
+        let output = &mut self.entries;
+        append_varint(output, entry.position.wrapping_sub(self.last_position));
+        let difference = entry.version.wrapping_sub(self.last_version) as i64;
+        append_varint(output, (difference << 1 ^ difference >> 63) as u64);
+        append_varint(output, writes.len() as u64);
         for write in writes {
-            frame.extend_from_slice(&write.key.to_le_bytes());
-            frame.extend_from_slice(&write.nonce.map_or(0, Nonce::get).to_le_bytes());
+            output.extend_from_slice(&write.key.to_le_bytes());
+            output.extend_from_slice(&write.nonce.map_or(0, Nonce::get).to_le_bytes());
         }
+        self.entry_count += 1;
+        (self.last_position, self.last_version) = (entry.position, entry.version);
     }
-    let length = (frame.len() - size_of::<u32>()) as u32;
-    frame[..size_of::<u32>()].copy_from_slice(&length.to_le_bytes());
-    frame
+
+    /// Replaces the contents of `frame` with the frame for the run `run_id`.
+    fn encode_frame(&self, run_id: &RunId, frame: &mut Vec<u8>) {
+        let identities = self.identities.get(run_id).map_or(&[][..], Vec::as_slice);
+        frame.clear();
+        for length in [
+            size_of::<u32>() + identities.len() + self.entries.len(),
+            identities.len(),
+        ] {
+            frame.extend_from_slice(&(length as u32).to_le_bytes());
+        }
+        frame.extend_from_slice(identities);
+        frame.extend_from_slice(&self.entries);
+    }
 }
 
 /// Adds the entries of `frame` to `segment`. Indices from `key_count` on are the relay's leases, and
 /// are left out. Returns `None` if the frame is malformed.
 fn decode_frame(mut frame: &[u8], key_count: u32, segment: &mut LogSegment) -> Option<()> {
     let input = &mut frame;
-    let (mut position, mut writes) = (0_u64, Vec::new());
+    let identity_bytes = read_u32(input)? as usize;
+    let identities = &mut input.split_off(..identity_bytes)?;
+    let mut own_index = read_varint(identities);
+    let (mut index, mut position, mut version, mut writes) = (0, 0_u64, 0_u64, Vec::new());
     while !input.is_empty() {
         position = position.wrapping_add(read_varint(input)?);
-        let (version, header) = (read_varint(input)?, read_varint(input)?);
-        let identity = match header & 1 {
-            0 => None,
-            _ => Some(RequestIdentity {
-                client_index: read_varint(input)?.try_into().ok()?,
-                request_id: read_varint(input)?,
-            }),
-        };
+        let zigzag = read_varint(input)?;
+        version = version.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+        let mut identity = None;
+        if own_index == Some(index) {
+            identity = Some(RequestIdentity {
+                client_index: read_varint(identities)?.try_into().ok()?,
+                request_id: read_varint(identities)?,
+            });
+            own_index = read_varint(identities);
+        }
         writes.clear();
-        for _ in 0..header >> 1 {
+        for _ in 0..read_varint(input)? {
             let (key, nonce) = (read_u32(input)?, Nonce::new(read_u32(input)?));
             if key < key_count {
                 writes.push(Write { key, nonce });
             }
         }
         segment.add_entry(position, version, identity, &writes);
+        index += 1;
     }
-    Some(())
+    own_index.is_none().then_some(())
 }
 
 /// The sending side.
@@ -119,7 +152,7 @@ pub struct LogRelay(Mutex<RelayState>);
 
 struct RelayState {
     next_position: u64,
-    subscribers: Vec<(RunId, Sender<Vec<u8>>)>,
+    subscribers: Vec<Sender<Arc<Digest>>>,
 }
 
 impl LogRelay {
@@ -154,16 +187,18 @@ impl LogRelay {
         if timeout(STORE_TIMEOUT, stream.read_u64_le()).await?? != fingerprint {
             return Ok(stream.write_u64_le(0).await?);
         }
-        let (sender, mut frames) = channel(MAX_QUEUED_FRAME_COUNT);
+        let (sender, mut digests) = channel(MAX_QUEUED_FRAME_COUNT);
         let first_position = {
             let mut state = self.lock_state();
-            state.subscribers.push((run_id, sender));
+            state.subscribers.push(sender);
             state.next_position
         };
-        // Dropping the relay then closes `frames`.
+        // Dropping the relay then closes `digests`.
         drop(self);
         stream.write_u64_le(first_position).await?;
-        while let Some(frame) = frames.recv().await {
+        let mut frame = Vec::new();
+        while let Some(digest) = digests.recv().await {
+            digest.encode_frame(&run_id, &mut frame);
             stream.write_all(&frame).await?;
         }
         Ok(())
@@ -173,19 +208,11 @@ impl LogRelay {
         self.0.lock().expect("no holder of the lock panics")
     }
 
-    /// Sends the entries before `next_position`, each with its writes to the workload's keys.
-    pub fn publish_entries<'a>(
-        &self,
-        entries: impl Iterator<Item = (&'a LogEntry, &'a [Write])> + Clone,
-        next_position: u64,
-    ) {
-        let mut state = self.lock_state();
+    /// Sends the `digest` of the entries before `next_position`.
+    pub fn publish_digest(&self, digest: Digest, next_position: u64) {
+        let (mut state, digest) = (self.lock_state(), Arc::new(digest));
         state.next_position = next_position;
-        state.subscribers.retain(|(run_id, frames)| {
-            frames
-                .try_send(encode_frame(run_id, entries.clone()))
-                .is_ok()
-        });
+        (state.subscribers).retain(|digests| digests.try_send(digest.clone()).is_ok());
     }
 
     pub fn has_subscribers(&self) -> bool {
@@ -264,7 +291,11 @@ mod tests {
         let entries: Vec<_> = positions.iter().map(build_entry).collect();
         let writes = [(1, Some(Nonce::MAX)), (KEY_COUNT, None), (3, None)]
             .map(|(key, nonce)| Write { key, nonce });
-        let mut frame = encode_frame(&run_id, entries.iter().map(|entry| (entry, &writes[..])));
+        let (mut digest, mut frame) = (Digest::default(), Vec::new());
+        for entry in &entries {
+            digest.add_entry(entry, &writes);
+        }
+        digest.encode_frame(&run_id, &mut frame);
         frame.drain(..size_of::<u32>());
         let mut segment = LogSegment::new(1);
         decode_frame(&frame, KEY_COUNT, &mut segment).unwrap();
@@ -288,10 +319,18 @@ mod tests {
             [(1, Some(Nonce::MAX), 1 << 40), (3, None, 1 << 40)]
         );
         assert_eq!(list_violations(segment), []);
-        for length in 1..frame.len() {
+        // Its first four bytes are the frame of an empty page.
+        for length in (1..frame.len()).filter(|&length| length != size_of::<u32>()) {
             let result = decode_frame(&frame[..length], KEY_COUNT, &mut LogSegment::new(1));
             assert_eq!(result, None, "length {length}");
         }
+    }
+
+    #[test]
+    fn digest_keeps_versions_that_decrease() {
+        let (segment, _) = relay_entries(&[1, 5, 3, 7]);
+        let versions = segment.iter_writes().map(|(_, version)| version >> 40);
+        assert_eq!(Vec::from_iter(versions), [1, 1, 5, 5, 7, 7]);
     }
 
     #[test]

@@ -103,9 +103,9 @@ pub struct Options {
     /// Take the log from the process with this --serve-log. Implies --reuse-keys and --without-leases.
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, conflicts_with = "serve_log")]
     pub log_source: Option<String>,
-    /// Follow the log at this gateway while it is healthy, and send it no load.
-    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
-    pub log_endpoint: Option<String>,
+    /// Follow the log at these gateways, separated by commas, while they are healthy, and send them no load.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
+    pub log_endpoint: Vec<String>,
     /// The count of load threads [default: from the rate and the connection count].
     #[arg(long)]
     pub threads: Option<NonZeroU32>,
@@ -172,15 +172,16 @@ pub async fn run_bench(
         Some(_) => split_range(run.keys.get_total_count(), process_index, process_count),
         None => 0..run.keys.get_total_count(),
     };
-    let (mut log_gateways, mut log_indices) = (gateways.clone(), Vec::new());
-    if let Some(address) = &options.log_endpoint {
-        log_gateways.addresses.retain(|other| other != address);
-        if !log_gateways.addresses.is_empty() {
-            gateways = log_gateways.clone();
-        }
-        log_indices.push(log_gateways.addresses.len());
-        log_gateways.addresses.push(address.clone());
+    let mut log_gateways = gateways.clone();
+    (log_gateways.addresses).retain(|address| !options.log_endpoint.contains(address));
+    if !log_gateways.addresses.is_empty() {
+        gateways = log_gateways.clone();
     }
+    let log_indices =
+        Vec::from_iter((log_gateways.addresses.len()..).take(options.log_endpoint.len()));
+    log_gateways
+        .addresses
+        .extend_from_slice(&options.log_endpoint);
     let create_client = || {
         Arc::new(
             StoreClient::new(gateways.clone())
@@ -243,10 +244,17 @@ pub async fn run_bench(
     // Of several processes, the one that reads the log runs the other readers and the leases.
     let is_subscriber = log_source.is_some();
     for _ in (1..run.workload.log_reader_count.get()).filter(|_| !is_subscriber) {
-        let (run, client, flag) = (run.clone(), create_log_client(), is_stopping.clone());
+        let (client, flag) = (create_log_client(), is_stopping.clone());
         other_readers.spawn(async move {
             let is_stopping = || flag.load(Ordering::Acquire);
-            follow_log(&run, &client, preload_end_position + 1, is_stopping, drop).await
+            follow_log(
+                &client,
+                preload_end_position + 1,
+                is_stopping,
+                |_, _| (),
+                drop,
+            )
+            .await
         });
     }
     let lease_totals = match &run.workload.leases {

@@ -13,7 +13,7 @@ use crate::workload::{KeyShape, KeySpace, LengthTable, Workload, parse_digits, w
 const CLIENT_DIGIT_COUNT: usize = 6;
 
 /// The random prefix of a run's client ids and leases, which keeps those of all runs disjoint.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct RunId(pub [u8; 13]);
 
 impl RunId {

@@ -20,6 +20,7 @@ mod full_groups;
 mod http;
 mod leadership;
 mod leases;
+mod log_reader;
 mod lost_history;
 mod lost_machines;
 mod maintenance;

@@ -5,13 +5,16 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 
 use super::dial::{connect_socket, connect_socket_blocking};
 use super::{Channel, ClientError, codec};
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest};
 use crate::tls::{self, Identity};
 use crate::wire::{Packet, WireError, decode_packet};
+
+/// rustls by itself makes a system call for each 4 KiB.
+const TLS_READ_BYTES: usize = 64 << 10;
 
 /// A connected byte stream, with or without TLS.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -89,7 +92,10 @@ impl ClientConfig {
         Ok(match &self.tls {
             Some(config) => Box::new(
                 tokio_rustls::TlsConnector::from(config.clone())
-                    .connect(tls::get_server_name(), socket)
+                    .connect(
+                        tls::get_server_name(),
+                        BufReader::with_capacity(TLS_READ_BYTES, socket),
+                    )
                     .await?,
             ),
             None => Box::new(socket),

@@ -1,0 +1,159 @@
+//! Reads the global log in order, with several pages in flight.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use metastore::{LogEntry, LogResponse, read_log};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use crate::client::decode_response;
+use crate::{StoreClient, StoreError};
+
+const MAX_PAGE_LENGTH: u64 = 4096;
+/// Pages of large entries are shorter. A full window fits a gateway's default `max_queue_bytes`.
+const PAGE_BYTES: u64 = 1536 << 10;
+const MAX_WINDOW_PAGE_COUNT: usize = 32;
+/// A slower page halves the window, so that pages do not time out behind each other on a slow link.
+const MAX_PAGE_LATENCY: Duration = Duration::from_secs(1);
+
+/// Consecutive entries of the log.
+#[derive(Debug)]
+pub struct LogPage<T> {
+    /// The positions of the entries. It is empty at the end of the log.
+    pub positions: Range<u64>,
+    /// The position of the next commit when the page was read.
+    pub log_end: u64,
+    /// The converted entries.
+    pub content: T,
+    byte_count: u64,
+    latency: Duration,
+}
+
+/// A request for `positions`, which ends when it is dropped.
+struct PendingPage<T> {
+    positions: Range<u64>,
+    task: JoinHandle<Result<LogPage<T>, StoreError>>,
+}
+
+impl<T> Drop for PendingPage<T> {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Reads ahead of its caller, up to the last end of the log that it has seen.
+pub struct LogReader<T> {
+    client: Arc<StoreClient>,
+    convert: Arc<dyn Fn(u64, Vec<LogEntry>) -> T + Send + Sync>,
+    /// The positions that no page in `pending` covers.
+    unrequested: Range<u64>,
+    pending: VecDeque<PendingPage<T>>,
+    log_end: u64,
+    page_length: u64,
+    window_page_count: usize,
+}
+
+impl<T: Send + 'static> LogReader<T> {
+    /// Creates a reader of `positions`. `convert` gets the first position and the entries of each page.
+    /// It runs in that page's task, so a runtime with several threads converts pages in parallel.
+    pub fn new(
+        client: Arc<StoreClient>,
+        positions: Range<u64>,
+        convert: impl Fn(u64, Vec<LogEntry>) -> T + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            client,
+            convert: Arc::new(convert),
+            unrequested: positions,
+            pending: VecDeque::new(),
+            log_end: 0,
+            page_length: MAX_PAGE_LENGTH,
+            window_page_count: 1,
+        }
+    }
+
+    /// Returns the next page, or `None` after the last of `positions`. It does not wait for new commits.
+    /// After an error or a cancellation, the next call continues at the same position.
+    pub async fn read_page(&mut self) -> Result<Option<LogPage<T>>, StoreError> {
+        if self.pending.is_empty() && !self.unrequested.is_empty() {
+            self.request_next_page();
+        }
+        let Some(first) = self.pending.front_mut() else {
+            return Ok(None);
+        };
+        let result = (&mut first.task).await;
+        let requested = first.positions.clone();
+        self.pending.pop_front();
+        let page = result
+            .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+            .inspect_err(|_| self.restart_at(requested.start))?;
+        match page
+            .byte_count
+            .checked_div(page.positions.end - page.positions.start)
+        {
+            Some(entry_bytes) => {
+                self.page_length = (PAGE_BYTES / entry_bytes).clamp(1, MAX_PAGE_LENGTH);
+                self.log_end = self.log_end.max(page.log_end);
+            }
+            None => self.log_end = 0,
+        }
+        self.window_page_count = match page.latency < MAX_PAGE_LATENCY {
+            true => MAX_WINDOW_PAGE_COUNT.min(self.window_page_count + 1),
+            false => self.window_page_count.div_ceil(2),
+        };
+        if page.positions.end != requested.end {
+            if page.positions.end < page.log_end {
+                // The entries have grown, so the later pages are probably truncated too.
+                self.window_page_count = 1;
+            }
+            self.restart_at(page.positions.end);
+        }
+        while self.pending.len() < self.window_page_count
+            && !self.unrequested.is_empty()
+            && self.get_next_positions().end <= self.log_end
+        {
+            self.request_next_page();
+        }
+        Ok(Some(page))
+    }
+
+    /// Returns whether it has returned the last of `positions`.
+    pub fn is_finished(&self) -> bool {
+        self.pending.is_empty() && self.unrequested.is_empty()
+    }
+
+    fn restart_at(&mut self, position: u64) {
+        self.pending.clear();
+        self.unrequested.start = position;
+    }
+
+    fn get_next_positions(&self) -> Range<u64> {
+        let Range { start, end } = self.unrequested;
+        start..end.min(start.saturating_add(self.page_length))
+    }
+
+    fn request_next_page(&mut self) {
+        let positions = self.get_next_positions();
+        self.unrequested.start = positions.end;
+        let (from, limit) = (positions.start, (positions.end - positions.start) as u32);
+        let (client, convert) = (self.client.clone(), self.convert.clone());
+        let task = tokio::spawn(async move {
+            let start = Instant::now();
+            let bytes = client
+                .call_undecoded(&read_log::Request { from, limit })
+                .await?;
+            let response: LogResponse = decode_response(&bytes)?;
+            Ok(LogPage {
+                positions: from..from + response.entries.len() as u64,
+                log_end: response.next_position,
+                byte_count: bytes.len() as u64,
+                latency: start.elapsed(),
+                content: convert(from, response.entries.into()),
+            })
+        });
+        self.pending.push_back(PendingPage { positions, task });
+    }
+}

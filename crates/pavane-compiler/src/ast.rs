@@ -206,6 +206,8 @@ pub struct Statement {
     pub span: Span,
     /// The statement.
     pub kind: StatementKind,
+    /// The span of a `?` after local code, a `let` or a `call`.
+    pub propagation: Option<Span>,
 }
 
 /// The statements of the language. `docs/language.md` gives their meaning.

@@ -15,6 +15,7 @@ mod build_identity;
 mod byte_string;
 mod codec;
 mod context;
+mod credits;
 mod deque;
 mod durable;
 mod environment;
@@ -36,6 +37,7 @@ mod prefetch;
 #[doc(hidden)]
 pub mod proc_files;
 mod program;
+mod propagation;
 mod recovery;
 mod request;
 mod responder;
@@ -63,6 +65,7 @@ pub use codec::{
 };
 pub use context::hints::MachinePressure;
 pub use context::{Context, DamageReport};
+pub use credits::{CreditLimit, CreditPool, Load};
 pub use deque::find_partition_point;
 pub use durable::{
     Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table, UndoMethod,
@@ -88,6 +91,8 @@ pub use program::{
     ProcedureInfo, Readiness, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
     decode_frame, merge_timeout_flags,
 };
+#[doc(hidden)]
+pub use propagation::{forward_error, take_error, take_value};
 pub use recovery::{Recovery, RecoveryId};
 pub use request::{
     Call, Refusal, RefusalKind, RequestInfo, decode_request, deserialize_no_fields,

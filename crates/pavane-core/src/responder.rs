@@ -1,5 +1,6 @@
 //! Requests that outlive their frames, so that one step can answer many of them.
 
+use crate::credits::{Credits, Permits};
 use crate::{BootNonce, Context, Data, Output, PartId, Refusal, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -82,7 +83,10 @@ impl<T: Data> Responder<T> {
             );
         }
         let services = &mut *context.services;
-        let token = (services.deferred.take_token(self.part, self.counter)).or_else(|| {
+        let token = (services
+            .deferred
+            .take_token(self.part, self.counter, &mut services.credits))
+        .or_else(|| {
             services
                 .deferred
                 .uncounted
@@ -119,7 +123,15 @@ impl Context<'_> {
         let (part, counter) = (self.part.id, self.frame.counter);
         // A durable frame that has resumed after a restart has no client.
         if let Some(token) = self.services.token.take() {
-            self.services.deferred.add_token(part, counter, token);
+            let permits = std::mem::take(&mut self.services.permits);
+            self.services.deferred.add_request(
+                part,
+                Request {
+                    counter,
+                    token,
+                    permits,
+                },
+            );
         }
         Responder {
             origin: BootNonce::new(self.frame.origin, self.frame.nonce),
@@ -133,38 +145,46 @@ impl Context<'_> {
 /// A table of tokens up to this length never shrinks.
 const MIN_SHRINK_LENGTH: usize = 1024;
 
-/// The tokens of one procedure's requests, by instance counter.
+/// One deferred request.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Request {
+    counter: u64,
+    token: u64,
+    permits: Permits,
+}
+
+/// The requests of one procedure, by instance counter.
 #[derive(Default)]
-struct Tokens {
-    /// Counters and tokens, by counter modulo the length, which is a power of two. The requests in
-    /// progress have nearly consecutive counters, so they rarely collide and share cache lines.
-    recent: Vec<Option<(u64, u64)>>,
+struct RequestTable {
+    /// By counter modulo the length, which is a power of two. The requests in progress have nearly
+    /// consecutive counters, so they rarely collide and share cache lines.
+    recent: Vec<Option<Request>>,
     /// The requests that a later one has displaced from `recent`.
-    displaced: BTreeMap<u64, u64>,
+    displaced: BTreeMap<u64, Request>,
     count: usize,
 }
 
-impl Tokens {
+impl RequestTable {
     #[inline]
-    fn add_token(&mut self, counter: u64, token: u64) {
+    fn add_request(&mut self, request: Request) {
         let length = self.recent.len();
         if self.count >= length / 2 {
             self.resize_table((2 * length).max(8));
-        } else if counter as usize & (length - 1) == 0
+        } else if request.counter as usize & (length - 1) == 0
             && length > MIN_SHRINK_LENGTH.max(8 * self.count)
         {
             // The table would otherwise stay larger than the cache after one stall.
             self.resize_table(length / 2);
         }
-        self.insert_token(counter, token);
+        self.insert_request(request);
     }
 
     #[inline]
-    fn insert_token(&mut self, counter: u64, token: u64) {
+    fn insert_request(&mut self, request: Request) {
         self.count += 1;
-        let index = counter as usize & (self.recent.len() - 1);
-        if let Some((counter, token)) = self.recent[index].replace((counter, token)) {
-            self.displaced.insert(counter, token);
+        let index = request.counter as usize & (self.recent.len() - 1);
+        if let Some(request) = self.recent[index].replace(request) {
+            self.displaced.insert(request.counter, request);
         }
     }
 
@@ -172,35 +192,33 @@ impl Tokens {
     fn resize_table(&mut self, length: usize) {
         let previous = std::mem::take(self);
         self.recent = vec![None; length];
-        for (counter, token) in previous.iter_tokens() {
-            self.insert_token(counter, token);
+        for request in
+            (previous.displaced.into_values()).chain(previous.recent.into_iter().flatten())
+        {
+            self.insert_request(request);
         }
     }
 
     #[inline]
-    fn take_token(&mut self, counter: u64) -> Option<u64> {
+    fn take_request(&mut self, counter: u64) -> Option<Request> {
         let index = counter as usize & (self.recent.len() - 1);
-        let token = match self.recent[index].take_if(|entry| entry.0 == counter) {
-            Some((_, token)) => token,
+        let request = match self.recent[index].take_if(|request| request.counter == counter) {
+            Some(request) => request,
             None => self.displaced.remove(&counter)?,
         };
         self.count -= 1;
-        Some(token)
+        Some(request)
     }
 
-    fn iter_tokens(&self) -> impl Iterator<Item = (u64, u64)> {
-        let displaced = self
-            .displaced
-            .iter()
-            .map(|(&counter, &token)| (counter, token));
-        displaced.chain(self.recent.iter().flatten().copied())
+    fn iter_requests(&self) -> impl Iterator<Item = &Request> {
+        self.displaced.values().chain(self.recent.iter().flatten())
     }
 }
 
 /// The unanswered requests of one role whose frames have ended.
 #[derive(Default)]
 pub(crate) struct DeferredRequests {
-    by_part: Vec<(PartId, Tokens)>,
+    by_part: Vec<(PartId, RequestTable)>,
     /// The greatest counter of each part whose request a sweep has refused.
     expired_counters: BTreeMap<PartId, u64>,
     /// The tokens of [`Self::uncount_request`], by part and counter.
@@ -214,18 +232,30 @@ impl DeferredRequests {
     }
 
     #[inline]
-    fn add_token(&mut self, part: PartId, counter: u64, token: u64) {
+    fn add_request(&mut self, part: PartId, request: Request) {
         let index = self.find_index(part).unwrap_or_else(|| {
-            self.by_part.push((part, Tokens::default()));
+            self.by_part.push((part, RequestTable::default()));
             self.by_part.len() - 1
         });
-        self.by_part[index].1.add_token(counter, token);
+        self.by_part[index].1.add_request(request);
     }
 
+    /// Ends a request and its permits.
     #[inline]
-    fn take_token(&mut self, part: PartId, counter: u64) -> Option<u64> {
+    fn take_token(&mut self, part: PartId, counter: u64, credits: &mut Credits) -> Option<u64> {
         let index = self.find_index(part)?;
-        self.by_part[index].1.take_token(counter)
+        let mut request = self.by_part[index].1.take_request(counter)?;
+        credits.release_permits(&mut request.permits);
+        Some(request.token)
+    }
+
+    pub fn has_permit(&self, part: PartId, counter: u64) -> bool {
+        let mut requests = self
+            .find_index(part)
+            .into_iter()
+            .flat_map(|index| self.by_part[index].1.iter_requests());
+        requests
+            .any(|request| request.counter == counter && !matches!(request.permits, Permits::Empty))
     }
 
     #[inline]
@@ -240,18 +270,18 @@ impl DeferredRequests {
     }
 
     /// Ends a pending request whose responder the role does not hold, and returns its token.
-    pub fn expire_request(&mut self, part: PartId, counter: u64) -> u64 {
+    pub fn expire_request(&mut self, part: PartId, counter: u64, credits: &mut Credits) -> u64 {
         let greatest = self.expired_counters.entry(part).or_default();
         *greatest = counter.max(*greatest);
-        self.take_token(part, counter)
+        self.take_token(part, counter, credits)
             .expect("the request is pending")
     }
 
     /// The checker's form of [`Self::expire_request`]: the request stops counting toward the limit. It
     /// stays pending, so that a dropped responder is a deadlock. The refusal equals a lost response.
-    pub fn uncount_request(&mut self, part: PartId, counter: u64) {
+    pub fn uncount_request(&mut self, part: PartId, counter: u64, credits: &mut Credits) {
         let token = self
-            .take_token(part, counter)
+            .take_token(part, counter, credits)
             .expect("the request is pending");
         self.uncounted.insert((part, counter), token);
     }
@@ -274,26 +304,29 @@ impl DeferredRequests {
 
     /// Lists the requests that count toward a limit, in ascending order.
     pub fn list_counted_requests(&self) -> Vec<(PartId, u64, u64)> {
+        let requests = self.sort_requests().into_iter();
+        Vec::from_iter(requests.map(|(part, request)| (part, request.counter, request.token)))
+    }
+
+    fn sort_requests(&self) -> Vec<(PartId, &Request)> {
         let mut requests = Vec::new();
-        for (part, tokens) in &self.by_part {
-            requests.extend(
-                tokens
-                    .iter_tokens()
-                    .map(|(counter, token)| (*part, counter, token)),
-            );
+        for (part, table) in &self.by_part {
+            requests.extend(table.iter_requests().map(|request| (*part, request)));
         }
-        requests.sort_unstable();
+        requests.sort_unstable_by_key(|(part, request)| (*part, request.counter));
         requests
     }
 
     pub fn encode_state(&self, output: &mut Vec<u8>) {
-        encode_into(&(self.list_counted_requests(), &self.uncounted), output);
+        encode_into(&(self.sort_requests(), &self.uncounted), output);
     }
 
-    pub fn decode_state(input: &mut &[u8]) -> io::Result<Self> {
+    /// Adds the permits of the requests to `credits`.
+    pub fn decode_state(input: &mut &[u8], credits: &mut Credits) -> io::Result<Self> {
         let mut requests = Self::default();
-        for (part, counter, token) in Vec::deserialize(input)? {
-            requests.add_token(part, counter, token);
+        for (part, request) in Vec::<(PartId, Request)>::deserialize(input)? {
+            credits.restore_permits(&request.permits);
+            requests.add_request(part, request);
         }
         requests.uncounted = BTreeMap::deserialize(input)?;
         Ok(requests)
@@ -305,18 +338,32 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
+    fn create_request(counter: u64, token: u64) -> Request {
+        Request {
+            counter,
+            token,
+            permits: Permits::Empty,
+        }
+    }
+
     #[test]
     fn table_shrinks_after_a_burst_and_keeps_an_old_token() {
-        let mut tokens = Tokens::default();
-        (0..5_000).for_each(|counter| tokens.add_token(counter, counter));
+        let mut tokens = RequestTable::default();
+        (0..5_000).for_each(|counter| tokens.add_request(create_request(counter, counter)));
         for counter in 1..50_000 {
             if counter >= 5_000 {
-                tokens.add_token(counter, counter);
+                tokens.add_request(create_request(counter, counter));
             }
-            assert_eq!(tokens.take_token(counter), Some(counter));
+            assert_eq!(
+                tokens.take_request(counter).map(|request| request.token),
+                Some(counter)
+            );
         }
         assert_eq!(
-            (tokens.recent.len(), tokens.take_token(0)),
+            (
+                tokens.recent.len(),
+                tokens.take_request(0).map(|request| request.token)
+            ),
             (MIN_SHRINK_LENGTH, Some(0))
         );
     }
@@ -326,9 +373,9 @@ mod tests {
         fn tokens_behave_like_a_map(operations in prop::collection::vec((0..200_u64, any::<bool>()), 0..500)) {
             let (mut requests, mut model) = (DeferredRequests::default(), BTreeMap::new());
             for (token, (counter, is_added)) in (0..).zip(operations) {
-                prop_assert_eq!(requests.take_token(PartId(1), counter), model.remove(&counter));
+                prop_assert_eq!(requests.take_token(PartId(1), counter, &mut Credits::default()), model.remove(&counter));
                 if is_added {
-                    requests.add_token(PartId(1), counter, token);
+                    requests.add_request(PartId(1), create_request(counter, token));
                     model.insert(counter, token);
                 }
                 prop_assert_eq!(requests.count_requests(PartId(1)), model.len());

@@ -43,12 +43,13 @@ pub use pavane_core::Watermark;
 #[doc(inline)]
 pub use pavane_core::exposure::{encode, encode_into};
 pub use pavane_core::{
-    BootNonce, ByteString, Call, Cell, Changeable, Condition, Context, DamageReport, Data, Durable,
-    DurableSchema, EncodeAs, Event, Gauge, Gauges, Join, Joined, Logged, Max, Member, MemberMap,
-    MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Recovery, RecoveryId, Refusal, RefusalKind,
-    ReplicatedStateMachine, Replies, Responder, Role, Schema, Sequence, Shortage, ShortageLevel,
-    Signal, SpillSequence, System, Table, Timer, Timers, UndoMethod, borsh, bytes, convert_stored,
-    decode, find_partition_point, prefetch_range, prefetch_value, read_slice, serde, write_slice,
+    BootNonce, ByteString, Call, Cell, Changeable, Condition, Context, CreditLimit, CreditPool,
+    DamageReport, Data, Durable, DurableSchema, EncodeAs, Event, Gauge, Gauges, Join, Joined, Load,
+    Logged, Max, Member, MemberMap, MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Recovery,
+    RecoveryId, Refusal, RefusalKind, ReplicatedStateMachine, Replies, Responder, Role, Schema,
+    Sequence, Shortage, ShortageLevel, Signal, SpillSequence, System, Table, Timer, Timers,
+    UndoMethod, borsh, bytes, convert_stored, decode, find_partition_point, prefetch_range,
+    prefetch_value, read_slice, serde, write_slice,
 };
 pub use pavane_macros::*;
 #[doc(inline)]
@@ -67,9 +68,10 @@ mod scenario_flag;
 pub mod prelude {
     pub use pavane_core::bytes::Bytes;
     pub use pavane_core::{
-        BootNonce, Cell, Changeable, Condition, Context, Durable, DurableSchema, EncodeAs, Join,
-        Joined, Logged, Max, Member, MemberMap, MemberSet, Min, Recovery, RecoveryId, Refusal,
-        RefusalKind, Replies, Responder, Sequence, Signal, SpillSequence, Table, Timer, Timers,
+        BootNonce, Cell, Changeable, Condition, Context, CreditLimit, CreditPool, Durable,
+        DurableSchema, EncodeAs, Join, Joined, Logged, Max, Member, MemberMap, MemberSet, Min,
+        Recovery, RecoveryId, Refusal, RefusalKind, Replies, Responder, Sequence, Signal,
+        SpillSequence, Table, Timer, Timers,
     };
     pub use pavane_macros::*;
     pub use std::time::Duration;

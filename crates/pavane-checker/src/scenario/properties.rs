@@ -58,6 +58,11 @@ impl<'a> NodeView<'a> {
         first.into_iter().chain(copies)
     }
 
+    /// Returns the sum of the node's permits in `pool`.
+    pub fn get_load(&self, pool: pavane_core::CreditPool) -> pavane_core::Load {
+        self.node.get_load(pool)
+    }
+
     /// Returns the id of the node.
     pub fn get_member(&self) -> Member {
         Member::from_node(self.index)

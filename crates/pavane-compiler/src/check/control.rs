@@ -72,7 +72,11 @@ impl Checker<'_> {
             } => {
                 let kind = StatementKind::Break(None);
                 let exit = ast::Block {
-                    statements: vec![ast::Statement { span, kind }],
+                    statements: vec![ast::Statement {
+                        span,
+                        kind,
+                        propagation: None,
+                    }],
                 };
                 let arms = list_if_arms(pattern.as_ref(), [body, &exit]);
                 self.check_loop(label, output, |checker, output| {

@@ -8,6 +8,7 @@ mod control;
 mod item;
 mod keys;
 mod pattern;
+mod propagation;
 mod scope;
 
 pub(crate) use attributes::{check_attributes, reject_attributes};
@@ -256,6 +257,12 @@ impl Checker<'_> {
     }
 
     fn check_statement(&mut self, statement: &ast::Statement, output: &mut Output) {
+        if let Some(span) = statement.propagation {
+            let is_request = matches!(self.procedure.header.trigger, Trigger::Request);
+            let statements = propagation::expand_propagation(statement, span, is_request);
+            return (statements.iter())
+                .for_each(|statement| self.check_statement(statement, output));
+        }
         let span = statement.span;
         let needs_site = !matches!(
             statement.kind,

@@ -161,6 +161,10 @@ impl PartEmitter<'_> {
                 let call = code!(@expression => #context.emit(__value));
                 code!({ #value #call; })
             }
+            Effect::Return if self.can_move_result(code) => {
+                let result = &self.procedure.header.result;
+                code!({ #members let __value: #result = #expression; #context.move_result(__value); })
+            }
             Effect::Return => {
                 let value =
                     self.emit_reference(code, Some(self.procedure.header.result.to_token_stream()));

@@ -1,9 +1,11 @@
 //! The user's expressions, with the names and variables that they use.
 
 use super::naming::PartEmitter;
+use crate::ast::Trigger;
 use crate::local_code::dereference_variables;
-use crate::program::Code;
+use crate::program::{Code, VariableId};
 use crate::project::{Fact, Local};
+use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
 use quote::ToTokens;
 use std::collections::BTreeSet;
@@ -123,6 +125,17 @@ impl PartEmitter<'_> {
             .map(|&local| self.get_ident(local));
         let path = self.emit_variant_path(state);
         code!(#path { #(#fields,)* .. })
+    }
+
+    /// Returns whether `code` is the result of a call, and a temporary or a variable of the result's type.
+    pub(super) fn can_move_result(&self, code: &Code) -> bool {
+        let header = &self.procedure.header;
+        let has_result_type = |&id: &VariableId| {
+            format_tokens(&self.procedure[id].ty) == format_tokens(&header.result)
+        };
+        let is_variable =
+            matches!(code.expression, Expr::Path(_)) && code.variables.iter().any(has_result_type);
+        matches!(header.trigger, Trigger::Call) && (is_variable || !is_place(&code.expression))
     }
 
     /// Declares `value` as a reference to the value of `code`. A variable or field is not moved.

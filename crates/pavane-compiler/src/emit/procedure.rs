@@ -466,8 +466,8 @@ impl<'a> ProcedureEmitter<'a> {
                     pavane_core::encode(key)
                 }
 
-                pub fn decode_result(payload: &[u8]) -> ::std::io::Result<#result> {
-                    pavane_core::decode(payload)
+                pub fn take_result(payload: &[u8], context: &mut pavane_core::Context) -> ::std::io::Result<#result> {
+                    context.take_result(payload)
                 }
             }
         }

@@ -480,7 +480,8 @@ impl PartEmitter<'_> {
                     let path = &call.path;
                     let ty = self.procedure[result].ty.as_ref().map(|ty| code!(: #ty));
                     let binding = self.emit_binding(Local::Variable(result));
-                    let value = code!(@path => #path::decode_result(payload).map_err(|__error| (__error,))?);
+                    let context = &self.context;
+                    let value = code!(@path => #path::take_result(payload, #context).map_err(|__error| (__error,))?);
                     step.decoding = code!(let __result #ty = #value;);
                     step.prologue = code!(let #binding = __result;);
                 }

@@ -40,7 +40,9 @@ impl Parser<'_> {
 
     fn parse_terminated_statement(&mut self, input: ParseStream) -> syn::Result<Statement> {
         let statement = self.parse_statement(input)?;
-        if needs_semicolon(&statement.kind) && !input.is_empty() {
+        if (needs_semicolon(&statement.kind) || statement.propagation.is_some())
+            && !input.is_empty()
+        {
             input.parse::<Token![;]>()?;
         }
         Ok(statement)
@@ -55,7 +57,17 @@ impl Parser<'_> {
         }
         let span = input.span();
         let kind = self.parse_statement_kind(input)?;
-        Ok(Statement { span, kind })
+        let propagation = match kind {
+            StatementKind::Local(_) | StatementKind::Let { .. } | StatementKind::Call { .. } => {
+                input.parse::<Option<Token![?]>>()?.map(|token| token.span)
+            }
+            _ => None,
+        };
+        Ok(Statement {
+            span,
+            kind,
+            propagation,
+        })
     }
 
     fn parse_statement_kind(&mut self, input: ParseStream) -> syn::Result<StatementKind> {
@@ -118,7 +130,7 @@ impl Parser<'_> {
 
     fn parse_located_statement(&mut self, input: ParseStream) -> syn::Result<StatementKind> {
         let value = parse_located(input)?;
-        let is_optional = input.parse::<Option<Token![?]>>()?.is_some();
+        let is_optional = input.peek2(Token![->]) && input.parse::<Option<Token![?]>>()?.is_some();
         if !is_optional && !input.peek(Token![->]) {
             return Ok(StatementKind::Local(value));
         }

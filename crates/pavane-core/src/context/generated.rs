@@ -213,6 +213,26 @@ impl Context<'_> {
         self.services.result = Some(Ok(self.environment.encode_payload(value)));
     }
 
+    /// Like [`Self::set_result`], for a call. A volatile caller on a production node gets `value` without
+    /// an encoding, which the checker verifies to change nothing.
+    pub fn move_result<T: crate::Data>(&mut self, value: T) {
+        if self.environment.is_checked() || self.frame.is_durable() {
+            self.set_result(self.verify_value(&value));
+        } else {
+            self.services.moved_result = Some(Box::new(value));
+        }
+    }
+
+    /// Returns the result of the call that has woken the running frame with `payload`.
+    pub fn take_result<T: crate::Data>(&mut self, payload: &[u8]) -> std::io::Result<T> {
+        match self.services.received_result.take() {
+            Some(value) => Ok(*value
+                .downcast()
+                .expect("a call has its procedure's result type")),
+            None => crate::decode(payload),
+        }
+    }
+
     /// Refuses the request, in the step that returns `Wait::Done`.
     pub fn refuse(&mut self, refusal: Refusal) {
         self.services.result = Some(Err(refusal));

@@ -307,7 +307,9 @@ impl RoleExecutor {
                 self.consume_buffered_message(step_context, slot, id)
             }
             Target::Request { part, counter } => {
-                self.services.deferred.uncount_request(part, counter)
+                self.services
+                    .deferred
+                    .uncount_request(part, counter, &mut self.services.credits)
             }
             Target::Collector => self.sweep_passive_entries(step_context),
             Target::Channels => self

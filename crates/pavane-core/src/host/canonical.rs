@@ -103,6 +103,9 @@ impl RoleExecutor {
             ),
             output,
         );
+        for &slot in &slots {
+            encode_into(&self.entries.slots[slot].permits, output);
+        }
         if has_channels {
             encode_into(&(&services.channels.windows, &self.collector), output);
             for entry in slots.iter().map(|&slot| &self.entries.slots[slot]) {
@@ -162,11 +165,17 @@ impl RoleExecutor {
             services.outputs,
             self.held,
         ) = BorshDeserialize::deserialize(input)?;
-        services.deferred = DeferredRequests::decode_state(input)?;
+        services.credits = Default::default();
+        services.deferred = DeferredRequests::decode_state(input, &mut services.credits)?;
         let saved_entries = Vec::<SavedEntry>::deserialize(input)?.into_iter();
         let mut restored: Vec<_> = saved_entries
             .map(|saved| self.restore_entry(step_context, saved))
             .collect::<io::Result<_>>()?;
+        for &(slot, _) in &restored {
+            let permits = BorshDeserialize::deserialize(input)?;
+            self.services.credits.restore_permits(&permits);
+            self.entries.slots[slot].permits = permits;
+        }
         for &(slot, _) in &restored {
             self.watch_condition(step_context, slot);
         }

@@ -3,6 +3,7 @@
 use super::pending_returns::PendingReturn;
 use super::{awaited_groups::AwaitedGroups, mailbox::Mailbox, waiters::Registration};
 use crate::Slots;
+use crate::credits::Permits;
 use crate::{Frame, FrameId, Lineage, Message, PartInfo, Readiness, Wait};
 use hashbrown::HashTable;
 use smallvec::SmallVec;
@@ -72,6 +73,7 @@ pub(super) struct Entry {
     pub extras: Option<Box<Extras>>,
     /// The client request that the frame answers.
     pub token: Option<u64>,
+    pub permits: Permits,
     /// The trigger whose limit the frame counts against.
     pub trigger_index: Option<u16>,
     pub registration: Registration,
@@ -105,6 +107,7 @@ impl Entry {
             children: SmallVec::new(),
             extras: None,
             token: None,
+            permits: Permits::Empty,
             trigger_index: None,
             registration: Registration::None,
             awaited_groups: AwaitedGroups::default(),

@@ -61,7 +61,9 @@ impl RoleExecutor {
         for &(part, counter) in missing.intersection(&services.sweeps.missing) {
             let message = "the `Responder` of this request was dropped";
             services.outputs.push(Output::Response {
-                token: services.deferred.expire_request(part, counter),
+                token: services
+                    .deferred
+                    .expire_request(part, counter, &mut services.credits),
                 result: Err(Refusal::new(RefusalKind::Unknown, message)),
             });
             self.has_stepped = true;
@@ -69,7 +71,7 @@ impl RoleExecutor {
         (services.sweeps.pending, services.sweeps.missing) = (pending, missing);
     }
 
-    /// Lists the requests that a sweep could refuse, and whose procedure is at its limit.
+    /// Lists the requests that a sweep could refuse, and that have a permit or whose procedure is at its limit.
     pub(super) fn list_expirable_requests(&mut self, step_context: &mut StepContext) -> Requests {
         let mut requests = Requests::new();
         for (part, counter, _) in self.services.deferred.list_counted_requests() {
@@ -77,7 +79,9 @@ impl RoleExecutor {
                 .triggers
                 .iter()
                 .position(|trigger| trigger.part.id == part);
-            if index.is_some_and(|index| !self.is_below_limit(step_context, index)) {
+            if self.services.deferred.has_permit(part, counter)
+                || index.is_some_and(|index| !self.is_below_limit(step_context, index))
+            {
                 requests.insert((part, counter));
             }
         }

@@ -2,11 +2,12 @@
 
 use super::awaited_groups::AwaitedGroups;
 use super::{channels::Channels, responders::ResponderSweeps, waiters::Waiters};
+use crate::credits::{Credits, Permits};
 use crate::environment::Environment;
 use crate::responder::DeferredRequests;
 use crate::{Frame, FrameId, Lineage, Member, Message, Output, PartId, PartInfo, Refusal, RoleId};
 use bytes::Bytes;
-use std::time::Duration;
+use std::{any::Any, time::Duration};
 
 /// A request of a step that the host carries out once the frame has returned.
 pub(crate) enum Effect {
@@ -53,6 +54,13 @@ pub(crate) struct Services {
     pub outputs: Vec<Output>,
     pub effects: Vec<Effect>,
     pub result: Option<Result<Bytes, Refusal>>,
+    /// In place of `result`, the result of a call that needs no encoding.
+    pub moved_result: Option<Box<dyn Any>>,
+    /// The same while its caller resumes.
+    pub received_result: Option<Box<dyn Any>>,
+    /// Those of the running frame.
+    pub permits: Permits,
+    pub credits: Credits,
     /// The client request of the running frame, until the frame defers it.
     pub token: Option<u64>,
     pub deferred: DeferredRequests,
@@ -82,6 +90,10 @@ impl Services {
             outputs: Vec::new(),
             effects: Vec::new(),
             result: None,
+            moved_result: None,
+            received_result: None,
+            permits: Permits::Empty,
+            credits: Credits::default(),
             token: None,
             deferred: DeferredRequests::default(),
             sweeps: ResponderSweeps::default(),

@@ -9,7 +9,7 @@ use crate::{
     Condition, Frame, FrameId, Lineage, Output, PartInfo, Refusal, RefusalKind, Wait, Wake,
 };
 use bytes::Bytes;
-use std::{io, time::Duration};
+use std::{any::Any, io, time::Duration};
 
 /// Work that remains in the current step. A queue keeps deep recursion off the stack.
 ///
@@ -34,6 +34,8 @@ pub(super) enum Task {
         child: Handle,
         child_part: &'static PartInfo,
         result: Option<Bytes>,
+        /// If present, `result` is empty.
+        moved_result: Option<Box<dyn Any>>,
     },
 }
 
@@ -90,7 +92,9 @@ impl RoleExecutor {
                     .outputs
                     .push(Output::Response { token, result });
             }
-            self.services.result = None;
+            let services = &mut self.services;
+            (services.result, services.moved_result) = (None, None);
+            services.credits.release_permits(&mut services.permits);
         } else {
             self.continue_first_step(step_context, start, wait);
         }
@@ -105,6 +109,7 @@ impl RoleExecutor {
         wait: Wait,
     ) {
         let slot = self.insert_frame(start);
+        self.entries.slots[slot].permits = std::mem::take(&mut self.services.permits);
         self.complete_step(step_context, slot, wait, false);
         self.run_tasks(step_context);
     }
@@ -155,8 +160,12 @@ impl RoleExecutor {
                 }
                 _ => {}
             }
+            if let Task::Return { moved_result, .. } = &mut task {
+                self.services.received_result = moved_result.take();
+            }
             self.run_task(step_context, task)
                 .expect("a frame decodes the result of its own call");
+            self.services.received_result = None;
         }
     }
 
@@ -315,10 +324,13 @@ impl RoleExecutor {
         }
         let wait = match &mut entry.frame {
             Some(frame) => {
+                std::mem::swap(&mut entry.permits, &mut self.services.permits);
                 let mut context =
                     step_context.create_context(&mut self.services, entry.part, entry.id);
                 context.trace_wake(wake);
-                frame.resume(self.role.get_role(entry.part), &mut context, wake)?
+                let result = frame.resume(self.role.get_role(entry.part), &mut context, wake);
+                std::mem::swap(&mut entry.permits, &mut self.services.permits);
+                result?
             }
             None => Wait::Done,
         };
@@ -530,6 +542,8 @@ impl RoleExecutor {
                 self.remove_former_callers(slot);
             }
         }
+        (self.services.credits).release_permits(&mut self.entries.slots[slot].permits);
+        let moved_result = self.services.moved_result.take();
         let (child, entry) = (self.entries.get_handle(slot), &self.entries.slots[slot]);
         self.services.waiters.remove(entry.registration, slot);
         if entry.id.is_durable() {
@@ -562,6 +576,7 @@ impl RoleExecutor {
                         child,
                         child_part: entry.part,
                         result: result.clone(),
+                        moved_result: None,
                     });
                 }
                 self.tasks.push_front(Task::Return {
@@ -569,6 +584,7 @@ impl RoleExecutor {
                     child,
                     child_part: entry.part,
                     result,
+                    moved_result,
                 });
             }
             (None, []) => {}

@@ -272,6 +272,17 @@ impl Node {
         roles
     }
 
+    /// Returns the sum of the permits of all roles in `pool`.
+    pub fn get_load(&self, pool: crate::CreditPool) -> crate::Load {
+        let mut sum = crate::Load::default();
+        for host in self.list_hosts() {
+            let load = host.services.credits.get_load(pool);
+            sum.count += load.count;
+            sum.byte_count += load.byte_count;
+        }
+        sum
+    }
+
     /// Lists the name and `Debug` text of each field and frame, for traces and reports.
     pub fn describe_state(&mut self) -> Vec<(String, String)> {
         let mut lines = Vec::new();

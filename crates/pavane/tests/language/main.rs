@@ -43,6 +43,7 @@ mod logged_values;
 mod mailboxes;
 mod own_names;
 mod pending_returns;
+mod permits;
 mod recovered_order;
 mod redeployment;
 mod responders;

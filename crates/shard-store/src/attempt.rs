@@ -76,14 +76,6 @@ impl Attempt {
         }
     }
 
-    /// Creates the second attempt of a commit on one shard, after its batch or its cut was lost.
-    pub fn create_retry(commit: Commit) -> Self {
-        Self {
-            is_retry: true,
-            ..Self::new(commit, Action::Apply)
-        }
-    }
-
     /// Returns the description of the part, if this is a prepare.
     pub fn get_part(&self) -> Option<&Part> {
         match &self.action {

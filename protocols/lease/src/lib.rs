@@ -136,7 +136,7 @@ choreography! {
             let is_retry: bool = grantor.(request.1);
             let renewal: Option<Renewal> = call confirm_leases(vec![request.0]) at grantor;
 
-            // As in `read_keys`, it suffices that either of the two has the cut.
+            // As in `exchange_batch`, it suffices that either of the two has the cut.
             if grantor.(is_retry) {
                 wait grantor.(self.can_answer(&renewal)) timeout (self.participant.wait_timeout) else {}
             }

@@ -1,16 +1,17 @@
 //! A gateway's single-key reads, single-shard commits and parts of transactions, batched by shard.
 //!
-//! The requests that reach a gateway together share one message to each shard, one frame at each
-//! end, and their timeouts. A request to which its batch gives no result runs again by itself.
+//! The requests that reach a gateway together share one message to each shard, its frames and its
+//! timeouts. Those to which a batch gives no result form [further batches](crate::retries).
 
-use crate::backlog::count_request_bytes;
+use crate::admission::count_request_bytes;
 use crate::large_commits::MIN_LARGE_BYTES;
-use crate::responses::{convert_outcome, refuse_as_unavailable};
+use crate::responses::send_outcome;
 use crate::{CommitResponse, Gateway, ReadResponse};
 use pavane::prelude::*;
+use sequencer::Verdict;
 use std::collections::VecDeque;
 use two_phase_commit::{
-    Action, Attempt, Batch, BatchReply, Commit, CommitReply, DirectPart, Item, Key, Outcome, Reply,
+    Batch, BatchReply, Commit, DirectPart, Failures, Key, Outcome, convert_expiry, convert_verdict,
 };
 
 /// A batch takes no more operations once it has this many, or this many bytes of keys and values.
@@ -27,23 +28,43 @@ const INITIAL_CAPACITY: usize = 16;
 #[derive(Default)]
 pub struct Requests {
     pub batch: Batch,
-    byte_count: usize,
-    /// The part of it that belongs to large commits.
-    large_byte_count: usize,
     /// Each with its index in [`Batch::keys`].
     pub reads: VecDeque<(usize, Responder<ReadResponse>)>,
     /// Each with its index in [`Batch::commits`].
     pub commits: VecDeque<(usize, Responder<CommitResponse>)>,
-    /// The requests that must run again.
-    pub retries: Vec<Retry>,
+    /// Those of the earlier attempts.
+    pub failures: Failures,
+    /// Whether an attempt of one of the commits may have taken effect.
+    pub may_have_committed: bool,
+    /// The size of a first attempt.
+    pub byte_count: usize,
+    /// The part of it that counts toward [`MAX_UNANSWERED_BYTES`].
+    pub window_bytes: usize,
 }
 
 impl Requests {
-    fn add_commit_bytes(&mut self, byte_count: usize) {
+    fn add_bytes(&mut self, byte_count: usize) {
         self.byte_count += byte_count;
-        if byte_count >= MIN_LARGE_BYTES {
-            self.large_byte_count += byte_count;
+        if byte_count < MIN_LARGE_BYTES {
+            self.window_bytes += byte_count;
         }
+    }
+
+    #[inline]
+    pub(crate) fn add_read(&mut self, key: Key, responder: Responder<ReadResponse>) {
+        self.reads.push_back((self.batch.keys.len(), responder));
+        self.batch.keys.push(key);
+    }
+
+    #[inline]
+    pub(crate) fn add_commit(&mut self, commit: Commit, responder: Responder<CommitResponse>) {
+        self.commits
+            .push_back((self.batch.commits.len(), responder));
+        self.batch.commits.push(commit);
+    }
+
+    pub(crate) fn is_answered(&self) -> bool {
+        self.reads.is_empty() && self.commits.is_empty()
     }
 
     fn is_full(&self) -> bool {
@@ -52,31 +73,37 @@ impl Requests {
     }
 }
 
-/// A request to which its batch gave no result.
+/// The first attempts for one shard.
 #[pavane::data]
-pub enum Retry {
-    Read(Key, Responder<ReadResponse>),
-    Commit(Box<Attempt>, Responder<CommitResponse>),
+#[derive(Default)]
+struct BatchQueue {
+    /// Each has an instance of `run_batch`.
+    unsent: VecDeque<Requests>,
+    /// The [`Requests::window_bytes`] of those that were sent and have no reply.
+    unanswered_bytes: usize,
 }
 
-/// The batches that a gateway has yet to send. Each has an instance of `run_batch`.
+/// The batches that a gateway has yet to send.
 #[pavane::data]
 #[derive(Default)]
 pub struct Batches {
-    /// By shard index.
-    queues: Vec<VecDeque<Requests>>,
-    /// The bytes of the batches that were sent and have no reply, by shard index.
-    unanswered_bytes: Vec<usize>,
+    queues: MemberMap<BatchQueue>,
 }
 
 impl Batches {
+    pub(crate) fn new(shards: &MemberSet) -> Self {
+        let queues = shards.map_members(|_| BatchQueue::default());
+        Self { queues }
+    }
+
+    #[inline]
+    fn get_queue(&mut self, shard: Member) -> &mut BatchQueue {
+        self.queues.get_mut(shard).expect("each shard has a queue")
+    }
+
     /// Adds a batch unless the shard's last one takes more operations. Returns whether it did.
-    pub(crate) fn open_batch(&mut self, shard_index: usize) -> bool {
-        if shard_index >= self.queues.len() {
-            self.queues.resize_with(shard_index + 1, VecDeque::new);
-            self.unanswered_bytes.resize(shard_index + 1, 0);
-        }
-        let queue = &mut self.queues[shard_index];
+    pub(crate) fn open_batch(&mut self, shard: Member) -> bool {
+        let queue = &mut self.get_queue(shard).unsent;
         let is_needed = queue.back().is_none_or(Requests::is_full);
         if is_needed {
             queue.push_back(Requests::default());
@@ -84,181 +111,195 @@ impl Batches {
         is_needed
     }
 
-    fn get_open_batch(&mut self, shard_index: usize) -> &mut Requests {
-        let requests = self.queues[shard_index].back_mut();
+    fn get_open_batch(&mut self, shard: Member) -> &mut Requests {
+        let requests = self.get_queue(shard).unsent.back_mut();
         requests.expect("open_batch was called in this step")
     }
 
     pub(crate) fn queue_read(
         &mut self,
-        shard_index: usize,
+        shard: Member,
         key: Key,
         responder: Responder<ReadResponse>,
     ) {
-        let requests = self.get_open_batch(shard_index);
+        let requests = self.get_open_batch(shard);
         if requests.reads.is_empty() {
             requests.reads.reserve(INITIAL_CAPACITY);
             requests.batch.keys.reserve(INITIAL_CAPACITY);
         }
-        requests.byte_count += key.len();
-        requests.reads.push_back((requests.reads.len(), responder));
-        requests.batch.keys.push(key);
+        requests.add_bytes(key.len());
+        requests.add_read(key, responder);
     }
 
     pub(crate) fn queue_commit(
         &mut self,
-        shard_index: usize,
+        shard: Member,
         commit: Commit,
         responder: Responder<CommitResponse>,
     ) {
-        let requests = self.get_open_batch(shard_index);
+        let requests = self.get_open_batch(shard);
         if requests.commits.is_empty() {
             requests.commits.reserve(INITIAL_CAPACITY / 2);
             requests.batch.commits.reserve(INITIAL_CAPACITY / 2);
         }
-        requests.add_commit_bytes(commit.count_bytes());
-        requests
-            .commits
-            .push_back((requests.commits.len(), responder));
-        requests.batch.commits.push(commit);
+        requests.add_bytes(commit.count_bytes());
+        requests.add_commit(commit, responder);
     }
 
-    pub(crate) fn queue_part(&mut self, shard_index: usize, part: DirectPart) {
-        let requests = self.get_open_batch(shard_index);
-        requests.add_commit_bytes(part.count_bytes());
+    pub(crate) fn queue_part(&mut self, shard: Member, part: DirectPart) {
+        let requests = self.get_open_batch(shard);
+        requests.add_bytes(part.count_bytes());
         requests.batch.parts.push(part);
     }
 
     /// Removes the shard's oldest batch.
-    pub(crate) fn take_batch(&mut self, shard_index: usize) -> Requests {
-        let requests = self.queues[shard_index].pop_front();
-        let requests = requests.expect("each instance of run_batch has a batch");
-        self.unanswered_bytes[shard_index] += requests.byte_count - requests.large_byte_count;
+    pub(crate) fn take_batch(&mut self, shard: Member) -> Requests {
+        let queue = self.get_queue(shard);
+        let requests = queue
+            .unsent
+            .pop_front()
+            .expect("each instance of run_batch has a batch");
+        queue.unanswered_bytes += requests.window_bytes;
         requests
     }
 
-    pub(crate) fn can_send(&self, shard_index: usize, context: &Context) -> bool {
-        self.unanswered_bytes[shard_index] * context.count_members::<Gateway>()
+    pub(crate) fn can_send(&self, shard: Member, context: &Context) -> bool {
+        self.queues[shard].unanswered_bytes * context.count_members::<Gateway>()
             < MAX_UNANSWERED_BYTES
-    }
-
-    /// Follows the reply to `requests`, or its timeout.
-    pub(crate) fn end_batch(&mut self, shard_index: usize, requests: &Requests) {
-        self.unanswered_bytes[shard_index] -= requests.byte_count - requests.large_byte_count;
     }
 }
 
 impl Gateway {
-    /// Answers the `requests` whose results in `reply` have their cuts, and moves those without a
-    /// result to [`Requests::retries`]. Returns the least entry count that another one waits for.
+    /// Takes the result of `exchange_batch`, and returns the reply, which is empty if it was lost, and the
+    /// batches of the requests that must run again now.
+    pub(crate) fn end_exchange(
+        &mut self,
+        shard: Member,
+        requests: &mut Requests,
+        (batch, reply): (Batch, Option<BatchReply>),
+    ) -> (BatchReply, VecDeque<Requests>) {
+        self.batches.get_queue(shard).unanswered_bytes -= requests.window_bytes;
+        requests.batch = batch;
+        let retries = match &reply {
+            Some(reply) => requests.take_blocked_requests(reply),
+            None => requests.take_unanswered_requests(None),
+        };
+        (reply.unwrap_or_default(), retries)
+    }
+
+    /// Answers the `requests` whose results in `reply` have their cuts. Returns the least entry count
+    /// that another one waits for.
     pub(crate) fn answer_requests(
         &mut self,
-        (shard_index, shard): (usize, Member),
+        shard: Member,
         requests: &mut Requests,
         reply: &mut BatchReply,
         context: &mut Context,
     ) -> Option<u64> {
         let subscriber = &self.coordinator.subscriber;
         subscriber.cover_answer((shard, reply.session), reply.watermark, context);
-        (self.coordinator).add_part_replies(&mut requests.batch, reply, context);
-        let covered_count = self
-            .coordinator
-            .subscriber
-            .get_covered_count(shard, reply.session);
+        let covered_count = subscriber.get_covered_count(shard, reply.session);
         let mut awaited_count = u64::MAX;
         for _ in 0..requests.reads.len() {
             let (index, responder) = requests.reads.pop_front()?;
-            let key = &requests.batch.keys[index];
-            match reply.readings.get(index) {
-                Some(Some(reading)) if reading.required_count > covered_count => {
-                    awaited_count = awaited_count.min(reading.required_count);
-                    requests.reads.push_back((index, responder));
+            match reply.reads.get(index) {
+                Some(Some(result)) if result.required_count > covered_count => {
+                    awaited_count = awaited_count.min(result.required_count);
                 }
-                Some(Some(reading)) => {
-                    let range = reading.value.as_ref();
-                    let value =
-                        range.map(|range| &reply.values[range.start as usize..range.end as usize]);
-                    let items = [(key, value, reading.version)];
-                    self.read_backlog.remove_request(&[shard_index], key.len());
+                Some(Some(result)) => {
+                    let items = [(
+                        &requests.batch.keys[index],
+                        reply.get_value(result),
+                        result.version,
+                    )];
                     responder.respond_with_view(&items[..], context);
+                    continue;
                 }
-                _ => requests.retries.push(Retry::Read(key.clone(), responder)),
+                _ => {}
             }
+            requests.reads.push_back((index, responder));
         }
         if requests.reads.is_empty() {
             // The next reply reuses these blocks while they are in the cache.
             (
                 requests.reads,
                 requests.batch.keys,
-                reply.readings,
+                reply.reads,
                 reply.values,
             ) = Default::default();
         }
         for _ in 0..requests.commits.len() {
             let (index, responder) = requests.commits.pop_front()?;
-            let create_attempt = match reply.receipts.get(index) {
-                Some(Some(receipt)) if receipt.required_count > covered_count => {
-                    awaited_count = awaited_count.min(receipt.required_count);
-                    requests.commits.push_back((index, responder));
-                    continue;
+            match reply.commits.get(index) {
+                Some(Some(answer)) if answer.required_count > covered_count => {
+                    awaited_count = awaited_count.min(answer.required_count);
                 }
-                Some(&Some(receipt))
+                Some(&Some(answer))
                     if let Some(outcome) =
-                        self.coordinator.find_outcome(shard, reply.session, receipt) =>
+                        self.coordinator.find_outcome(shard, reply.session, answer) =>
                 {
-                    let byte_count = count_request_bytes(&requests.batch.commits[index]);
-                    self.answer_commit(&[shard_index], byte_count, outcome, responder, context);
+                    self.answer_commit(shard, requests, (index, responder), outcome, context);
                     continue;
                 }
-                // It met a lock or a shard that does not serve yet, and had no effect.
-                Some(
-                    None
-                    | Some(CommitReply {
-                        reply: Reply::TimedOut,
-                        ..
-                    }),
-                ) => |commit| Attempt::new(commit, Action::Apply),
-                _ => Attempt::create_retry,
-            };
-            let attempt = create_attempt(std::mem::take(&mut requests.batch.commits[index]));
-            requests
-                .retries
-                .push(Retry::Commit(Box::new(attempt), responder));
+                _ => {}
+            }
+            requests.commits.push_back((index, responder));
         }
         (awaited_count < u64::MAX).then_some(awaited_count)
     }
 
-    /// Ends a request that [`Batches::queue_read`] took. `item` is `None` if its retries ran out.
-    pub(crate) fn answer_read(
+    /// Answers the prepared commits of `requests` that have committed, by their `verdicts`.
+    pub(crate) fn answer_prepared_commits(
         &mut self,
-        shard_index: usize,
-        key_bytes: usize,
-        item: Option<Item>,
-        responder: Responder<ReadResponse>,
+        shard: Member,
+        requests: &mut Requests,
+        verdicts: Vec<Verdict>,
         context: &mut Context,
     ) {
-        self.read_backlog.remove_request(&[shard_index], key_bytes);
-        match item {
-            Some(item) => responder.respond(&ReadResponse { items: vec![item] }, context),
-            None => responder.refuse(refuse_as_unavailable(), context),
+        for (request, verdict) in std::mem::take(&mut requests.commits)
+            .into_iter()
+            .zip(verdicts)
+        {
+            match convert_verdict(verdict) {
+                Some(outcome) => self.answer_commit(shard, requests, request, outcome, context),
+                None => requests.commits.push_back(request),
+            }
         }
     }
 
-    /// Ends a commit on the shards at `shard_indices`, which was admitted with `byte_count`.
-    pub(crate) fn answer_commit(
+    /// Ends `requests` without a further attempt: the reads with `refusal`, the commits as unknown.
+    pub(crate) fn abandon_requests(
         &mut self,
-        shard_indices: &[usize],
-        byte_count: usize,
-        outcome: Outcome,
-        responder: Responder<CommitResponse>,
+        shard: Member,
+        mut requests: Requests,
+        refusal: &Refusal,
         context: &mut Context,
     ) {
-        self.commit_backlog
-            .remove_request(shard_indices, byte_count);
-        self.large_commits.end_commit(shard_indices, byte_count);
-        match convert_outcome(outcome) {
-            Ok(response) => responder.respond(&response, context),
-            Err(refusal) => responder.refuse(refusal, context),
+        while let Some(request) = requests.commits.pop_front() {
+            self.answer_commit(shard, &requests, request, Outcome::Unknown, context);
         }
+        for (_, responder) in requests.reads {
+            responder.refuse(refusal.clone(), context);
+        }
+    }
+
+    #[inline]
+    fn answer_commit(
+        &mut self,
+        shard: Member,
+        requests: &Requests,
+        (index, responder): (usize, Responder<CommitResponse>),
+        outcome: Outcome,
+        context: &mut Context,
+    ) {
+        if !self.large_commits.is_empty() {
+            let byte_count = count_request_bytes(&requests.batch.commits[index]);
+            self.large_commits.end_commit(&[shard], byte_count);
+        }
+        send_outcome(
+            convert_expiry(outcome, requests.may_have_committed),
+            responder,
+            context,
+        );
     }
 }

@@ -49,7 +49,7 @@ choreography! {
         let mut pending: MemberMap<Instruction> = gateway.(instructions);
         let mut survey: HolderReports = gateway.(HolderReports::default());
         let mut timeouts: VecDeque<u32> = gateway.(self.list_instruction_timeouts());
-        gateway.{ self.other_request_count += 1; }
+        gateway.{ context.acquire_permit(crate::admission::OTHER_REQUESTS, &[], 0); }
         while gateway.(!pending.is_empty() && !timeouts.is_empty()) {
             let nodes: [Storage] = gateway.(pending.list_members());
             gateway.(|node| (pending[node].clone(), generation)) -> nodes.share: (Instruction, u64);
@@ -60,7 +60,6 @@ choreography! {
                 timeouts.pop_front();
             }
         }
-        gateway.{ self.other_request_count -= 1; }
         return gateway.(survey);
     }
 }

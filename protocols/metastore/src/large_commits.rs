@@ -5,13 +5,12 @@
 //! also needs a [reservation](crate::reservations). Transactions are counted separately, because they hold their
 //! bytes while they wait for another shard.
 
-use crate::backlog::count_request_bytes;
+use crate::admission::count_request_bytes;
 use crate::reservations;
 use crate::responses::refuse_as_unavailable;
 use crate::routing::Route;
 use crate::{Gateway, Shard};
 use pavane::prelude::*;
-use sequencer::Sequencer;
 use std::collections::BTreeMap;
 
 /// The default of `large_commit_bytes`. The shares and reservations of both kinds of commit add up to `backlog_bytes`.
@@ -41,8 +40,7 @@ enum Phase {
 #[pavane::data]
 struct LargeCommit {
     phase: Phase,
-    /// As in `commit_backlog`.
-    shard_indices: Vec<usize>,
+    shards: Vec<Member>,
     byte_count: usize,
     /// The shard index and the size of each large part, by index.
     parts: Vec<(usize, usize)>,
@@ -71,7 +69,7 @@ choreography! {
     use protocol reservations::Reserving;
     use role crate::Gateway;
 
-    /// Waits until the commit with `ticket` may be sent. After a refusal it has left the backlogs.
+    /// Waits until the commit with `ticket` may be sent.
     procedure await_bytes(ticket: u64) -> Result<(), Refusal> at gateway: Gateway {
         within gateway.(self.coordinator.reply_timeout * WAIT_FACTOR) {
             let mut reserved_count: usize = gateway.(0);
@@ -119,7 +117,7 @@ struct Load {
 impl LargeCommit {
     /// Adds its parts to the `loads` of its kind, which are by shard index, and returns those.
     fn add_loads<'a>(&self, loads: &'a mut [Vec<Load>; 2]) -> &'a [Load] {
-        let loads = &mut loads[usize::from(self.shard_indices.len() > 1)];
+        let loads = &mut loads[usize::from(self.shards.len() > 1)];
         for &(index, byte_count) in &self.parts {
             loads[index].part_count += 1;
             loads[index].byte_count += byte_count;
@@ -144,9 +142,9 @@ impl LargeCommits {
         map: &two_phase_commit::ShardMap,
         route: &Route,
     ) -> Option<u64> {
-        let (shard_indices, commit) = match route {
-            Route::OneShard(index, commit) => (std::slice::from_ref(index), commit),
-            Route::SeveralShards(indices, commit) => (&indices[..], commit),
+        let (shards, commit) = match route {
+            Route::OneShard(shard, commit) => (std::slice::from_ref(shard), commit),
+            Route::SeveralShards(shards, commit) => (&shards[..], commit),
         };
         if commit.count_bytes() < MIN_LARGE_BYTES {
             return None;
@@ -167,7 +165,7 @@ impl LargeCommits {
         }
         let large_commit = LargeCommit {
             phase: Phase::New,
-            shard_indices: shard_indices.to_vec(),
+            shards: shards.to_vec(),
             byte_count: count_request_bytes(commit),
             parts: Vec::from_iter(parts),
             reserved_parts: Vec::new(),
@@ -179,8 +177,12 @@ impl LargeCommits {
         Some(self.ticket_count)
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.by_ticket.is_empty()
+    }
+
     pub(crate) fn is_transaction(&self, ticket: u64) -> bool {
-        self.by_ticket[&ticket].shard_indices.len() > 1
+        self.by_ticket[&ticket].shards.len() > 1
     }
 
     fn is_dequeued(&self, ticket: u64) -> Condition {
@@ -201,11 +203,11 @@ impl LargeCommits {
     /// Ends a commit that was admitted with `byte_count`, if it is large. Those of equal size on the
     /// same shards are interchangeable.
     #[inline]
-    pub(crate) fn end_commit(&mut self, shard_indices: &[usize], byte_count: usize) {
+    pub(crate) fn end_commit(&mut self, shards: &[Member], byte_count: usize) {
         if byte_count >= MIN_LARGE_BYTES
             && let Some((&ticket, _)) = self.by_ticket.iter().find(|(_, commit)| {
                 (commit.phase, commit.byte_count) == (Phase::Running, byte_count)
-                    && commit.shard_indices == shard_indices
+                    && commit.shards == shards
             })
         {
             self.remove_commit(ticket);
@@ -216,10 +218,7 @@ impl LargeCommits {
 impl Gateway {
     /// Whether the sequencer or a shard of `commit` is stalled.
     fn is_stalled(&self, commit: &LargeCommit, context: &Context) -> bool {
-        let stalled = &self.coordinator.subscriber.contact.stalled_members;
-        !stalled.is_empty()
-            && (stalled.contains(context.get_single_member::<Sequencer>())
-                || self.has_stalled_shard(&commit.shard_indices, context))
+        self.is_sequencer_stalled(context) || self.has_stalled_shard(&commit.shards)
     }
 
     fn is_dequeue_due(&self) -> bool {
@@ -235,11 +234,11 @@ impl Gateway {
         let mut commits = std::mem::take(&mut self.large_commits.by_ticket);
         let mut loads = [(); 2].map(|()| vec![Load::default(); context.count_members::<Shard>()]);
         // A transaction sends nothing while one of its shards is stalled.
-        let is_suspended = |commit: &LargeCommit, context: &Context| {
-            commit.shard_indices.len() > 1 && self.has_stalled_shard(&commit.shard_indices, context)
+        let is_suspended = |commit: &LargeCommit| {
+            commit.shards.len() > 1 && self.has_stalled_shard(&commit.shards)
         };
         for commit in commits.values() {
-            if commit.phase >= Phase::Reserving && !is_suspended(commit, context) {
+            if commit.phase >= Phase::Reserving && !is_suspended(commit) {
                 commit.add_loads(&mut loads);
             }
         }
@@ -249,7 +248,7 @@ impl Gateway {
         {
             // A stalled group may be only slow, so it gets the commits that have the time for all attempts.
             let is_blocked = match std::mem::replace(&mut commit.phase, Phase::Queued) {
-                Phase::New => is_suspended(commit, context),
+                Phase::New => is_suspended(commit),
                 _ => self.is_stalled(commit, context),
             };
             if is_blocked {
@@ -307,12 +306,6 @@ impl Gateway {
     /// Ends the commit with `ticket`, of which nothing was sent.
     fn refuse_large_commit(&mut self, ticket: u64, context: &Context) -> Refusal {
         let commit = self.large_commits.remove_commit(ticket);
-        self.commit_backlog
-            .remove_request(&commit.shard_indices, commit.byte_count);
-        if commit.shard_indices.len() > 1 {
-            self.instance_backlog
-                .remove_request(&commit.shard_indices, 0);
-        }
         if self.is_stalled(&commit, context) {
             return refuse_as_unavailable();
         }

@@ -4,9 +4,8 @@
 //! depends on the placement of keys: routing, reads at a cut, and the requests that clients send to
 //! any gateway.
 
-mod backlog;
+mod admission;
 mod batch;
-mod contended;
 mod generations;
 mod instructions;
 mod large_commits;
@@ -16,6 +15,7 @@ mod query;
 mod query_pacer;
 mod reservations;
 mod responses;
+mod retries;
 mod rotation;
 mod routing;
 mod scan_page;
@@ -36,16 +36,15 @@ pub use two_phase_commit::{
     ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write, compute_shard_index,
 };
 
-use backlog::{Backlog, LeaseKind, count_read_bytes, count_request_bytes};
-use batch::{Batches, Requests, Retry};
-use contended::{DelayedReads, PreparedCommits, create_query};
+use admission::{LeaseKind, OTHER_REQUESTS, count_request_bytes, has_requests};
+use batch::{Batches, Requests};
 use generations::Generations;
 use large_commits::{LARGE_COMMIT_BYTES, LargeCommits};
 use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_key, validate_transfer};
 use log_page::LogMerge;
 use pavane::prelude::*;
-use query::{Answer, Answers, Extension, Query, ShardQuery, clamp_length};
+use query::{Answer, Answers, Extension, PageKind, Query, ShardQuery, clamp_length};
 use query_pacer::{Cost, QueryPacer, Ticket};
 use reservations::{Reservation, ReservationId};
 use responses::{convert_lease_outcome, convert_renewal, refuse_as_unavailable};
@@ -56,8 +55,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use storage_node::{HolderReports, Instruction, Policy};
 use transactions::{RequestIds, Transactions};
 use two_phase_commit::{
-    Action, Attempt, Batch, BatchReply, Commit, DirectPart, Failures, Outcome, Plan,
-    PrepareSequenceNumber, ShardMap,
+    Action, Attempt, Batch, BatchReply, Commit, Failures, Outcome, Plan, ShardMap,
 };
 
 choreography! {
@@ -101,30 +99,10 @@ choreography! {
         transactions: Transactions,
         /// The large commits in progress.
         large_commits: LargeCommits,
-        /// The commits in progress, by shard.
-        commit_backlog: Backlog,
-        /// The same for reads.
-        read_backlog: Backlog,
-        /// The same for lease requests, by their `LeaseKind`.
-        lease_backlogs: [Backlog; 3],
-        /// The size of the `assign_leases` requests in progress.
-        assignment_bytes: usize,
-        /// The same for the commits and reads that have frames of their own, and are not in a batch.
-        instance_backlog: Backlog,
-        /// The same for the running attempts of scans, and of log reads.
-        page_backlogs: [Backlog; 2],
-        /// The running instances of `retry_read`.
-        retried_read_count: usize,
-        /// The scans and log reads that wait for a stalled shard.
-        stalled_page_count: usize,
-        /// The requests in progress that are in no backlog.
-        other_request_count: usize,
         /// The expensive queries that wait for their turn.
         query_pacer: QueryPacer,
         /// The queries' fetches of the newest cut.
         snapshots: Snapshots,
-        /// What `query_snapshot` passes to its caller: a result would be encoded and decoded. `None` between steps.
-        answers: Option<Answers>,
         /// The same as the groups'.
         parameter shards_per_group: u16 = 1,
         /// The number of commits, and of reads, in progress at which further ones are refused.
@@ -135,7 +113,7 @@ choreography! {
         /// The same for scans and for log reads, whose responses can be large.
         parameter page_limit: usize = 1024,
         /// The limit of `assignment_bytes`.
-        parameter max_assignment_bytes: usize = backlog::MAX_ASSIGNMENT_BYTES,
+        parameter max_assignment_bytes: usize = admission::MAX_ASSIGNMENT_BYTES,
         /// The size of the large commits that it runs at one shard.
         parameter large_commit_bytes: usize = LARGE_COMMIT_BYTES,
         /// The items of a scan's first pass. A scan that finds more waits for a second one.
@@ -182,9 +160,10 @@ choreography! {
 
     on start load_shard_map at gateway: Gateway {
         gateway.{ self.shard_map = ShardMap::create_initial(context.count_members::<Shard>(), self.shards_per_group); }
+        gateway.{ self.batches = Batches::new(&context.list_members::<Shard>()); }
     }
 
-    // Commits and reads of keys. Commits and single-key reads join batches, and run alone only if those fail them.
+    // Commits and reads of keys. Commits and single-key reads travel in batches, in every attempt.
 
     /// Applies `writes` atomically if all `conditions` hold. A retry with the same ids applies once.
     on request commit(
@@ -193,172 +172,107 @@ choreography! {
         #[serde(default)] conditions: Vec<Condition>,
         writes: Vec<Write>,
     ) -> CommitResponse at gateway: Gateway limit (self.request_limit) {
-        let commit: Commit = gateway.(Commit { client_id, request_id, conditions, writes });
-        let admission: Result<Route, Refusal> = gateway.(self.admit_commit(commit, context));
-        if let Some(ticket) = gateway.(admission.as_ref().ok().and_then(|route| self.large_commits.add_commit(&self.shard_map, route))) {
-            let result: Result<(), Refusal> = call large_commits::await_bytes(ticket) at gateway;
-            if let Err(refusal) = gateway.(result) { refuse gateway.(refusal); }
+        let route: Route = gateway.(self.admit_commit(Commit { client_id, request_id, conditions, writes }, context))?;
+        if let Some(ticket) = gateway.(self.large_commits.add_commit(&self.shard_map, &route)) {
+            call large_commits::await_bytes(ticket) at gateway?;
         }
-        match gateway.(admission) {
-            Err(refusal) => { refuse gateway.(refusal); }
-            Ok(Route::OneShard(shard_index, commit)) => {
-                if gateway.(self.batches.open_batch(shard_index)) { spawn run_batch(shard_index) at gateway; }
-                defer gateway.(|responder| self.batches.queue_commit(shard_index, commit, responder));
+        match gateway.(route) {
+            Route::OneShard(shard, commit) => {
+                if gateway.(self.batches.open_batch(shard)) { spawn run_batch(shard, None) at gateway; }
+                defer gateway.(|responder| self.batches.queue_commit(shard, commit, responder));
             }
-            Ok(Route::SeveralShards(indices, commit)) => {
-                let shard_indices: Vec<usize> = gateway.(indices);
+            Route::SeveralShards(members, commit) => {
+                let shards: Vec<Member> = gateway.(members);
                 let byte_count: usize = gateway.(count_request_bytes(&commit));
                 let mut plan: Plan = gateway.(self.plan_commit(commit, context));
                 let ids: RequestIds = gateway.(plan.identify_request());
                 if gateway.(!self.transactions.begin_transaction(&ids)) {
-                    gateway.{ self.instance_backlog.remove_request(&shard_indices, 0); }
                     // A retry shares the outcome of the running request with its ids and content.
-                    defer gateway.(|responder| self.transactions.join_transaction(&ids, (shard_indices, byte_count, responder)));
+                    defer gateway.(|responder| self.transactions.join_transaction(&ids, (shards, byte_count, responder)));
                 }
-                let is_direct: bool = gateway.(!self.has_stalled_shard(&shard_indices, context));
-                gateway.{ if is_direct { self.coordinator.begin_direct_attempt(&mut plan, context); } }
-                let mut offsets = gateway.(0..if is_direct { shard_indices.len() } else { 0 });
-                while let Some(shard_index) = gateway.(offsets.next().map(|offset| shard_indices[offset])) {
-                    if gateway.(self.batches.open_batch(shard_index)) { spawn run_part_batch(shard_index) at gateway; }
-                    let part: DirectPart = gateway.(plan.create_direct_part(context.get_member_at::<Shard>(shard_index)));
-                    gateway.{ self.batches.queue_part(shard_index, part); }
+                if gateway.(!self.has_stalled_shard(&shards)) {
+                    gateway.{ self.coordinator.begin_direct_attempt(&mut plan, context); }
+                    let mut indices = gateway.(0..shards.len());
+                    while let Some(shard) = gateway.(indices.next().map(|index| shards[index])) {
+                        if gateway.(self.batches.open_batch(shard)) { spawn run_part_batch(shard) at gateway; }
+                        gateway.{ self.batches.queue_part(shard, plan.create_direct_part(shard)); }
+                    }
                 }
                 let outcome: Outcome = call two_phase_commit::commit_across_shards(plan) at gateway;
-                gateway.{ self.instance_backlog.remove_request(&shard_indices, 0); }
-                defer gateway.(|responder| self.end_transaction(&ids, (shard_indices, byte_count, responder), outcome, context));
+                defer gateway.(|responder| self.end_transaction(&ids, (shards, byte_count, responder), outcome, context));
             }
         }
     }
 
     /// Returns the items of `keys` from one point of the log, which is not before the request.
     on request read(keys: Vec<Key>) -> ReadResponse at gateway: Gateway limit (self.request_limit) {
-        match gateway.(self.admit_read(keys, context)) {
-            Err(refusal) => { refuse gateway.(refusal); }
-            Ok(ReadRoute::OneKey(shard_index, key)) => {
-                if gateway.(self.batches.open_batch(shard_index)) { spawn run_batch(shard_index) at gateway; }
-                defer gateway.(|responder| self.batches.queue_read(shard_index, key, responder));
+        let route: ReadRoute = gateway.(self.admit_read(keys, context))?;
+        match gateway.(route) {
+            ReadRoute::OneKey(shard, key) => {
+                if gateway.(self.batches.open_batch(shard)) { spawn run_batch(shard, None) at gateway; }
+                defer gateway.(|responder| self.batches.queue_read(shard, key, responder));
             }
-            Ok(ReadRoute::SeveralKeys(indices, routed_keys)) => {
-                let shard_indices: Vec<usize> = gateway.(indices);
+            ReadRoute::SeveralKeys(routed_keys) => {
                 let keys: Vec<Key> = gateway.(routed_keys);
-                let result: Result<(), Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
-                gateway.{ self.read_backlog.remove_request(&shard_indices, count_read_bytes(&keys)); }
-                gateway.{ self.instance_backlog.remove_request(&shard_indices, 0); }
-                match gateway.(self.take_answers(result, context).and_then(|answers| answers.merge_keys(&self.shard_map, &keys, context))) {
-                    Ok(response) => { return gateway.(response); }
-                    Err(refusal) => { refuse gateway.(refusal); }
-                }
+                let answers: Answers = call query_snapshot(Query::Keys(keys.clone())) at gateway?;
+                let response: ReadResponse = gateway.(answers.merge_keys(&self.shard_map, &keys, context))?;
+                return gateway.(response);
             }
         }
     }
 
-    /// Collects requests until their shard is about to start a round, runs them there, and answers
-    /// each once a cut covers its result.
-    procedure run_batch(shard_index: usize) at gateway: Gateway {
-        yield gateway;
-        wait gateway.(context.is_batch_due(context.get_member_at::<Shard>(shard_index)));
-        wait gateway.(self.batches.can_send(shard_index, context) || self.has_stalled_shard(&[shard_index], context));
-        let mut requests: Requests = gateway.(self.batches.take_batch(shard_index));
-        gateway.{ requests.batch.map_epoch = self.shard_map.epoch; }
-        let shard: Shard = gateway.(context.get_member_at::<Shard>(shard_index));
-        gateway.(requests.batch) -> shard.batch: Batch;
-        let was_busy: bool = shard.(self.grantor.participant.is_busy());
-        let mut waiting_parts: Vec<DirectPart> = shard.(Vec::new());
-        let reply: BatchReply = shard.(self.grantor.participant.run_batch(batch, &mut waiting_parts, context));
-        if shard.(!waiting_parts.is_empty()) { spawn two_phase_commit::continue_parts(waiting_parts) at shard; }
-        // A busy shard sends one report for all batches of its turn. A separate step on any other would only
-        // multiply the checker's states (journal/checking-direct-votes.md).
-        if shard.(!was_busy && self.grantor.participant.source.can_report()) { call sequencer::send_report() at shard; }
-        shard.(reply) -> gateway.mut reply: BatchReply
-            timeout (self.coordinator.reply_timeout) else {
-                gateway.{ self.batches.end_batch(shard_index, &requests); }
-                gateway.{ self.answer_requests((shard_index, shard), &mut requests, &mut BatchReply::default(), context); }
-                spawn retry_requests(shard_index, requests.retries) at gateway;
-                return;
-            }
-        gateway.{ self.batches.end_batch(shard_index, &requests); }
+    /// Makes one attempt of a batch at `shard`, and answers each request once a cut covers its result.
+    /// Unless it is a `retry`, the batch first collects requests until the shard can take it.
+    procedure run_batch(shard: Member, retry: Option<Box<Requests>>) at gateway: Gateway {
+        if gateway.(retry.is_none()) {
+            yield gateway;
+            wait gateway.(context.is_batch_due(shard));
+            wait gateway.(self.batches.can_send(shard, context) || self.has_stalled_shard(&[shard]));
+        }
+        let mut requests: Box<Requests> = gateway.(retry.unwrap_or_else(|| Box::new(self.batches.take_batch(shard))));
+        let batch: Batch = gateway.(Batch { map_epoch: self.shard_map.epoch, ..std::mem::take(&mut requests.batch) });
+        let exchange: (Batch, Option<BatchReply>) = call two_phase_commit::exchange_batch(shard, batch) at gateway;
+
+        let result: (BatchReply, VecDeque<Requests>) = gateway.(self.end_exchange(shard, &mut requests, exchange));
+        let mut reply: BatchReply = gateway.(result.0);
+        if gateway.(!result.1.is_empty()) { spawn retry_batches(shard, result.1) at gateway; }
         if gateway.(!reply.prepared.is_empty()) {
-            let commits: PreparedCommits = gateway.(requests.take_prepared_commits(&reply));
-            spawn decide_commits(shard_index, commits, std::mem::take(&mut reply.prepared)) at gateway;
+            spawn decide_commits(shard, requests.take_prepared_commits(&reply), std::mem::take(&mut reply.prepared)) at gateway;
         }
-        if let Some(mark) = gateway.(reply.read_mark.take()) {
-            spawn continue_reads(shard_index, requests.take_delayed_reads(&reply), mark) at gateway;
+        while let Some(count) = gateway.(self.answer_requests(shard, &mut requests, &mut reply, context)) {
+            let awaited_count: u64 = gateway.(count);
+            wait gateway.(self.coordinator.subscriber.is_covered(shard, reply.session, awaited_count))
+                timeout (self.coordinator.subscriber.cut_timeout) else { break; }
         }
-        loop {
-            let awaited: Option<u64> =
-                gateway.(self.answer_requests((shard_index, shard), &mut requests, &mut reply, context));
-            if gateway.(!requests.retries.is_empty()) {
-                spawn retry_requests(shard_index, std::mem::take(&mut requests.retries)) at gateway;
-            }
-            if gateway.(awaited.is_none()) { return; }
-            wait gateway.(self.coordinator.subscriber.is_covered(shard, reply.session, awaited.unwrap_or(0)))
-                timeout (self.coordinator.subscriber.cut_timeout) else {
-                    gateway.{ reply = BatchReply::default(); }
-                }
+        if gateway.(!requests.is_answered()) {
+            spawn retry_batches(shard, requests.take_unanswered_requests(Some(&reply))) at gateway;
         }
     }
 
     /// Runs a batch that a transaction has opened. These instances are numbered apart, so that the checker's
     /// states do not depend on the order in which transactions and other requests arrive.
-    procedure run_part_batch(shard_index: usize) at gateway: Gateway {
-        call run_batch(shard_index) at gateway;
+    procedure run_part_batch(shard: Member) at gateway: Gateway {
+        call run_batch(shard, None) at gateway;
     }
 
-    /// Has the cut order the `commits` of one batch among the transactions that write their keys.
-    procedure decide_commits(shard_index: usize, commits: PreparedCommits, transactions: Vec<Transaction>)
-        at gateway: Gateway
-    {
+    /// Has the cut order the commits of `requests` among the transactions that write their keys.
+    procedure decide_commits(shard: Member, mut requests: Requests, transactions: Vec<Transaction>) at gateway: Gateway {
         let verdicts: Vec<Verdict> = call sequencer::decide(transactions) at gateway;
-        spawn retry_requests(shard_index, self.answer_prepared_commits(shard_index, commits, verdicts, context))
-            at gateway;
-    }
-
-    /// Repeats the `reads` of one batch, which wait at the shard for the transactions before `mark`.
-    procedure continue_reads(shard_index: usize, reads: DelayedReads, mark: PrepareSequenceNumber) at gateway: Gateway {
-        let shard: Member = gateway.(context.get_member_at::<Shard>(shard_index));
-        let items: Option<Vec<Option<Item>>> =
-            call two_phase_commit::read_keys(shard, create_query(&reads, mark)) at gateway;
-        spawn retry_requests(shard_index, self.answer_delayed_reads(shard_index, reads, items, context)) at gateway;
-    }
-
-    /// Runs each request by itself, because its key was locked or a message was lost.
-    procedure retry_requests(shard_index: usize, retries: Vec<Retry>) at gateway: Gateway {
-        let mut queue: VecDeque<Retry> = gateway.(retries.into());
-        while gateway.(!queue.is_empty()) {
-            wait gateway.(self.can_start_retry(shard_index, &queue[0], context)
-                || self.is_retry_refused(shard_index, &queue[0], context));
-            let is_refused: bool = gateway.(self.is_retry_refused(shard_index, &queue[0], context));
-            gateway.{ if !is_refused { self.instance_backlog.add_request(&[shard_index], 0); } }
-            match gateway.(queue.pop_front().expect("the queue is not empty")) {
-                Retry::Read(key, responder) => {
-                    if gateway.(is_refused) {
-                        gateway.{ self.refuse_read(shard_index, &key, responder, context); }
-                    } else {
-                        gateway.{ self.retried_read_count += 1; }
-                        spawn retry_read(shard_index, key, responder) at gateway;
-                    }
-                }
-                Retry::Commit(attempt, responder) => { spawn retry_commit(shard_index, *attempt, responder) at gateway; }
-            }
+        gateway.{ self.answer_prepared_commits(shard, &mut requests, verdicts, context); }
+        if gateway.(!requests.is_answered()) {
+            spawn retry_batches(shard, requests.take_unanswered_requests(Some(&BatchReply::default()))) at gateway;
         }
     }
 
-    procedure retry_read(shard_index: usize, key: Key, responder: Responder<ReadResponse>) at gateway: Gateway {
-        let key_bytes: usize = gateway.(key.len());
-        let item: Option<Item> =
-            call two_phase_commit::read_key(context.get_member_at::<Shard>(shard_index), key) at gateway;
-        gateway.{ self.instance_backlog.remove_request(&[shard_index], 0); self.retried_read_count -= 1; }
-        gateway.{ self.answer_read(shard_index, key_bytes, item, responder, context); }
-    }
-
-    procedure retry_commit(shard_index: usize, attempt: Attempt, responder: Responder<CommitResponse>)
-        at gateway: Gateway
-    {
-        let byte_count: usize = gateway.(count_request_bytes(&attempt.commit));
-        let outcome: Outcome =
-            call two_phase_commit::commit_on_shard(context.get_member_at::<Shard>(shard_index), attempt) at gateway;
-        gateway.{ self.instance_backlog.remove_request(&[shard_index], 0); }
-        gateway.{ self.answer_commit(&[shard_index], byte_count, outcome, responder, context); }
+    /// Starts the `retries` in their order, each once `shard` has the credit, in an instance that holds its permits.
+    procedure retry_batches(shard: Member, mut retries: VecDeque<Requests>) at gateway: Gateway {
+        let retry: Requests = gateway.(retries.pop_front().expect("`retries` is not empty"));
+        wait gateway.(self.is_retry_due(shard, &retry, context));
+        if gateway.(!retries.is_empty()) { spawn retry_batches(shard, retries) at gateway; }
+        match gateway.(self.admit_retry(shard, &retry, context)) {
+            Ok(()) => { call run_batch(shard, Some(Box::new(retry))) at gateway; }
+            Err(refusal) => { gateway.{ self.abandon_requests(shard, retry, &refusal, context); } }
+        }
     }
 
     // Reads at a cut, which may involve every shard.
@@ -367,16 +281,10 @@ choreography! {
     on request scan(#[serde(default)] prefix: Key, after: Option<Key>, limit: u32) -> ScanResponse
         at gateway: Gateway limit (self.page_limit)
     {
-        if let Err(refusal) = gateway.(after.iter().chain([&prefix]).try_for_each(|key| validate_key(key))) {
-            refuse gateway.(refusal);
-        }
-        gateway.{ self.other_request_count += 1; }
-        let result: Result<(), Refusal> = call query_snapshot(Query::create_range(prefix, after, limit)) at gateway;
-        gateway.{ self.other_request_count -= 1; }
-        match gateway.(self.take_answers(result, context)) {
-            Ok(answers) => { return gateway.(answers.merge_range(limit)); }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        gateway.(after.iter().chain([&prefix]).try_for_each(|key| validate_key(key)))?;
+        gateway.{ context.acquire_permit(OTHER_REQUESTS, &[], 0); }
+        let answers: Answers = call query_snapshot(Query::create_range(prefix, after, limit)) at gateway?;
+        return gateway.(answers.merge_range(limit));
     }
 
     /// Returns at most `limit` consecutive entries of the global log, from position `from`.
@@ -384,24 +292,17 @@ choreography! {
         if gateway.(from == 0) {
             refuse gateway.(refuse_as_invalid("from is 0, but positions start at 1"));
         }
-        gateway.{ self.other_request_count += 1; }
-        let result: Result<(), Refusal> = call query_snapshot(Query::Log { from, length: clamp_length(limit) }) at gateway;
-        gateway.{ self.other_request_count -= 1; }
-        match gateway.(self.take_answers(result, context).and_then(|answers| answers.begin_log_merge(from))) {
-            Ok(started) => {
-                let watermark: pavane::Watermark = gateway.(started.1);
-                let mut merge: LogMerge = gateway.(started.0);
-                while gateway.(merge.merge_slice()) { yield gateway; }
-                gateway.{ context.raise_watermark(watermark); }
-                defer gateway.(|responder| merge.send_response(responder, context));
-            }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        gateway.{ context.acquire_permit(OTHER_REQUESTS, &[], 0); }
+        let answers: Answers = call query_snapshot(Query::Log { from, length: clamp_length(limit) }) at gateway?;
+        let mut merge: (LogMerge, pavane::Watermark) = gateway.(answers.begin_log_merge(from))?;
+        while gateway.(merge.0.merge_slice()) { yield gateway; }
+        gateway.{ context.raise_watermark(merge.1); }
+        defer gateway.(|responder| merge.0.send_response(responder, context));
     }
 
-    /// Obtains the newest cut, and runs `query` on the shards as they were at that cut.
-    /// The caller passes the result to `take_answers` in the same step.
-    procedure query_snapshot(query: Query) -> Result<(), Refusal> at gateway: Gateway {
+    /// Obtains the newest cut, and runs `query` on the shards as they were at that cut. The responses
+    /// of the step in which it returns cover the answers.
+    procedure query_snapshot(query: Query) -> Result<Answers, Refusal> at gateway: Gateway {
         let mut failures: Failures = gateway.(Failures::default());
         let mut extension: Option<Extension> = gateway.(None);
         let mut has_had_turn: bool = gateway.(false);
@@ -409,9 +310,7 @@ choreography! {
             if gateway.(!self.coordinator.get_failover_pause(failures).is_zero()) {
                 sleep gateway.(self.coordinator.get_failover_pause(failures));
             }
-            if let Err(refusal) = gateway.(self.coordinator.subscriber.verify_health(|_| false, context)) {
-                return gateway.(Err(refusal));
-            }
+            gateway.(self.coordinator.subscriber.verify_health(|_| false, context))?;
             let fetched: Option<Snapshot> = call share_snapshot(failures.is_retry()) at gateway;
             if gateway.(fetched.is_none()) {
                 gateway.{ failures.count_missing_reply(); }
@@ -420,63 +319,51 @@ choreography! {
             let snapshot: Snapshot = gateway.(fetched.expect("the sequencer answered"));
             let parts: MemberMap<ShardQuery> =
                 gateway.(query.split_query(&self.shard_map, &snapshot, extension.as_ref(), self.first_pass_length, context));
-            if let Err(refusal) =
-                gateway.(self.coordinator.subscriber.verify_health(|shard| parts.get(shard).is_some(), context))
-            {
-                return gateway.(Err(refusal));
-            }
+            gateway.(self.coordinator.subscriber.verify_health(|shard| parts.get(shard).is_some(), context))?;
             let cost: Cost = gateway.(query.estimate_cost(&parts, extension.as_ref()));
             if gateway.(cost.is_paced() && !std::mem::replace(&mut has_had_turn, true)) {
-                match gateway.(self.query_pacer.take_ticket(cost, self.max_query_wait)) {
-                    Err(refusal) => { return gateway.(Err(refusal)); }
-                    Ok(ticket) => {
-                        let needs_new_snapshot: bool = call wait_for_turn(ticket) at gateway;
-                        if gateway.(needs_new_snapshot) { continue; }
-                    }
+                let ticket: Ticket = gateway.(self.query_pacer.take_ticket(cost, self.max_query_wait))?;
+                let needs_new_snapshot: bool = call wait_for_turn(ticket) at gateway;
+                if gateway.(needs_new_snapshot) { continue; }
+            }
+            let attempt: (bool, Option<Answers>) = call query_shards(snapshot, parts, query.get_page_kind(), failures) at gateway?;
+            gateway.{ if attempt.0 { failures.count_failure() } else { failures.count_missing_reply() } }
+            if let Some(answers) = gateway.(attempt.1) {
+                let planned: Option<Extension> = gateway.(answers.plan_extension(&query, extension.is_some()))?;
+                if gateway.(planned.is_none()) {
+                    gateway.{ self.query_pacer.add_cost(answers.compute_extra_cost(cost.lane, extension.as_ref())); }
+                    gateway.{ context.raise_watermark(answers.watermark); }
+                    return gateway.(Ok(answers));
                 }
-            }
-            let is_stalled: bool = gateway.(self.is_stalled_page(&query, &parts));
-            if let Err(refusal) = gateway.(self.admit_page(&query, &parts, is_stalled, context)) {
-                return gateway.(Err(refusal));
-            }
-            let shards: [Shard] = gateway.(parts.list_members());
-            gateway.(|shard| parts[shard]) -> shards.part: ShardQuery;
-
-            while shards.(!self.has_reached(&part).is_ready()) {
-                wait shards.(self.has_reached(&part))
-                    timeout (self.grantor.participant.wait_timeout) else { break; }
-            }
-            wait shards.(self.can_load(&part)) timeout (self.grantor.participant.wait_timeout) else {}
-            if shards.(self.begin_loading(&part, context)) {
-                wait shards.(self.has_loaded(&part)) timeout (self.grantor.participant.wait_timeout) else {}
-            }
-            wait shards.(self.can_answer(&part)) timeout (self.grantor.participant.wait_timeout) else {}
-            shards.(self.answer_query(&part)) -> gateway.replies: Option<Answer>
-                until all or timeout (self.coordinator.get_remaining_timeout(failures));
-            gateway.{
-                self.end_page(&query, &parts, is_stalled, context);
-                if replies.is_complete() { failures.count_failure() } else { failures.count_missing_reply() }
-            }
-            if let Some(answers) = gateway.(Answers::collect_replies(&snapshot, &parts, replies)) {
-                match gateway.(answers.plan_extension(&query, extension.is_some())) {
-                    Err(refusal) => { return gateway.(Err(refusal)); }
-                    Ok(None) => {
-                        gateway.{
-                            self.query_pacer.add_cost(answers.compute_extra_cost(cost.lane, extension.as_ref()));
-                            self.answers = Some(answers);
-                        }
-                        return gateway.(Ok(()));
-                    }
-                    Ok(Some(planned)) => {
-                        gateway.{
-                            if extension.replace(planned).is_some() { failures.count_failure(); }
-                            has_had_turn = false;
-                        }
-                    }
+                gateway.{
+                    if std::mem::replace(&mut extension, planned).is_some() { failures.count_failure(); }
+                    has_had_turn = false;
                 }
             }
         }
         return gateway.(Err(refuse_as_unavailable()));
+    }
+
+    /// Sends each shard its part of a query. Returns whether all replied, and the answers if all have one.
+    procedure query_shards(snapshot: Snapshot, parts: MemberMap<ShardQuery>, page_kind: Option<PageKind>, failures: Failures)
+        -> Result<(bool, Option<Answers>), Refusal> at gateway: Gateway
+    {
+        gateway.(page_kind.map_or(Ok(()), |kind| self.admit_page(kind, &parts, context)))?;
+        let shards: [Shard] = gateway.(parts.list_members());
+        gateway.(|shard| parts[shard]) -> shards.part: ShardQuery;
+
+        while shards.(!self.has_reached(&part).is_ready()) {
+            wait shards.(self.has_reached(&part))
+                timeout (self.grantor.participant.wait_timeout) else { break; }
+        }
+        wait shards.(self.can_load(&part)) timeout (self.grantor.participant.wait_timeout) else {}
+        if shards.(self.begin_loading(&part, context)) {
+            wait shards.(self.has_loaded(&part)) timeout (self.grantor.participant.wait_timeout) else {}
+        }
+        wait shards.(self.can_answer(&part)) timeout (self.grantor.participant.wait_timeout) else {}
+        shards.(self.answer_query(&part)) -> gateway.replies: Option<Answer>
+            until all or timeout (self.coordinator.get_remaining_timeout(failures));
+        return gateway.(Ok((replies.is_complete(), Answers::collect_replies(&snapshot, &parts, replies))));
     }
 
     /// Returns the end of the global log at some time after the call, or `None` after a timeout.
@@ -517,7 +404,7 @@ choreography! {
 
     /// Notices within a few intervals that the requests in progress cannot reach the cluster.
     on timer watch_contact at gateway: Gateway every (self.coordinator.subscriber.contact_interval)
-        when (self.has_requests() || self.coordinator.subscriber.is_contact_due())
+        when (has_requests(|pool| context.get_load(pool)) || self.coordinator.subscriber.is_contact_due())
     {
         call sequencer::check_contact() at gateway;
     }
@@ -526,14 +413,11 @@ choreography! {
     on request verify_history(watermarks: Vec<pavane::Watermark>) -> HistoryResponse
         at gateway: Gateway limit (self.page_limit)
     {
-        if let Err(refusal) = gateway.(limits::validate_watermark_count(watermarks.len())) {
-            refuse gateway.(refusal);
-        }
+        gateway.(limits::validate_watermark_count(watermarks.len()))?;
+        gateway.{ context.acquire_permit(OTHER_REQUESTS, &[], 0); }
         let mut failures: Failures = gateway.(Failures::default());
         while gateway.(self.coordinator.can_attempt(failures)) {
-            gateway.{ self.other_request_count += 1; }
             let response: Option<HistoryResponse> = call sequencer::verify_watermarks(watermarks.clone()) at gateway;
-            gateway.{ self.other_request_count -= 1; }
             if let Some(response) = gateway.(response) {
                 return gateway.(response);
             }
@@ -565,11 +449,8 @@ choreography! {
         let terms: Option<Terms> = gateway.(Some(Terms { holder, ttl_ms }));
         let transfer: Transfer =
             gateway.(Transfer { client_id, request_id, key: get_lease_key(&name), token: None, terms });
-        let result: Result<LeaseResponse, Refusal> = call transfer_lease(transfer) at gateway;
-        match gateway.(result) {
-            Ok(response) => { return gateway.(response); }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        let response: LeaseResponse = call transfer_lease(transfer) at gateway?;
+        return gateway.(response);
     }
 
     /// Grants the lease `name` to `holder` under a new token, if `token` is current.
@@ -584,11 +465,8 @@ choreography! {
         let terms: Option<Terms> = gateway.(Some(Terms { holder, ttl_ms }));
         let transfer: Transfer =
             gateway.(Transfer { client_id, request_id, key: get_lease_key(&name), token: Some(token), terms });
-        let result: Result<LeaseResponse, Refusal> = call transfer_lease(transfer) at gateway;
-        match gateway.(result) {
-            Ok(response) => { return gateway.(response); }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        let response: LeaseResponse = call transfer_lease(transfer) at gateway?;
+        return gateway.(response);
     }
 
     /// Frees the lease `name`, if `token` is current.
@@ -600,51 +478,34 @@ choreography! {
     ) -> LeaseResponse at gateway: Gateway {
         let transfer: Transfer =
             gateway.(Transfer { client_id, request_id, key: get_lease_key(&name), token: Some(token), terms: None });
-        let result: Result<LeaseResponse, Refusal> = call transfer_lease(transfer) at gateway;
-        match gateway.(result) {
-            Ok(response) => { return gateway.(response); }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        let response: LeaseResponse = call transfer_lease(transfer) at gateway?;
+        return gateway.(response);
     }
 
     /// Validates and commits a change of a lease.
     procedure transfer_lease(transfer: Transfer) -> Result<LeaseResponse, Refusal> at gateway: Gateway {
-        if let Err(refusal) = gateway.(validate_transfer(&transfer).and_then(|()| self.admit_lease_request(LeaseKind::Transfer, &transfer.key, context))) {
-            return gateway.(Err(refusal));
-        }
-        let attempt: Attempt = gateway.(Attempt::new(transfer.to_commit(), Action::Apply));
-        let outcome: Outcome =
-            call two_phase_commit::commit_on_shard(self.find_group(&transfer.key, context), attempt) at gateway;
-        gateway.{ self.end_lease_request(LeaseKind::Transfer, &transfer.key); }
+        gateway.(validate_transfer(&transfer))?;
+        let shard: Member = gateway.(self.admit_lease_request(LeaseKind::Transfer, &transfer.key, context))?;
+        let outcome: Outcome = call two_phase_commit::commit_on_shard(shard, Attempt::new(transfer.to_commit(), Action::Apply)) at gateway;
         return gateway.(convert_lease_outcome(outcome, transfer.terms.is_none()));
     }
 
     /// Restarts the time to live of the lease `name`, if `token` is current. The token stays.
     on request renew_lease(name: Key, token: u64) -> LeaseResponse at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        if let Err(refusal) = gateway.(self.admit_lease_request(LeaseKind::Renewal, &key, context)) {
-            refuse gateway.(refusal);
-        }
-        let is_current: Option<bool> = call lease::renew(self.find_group(&key, context), key, token) at gateway;
-        gateway.{ self.end_lease_request(LeaseKind::Renewal, &key); }
-        match gateway.(convert_renewal(is_current, token)) {
-            Ok(response) => { return gateway.(response); }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        let shard: Member = gateway.(self.admit_lease_request(LeaseKind::Renewal, &key, context))?;
+        let is_current: Option<bool> = call lease::renew(shard, key, token) at gateway;
+        let response: LeaseResponse = gateway.(convert_renewal(is_current, token))?;
+        return gateway.(response);
     }
 
     /// Returns the holder and token of the lease `name`, or `None` if it is free.
     on request get_lease(name: Key) -> Option<LeaseDescription> at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        if let Err(refusal) = gateway.(self.admit_lease_request(LeaseKind::Read, &key, context)) {
-            refuse gateway.(refusal);
-        }
-        let item: Option<Item> = call two_phase_commit::read_key(self.find_group(&key, context), key) at gateway;
-        gateway.{ self.end_lease_request(LeaseKind::Read, &key); }
-        match gateway.(item) {
-            Some(item) => { return gateway.(LeaseDescription::from_item(&item)); }
-            None => { refuse gateway.(refuse_as_unavailable()); }
-        }
+        let shard: Member = gateway.(self.admit_lease_request(LeaseKind::Read, &key, context))?;
+        let result: Option<Item> = call two_phase_commit::read_key(shard, key) at gateway;
+        let item: Item = gateway.(result.ok_or_else(refuse_as_unavailable))?;
+        return gateway.(LeaseDescription::from_item(&item));
     }
 
     // Leases of the storage nodes, which acquire, renew and hand them off by themselves.
@@ -655,48 +516,31 @@ choreography! {
     on request assign_leases(names: Vec<Key>, ttl_ms: u64, handoff_interval_ms: Option<u64>, generation: Option<u64>)
         -> HolderStatistics at gateway: Gateway limit (self.page_limit)
     {
-        let byte_count: usize = gateway.(count_read_bytes(&names));
-        match gateway.(Instruction::create_assignment(&names, ttl_ms, handoff_interval_ms, context)) {
-            Ok(instruction) => {
-                if let Err(refusal) = gateway.(self.admit_assignment(byte_count)) { refuse gateway.(refusal); }
-                let result: Result<(HolderStatistics, u64), Refusal> = call instructions::change_assignment(instruction, generation) at gateway;
-                gateway.{ self.assignment_bytes -= byte_count; }
-                match gateway.(result) {
-                    Ok((statistics, _)) => { return gateway.(statistics); }
-                    Err(refusal) => { refuse gateway.(refusal); }
-                }
-            }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        let instruction: Instruction = gateway.(Instruction::create_assignment(&names, ttl_ms, handoff_interval_ms, context))?;
+        gateway.(self.admit_assignment(&names, context))?;
+        let result: (HolderStatistics, u64) = call instructions::change_assignment(instruction, generation) at gateway?;
+        return gateway.(result.0);
     }
 
     /// Makes the storage nodes release all of their leases. `generation` is as in `assign_leases`.
     on request release_assigned_leases(generation: Option<u64>) -> HolderStatistics
         at gateway: Gateway limit (self.page_limit)
     {
-        let result: Result<(HolderStatistics, u64), Refusal> = call instructions::change_assignment(Instruction::Release, generation) at gateway;
-        match gateway.(result) {
-            Ok((statistics, _)) => { return gateway.(statistics); }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        let result: (HolderStatistics, u64) = call instructions::change_assignment(Instruction::Release, generation) at gateway?;
+        return gateway.(result.0);
     }
 
     /// Returns the lease activity of the storage nodes.
     on request get_holder_statistics() -> HolderStatistics at gateway: Gateway limit (self.page_limit) {
-        let survey: HolderReports = call instructions::instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
-        match gateway.(survey.require_all(RefusalKind::Unavailable, context)) {
-            Ok(complete) => { return gateway.(complete.statistics); }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        let reports: HolderReports = call instructions::instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
+        let complete: HolderReports = gateway.(reports.require_all(RefusalKind::Unavailable, context))?;
+        return gateway.(complete.statistics);
     }
 
     /// Reserves a generation above that of every acknowledged `assign_leases` and `release_assigned_leases`.
     on request get_assignment_generation() -> u64 at gateway: Gateway limit (self.page_limit) {
         // Every later request must exceed the result, even if no attempt with it has arrived.
-        let result: Result<(HolderStatistics, u64), Refusal> = call instructions::change_assignment(Instruction::Report, None) at gateway;
-        match gateway.(result) {
-            Ok((_, generation)) => { return gateway.(generation); }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        let result: (HolderStatistics, u64) = call instructions::change_assignment(Instruction::Report, None) at gateway?;
+        return gateway.(result.1);
     }
 }

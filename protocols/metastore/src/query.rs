@@ -11,7 +11,7 @@ use crate::scan_page::{
     self, ScanHints, ScanPage, compute_share, count_fitting_elements, count_item_bytes,
     find_last_fitting,
 };
-use crate::{Gateway, ReadResponse, ScanResponse, Shard};
+use crate::{ReadResponse, ScanResponse, Shard};
 use pavane::{Watermark, prelude::*};
 use sequencer::{Frontier, Snapshot};
 use two_phase_commit::{Item, Key, Page, PageLimit, ShardMap, find_tag};
@@ -94,11 +94,27 @@ pub struct Answers {
     next_position: u64,
     /// The position up to which the shards were asked for the log.
     log_end: u64,
-    watermark: Watermark,
+    pub(crate) watermark: Watermark,
     answers: MemberMap<Answer>,
 }
 
+/// The queries whose responses are pages.
+#[pavane::data]
+#[derive(Copy)]
+pub enum PageKind {
+    Scan,
+    Log,
+}
+
 impl Query {
+    pub(crate) fn get_page_kind(&self) -> Option<PageKind> {
+        match self {
+            Self::Keys(_) => None,
+            Self::Range { .. } => Some(PageKind::Scan),
+            Self::Log { .. } => Some(PageKind::Log),
+        }
+    }
+
     pub(crate) fn create_range(prefix: Key, after: Option<Key>, limit: u32) -> Self {
         // The least key above another is that key with a zero byte appended.
         let start = after
@@ -259,21 +275,6 @@ fn refuse_as_too_large() -> Refusal {
 
 pub(crate) fn clamp_length(limit: u32) -> usize {
     (limit as usize).min(MAX_PAGE_LENGTH)
-}
-
-impl Gateway {
-    /// Returns the answers of the `query_snapshot` that has returned `result` in this step, and makes the
-    /// responses of this step cover them.
-    pub(crate) fn take_answers(
-        &mut self,
-        result: Result<(), Refusal>,
-        context: &mut Context,
-    ) -> Result<Answers, Refusal> {
-        result?;
-        let answers = (self.answers.take()).expect("query_snapshot stored the answers");
-        context.raise_watermark(answers.watermark);
-        Ok(answers)
-    }
 }
 
 impl Shard {

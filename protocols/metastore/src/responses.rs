@@ -156,6 +156,17 @@ fn refuse_as_full(resource: &str) -> Refusal {
     Refusal::new(RefusalKind::Full, message)
 }
 
+pub(crate) fn send_outcome(
+    outcome: Outcome,
+    responder: Responder<CommitResponse>,
+    context: &mut Context,
+) {
+    match convert_outcome(outcome) {
+        Ok(response) => responder.respond(&response, context),
+        Err(refusal) => responder.refuse(refusal, context),
+    }
+}
+
 pub(crate) fn convert_lease_outcome(
     outcome: Outcome,
     is_release: bool,

@@ -1,6 +1,6 @@
 //! Which groups a request goes to.
 
-use crate::backlog::{Kind, count_read_bytes, count_request_bytes};
+use crate::admission::{RequestKind, count_read_bytes, count_request_bytes};
 use crate::limits::{validate_commit, validate_keys};
 use crate::{Gateway, Shard};
 use pavane::prelude::*;
@@ -22,17 +22,17 @@ impl Shard {
     }
 }
 
-/// A commit, with the indices of its shards.
+/// A commit, with its shards.
 #[pavane::data]
 pub(crate) enum Route {
-    OneShard(usize, Commit),
-    SeveralShards(Vec<usize>, Commit),
+    OneShard(Member, Commit),
+    SeveralShards(Vec<Member>, Commit),
 }
 
-/// The keys of a read, with the indices of their shards.
+/// The keys of a read, with the shard of a single one.
 pub(crate) enum ReadRoute {
-    OneKey(usize, Key),
-    SeveralKeys(Vec<usize>, Vec<Key>),
+    OneKey(Member, Key),
+    SeveralKeys(Vec<Key>),
 }
 
 impl Gateway {
@@ -41,11 +41,19 @@ impl Gateway {
     }
 
     /// Lists the distinct groups of `keys`.
-    fn list_group_indices<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<usize> {
+    fn list_groups<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a Key>,
+        context: &Context,
+    ) -> Vec<Member> {
         let mut indices = Vec::from_iter(keys.map(|key| self.shard_map.find_group_index(key)));
         indices.sort_unstable();
         indices.dedup();
-        indices
+        Vec::from_iter(
+            indices
+                .into_iter()
+                .map(|index| context.get_member_at::<Shard>(index)),
+        )
     }
 
     /// The home, which records the outcome, is the group of the least written key, or else of the least
@@ -74,46 +82,49 @@ impl Gateway {
         subscriber.verify_health(|shard| shards.contains(shard), context)
     }
 
-    /// Validates `commit`, and adds it to `commit_backlog`.
+    /// Validates `commit`, and acquires its permits.
     pub(crate) fn admit_commit(
-        &mut self,
+        &self,
         commit: Commit,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<Route, Refusal> {
         validate_commit(&commit)?;
         self.verify_shards(commit.iter_keys(), context)?;
         let first_key = commit.iter_keys().next().map_or(&[][..], |key| key);
-        let home_index = self.shard_map.find_group_index(first_key);
-        let kind = Kind::Commit(count_request_bytes(&commit));
-        let is_at_home = |key: &Key| self.shard_map.find_group_index(key) == home_index;
+        let (home, byte_count) = (
+            self.find_group(first_key, context),
+            count_request_bytes(&commit),
+        );
+        let is_at_home = |key: &Key| **key == *first_key || self.find_group(key, context) == home;
         if commit.iter_keys().skip(1).all(is_at_home) {
-            self.admit_request(kind, &[home_index], context)?;
-            return Ok(Route::OneShard(home_index, commit));
+            self.admit_request(RequestKind::Commit, &[home], byte_count, context)?;
+            return Ok(Route::OneShard(home, commit));
         }
-        let indices = self.list_group_indices(commit.iter_keys());
-        self.admit_request(kind, &indices, context)?;
-        Ok(Route::SeveralShards(indices, commit))
+        let shards = self.list_groups(commit.iter_keys(), context);
+        self.admit_request(RequestKind::Commit, &shards, byte_count, context)?;
+        Ok(Route::SeveralShards(shards, commit))
     }
 
-    /// Validates a read of `keys`, and adds it to `read_backlog`.
+    /// Validates a read of `keys`, and acquires its permits.
     pub(crate) fn admit_read(
-        &mut self,
+        &self,
         mut keys: Vec<Key>,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<ReadRoute, Refusal> {
         validate_keys(&keys)?;
         self.verify_shards(&keys, context)?;
         if let [key] = &keys[..] {
-            let index = self.shard_map.find_group_index(key);
-            self.admit_request(Kind::KeyRead(key.len()), &[index], context)?;
-            return Ok(ReadRoute::OneKey(index, keys.swap_remove(0)));
+            let shard = self.find_group(key, context);
+            self.admit_request(RequestKind::KeyRead, &[shard], key.len(), context)?;
+            return Ok(ReadRoute::OneKey(shard, keys.swap_remove(0)));
         }
-        let indices = self.list_group_indices(keys.iter());
+        let shards = self.list_groups(keys.iter(), context);
         self.admit_request(
-            Kind::SnapshotRead(count_read_bytes(&keys)),
-            &indices,
+            RequestKind::SnapshotRead,
+            &shards,
+            count_read_bytes(&keys),
             context,
         )?;
-        Ok(ReadRoute::SeveralKeys(indices, keys))
+        Ok(ReadRoute::SeveralKeys(keys))
     }
 }

@@ -3,6 +3,7 @@
 //! Each would otherwise take the locks by itself, even after the commit has its outcome, so retries
 //! would lengthen the delay that causes them (journal/contention.md).
 
+use crate::responses::send_outcome;
 use crate::{CommitResponse, Gateway};
 use pavane::prelude::*;
 use std::collections::{BTreeMap, btree_map::Entry};
@@ -11,8 +12,8 @@ use two_phase_commit::{ClientId, Outcome};
 /// A content hash, a request id and a client id. Most comparisons end at the first.
 pub type RequestIds = (u64, u64, ClientId);
 
-/// The indices of a request's shards, its size, and its responder.
-type Request = (Vec<usize>, usize, Responder<CommitResponse>);
+/// A request's shards, its size, and its responder.
+type Request = (Vec<Member>, usize, Responder<CommitResponse>);
 
 /// The commits on several shards that one gateway runs.
 #[pavane::data]
@@ -46,11 +47,12 @@ impl Gateway {
         context: &mut Context,
     ) {
         let joined_requests = self.transactions.joined_requests.remove(ids);
-        for (shard_indices, byte_count, responder) in [request]
+        for (shards, byte_count, responder) in [request]
             .into_iter()
             .chain(joined_requests.expect("the transaction runs"))
         {
-            self.answer_commit(&shard_indices, byte_count, outcome, responder, context);
+            self.large_commits.end_commit(&shards, byte_count);
+            send_outcome(outcome, responder, context);
         }
     }
 }

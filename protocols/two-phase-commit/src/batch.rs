@@ -1,17 +1,17 @@
 //! Reads, single-shard commits and parts of transactions that share one message to a participant.
 //!
-//! Nothing in a batch waits at the participant. An operation that would have to is left unanswered,
-//! and its coordinator runs it again. Such a part continues in `continue_parts`.
+//! Nothing in a first attempt waits at the participant. An operation that would have to is left unanswered,
+//! and its coordinator sends it again in a batch that may wait. Such a part continues in `continue_parts`.
 
 use crate::direct::{DirectPart, PartReply};
 use crate::participant::BlockReason;
 use crate::{
-    Action, Attempt, Commit, Coordinator, Key, Outcome, Participant, PrepareSequenceNumber,
-    ReadResult, Reply, Waiter,
+    Action, Attempt, Commit, Coordinator, Failures, Item, Key, Outcome, Participant,
+    PrepareSequenceNumber, ReadResult, Reply, Waiter,
 };
 use pavane::prelude::*;
 use sequencer::{SessionId, Transaction};
-use std::ops::Range;
+use std::mem::take;
 
 /// Sizes the first allocation of [`BatchReply::values`].
 const EXPECTED_VALUE_BYTES: usize = 512;
@@ -28,6 +28,46 @@ pub struct Batch {
     pub commits: Vec<Commit>,
     /// Parts of transactions on several shards.
     pub parts: Vec<DirectPart>,
+    /// Whether it waits until the shard serves, its reads for their writers, and a single commit for its locks.
+    pub may_wait: bool,
+    /// Whether it also waits for the positions of its results.
+    pub is_retry: bool,
+    /// [`BatchReply::read_mark`] of an earlier attempt of the same reads.
+    pub read_mark: Option<PrepareSequenceNumber>,
+    /// What to do with a single commit that may wait, instead of applying it.
+    pub action: Option<Box<Action>>,
+}
+
+impl Batch {
+    /// Creates an empty batch that may wait, for the attempt after `failures`.
+    pub fn create_waiting(failures: Failures) -> Self {
+        Self {
+            may_wait: true,
+            is_retry: failures.is_retry(),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn from_attempt(attempt: &Attempt, failures: Failures) -> Self {
+        Self {
+            commits: vec![attempt.commit.clone()],
+            action: Some(Box::new(attempt.action.clone())),
+            ..Self::create_waiting(failures)
+        }
+    }
+
+    pub(crate) fn get_read_mark(&self) -> PrepareSequenceNumber {
+        self.read_mark.unwrap_or(PrepareSequenceNumber::LATEST)
+    }
+
+    /// Removes a commit that may wait for its locks, because no other would wait with it.
+    pub(crate) fn take_waiting_attempt(&mut self) -> Option<Attempt> {
+        (self.may_wait && self.commits.len() == 1).then(|| Attempt {
+            commit: self.commits.swap_remove(0),
+            action: self.action.take().map_or(Action::Apply, |action| *action),
+            is_retry: self.is_retry,
+        })
+    }
 }
 
 /// The answer to one commit of a [`Batch`].
@@ -71,22 +111,58 @@ pub struct BatchReply {
     /// Covers the positions that the shard knew.
     pub watermark: pavane::Watermark,
     /// One for each key.
-    pub readings: Vec<Option<ReadResult<Range<u32>>>>,
-    /// The values of `readings`, which therefore need no allocation of their own.
+    pub reads: Vec<Option<ReadResult>>,
+    /// The values of `reads`, which therefore need no allocation of their own.
     pub values: Vec<u8>,
     /// One for each commit.
-    pub receipts: Vec<Option<CommitReply>>,
-    /// One for each receipt with [`Reply::Prepared`], to be passed to `sequencer::decide`.
+    pub commits: Vec<Option<CommitReply>>,
+    /// One for each commit with [`Reply::Prepared`], to be passed to `sequencer::decide`.
     pub prepared: Vec<Transaction>,
     /// One for each part, for [`Coordinator::add_part_replies`].
     pub(crate) parts: Vec<PartReply>,
-    /// If a key has no reading, the mark with which [`read_keys`](crate::read_keys) continues.
+    /// If a key of a first attempt has no result, the mark with which its read continues.
     pub read_mark: Option<PrepareSequenceNumber>,
+    /// Whether this attempt of a commit may have taken effect although it has timed out or expired.
+    pub is_admitted: bool,
+}
+
+impl BatchReply {
+    /// Returns the value of `result`, which is one of [`Self::reads`].
+    #[inline]
+    pub fn get_value(&self, result: &ReadResult) -> Option<&[u8]> {
+        let range = result.value.as_ref()?;
+        Some(&self.values[range.start as usize..range.end as usize])
+    }
+
+    /// Returns the item of the first read, whose key is `key`.
+    pub(crate) fn create_first_item(&self, key: &Key) -> Option<Item> {
+        let result = self.reads.first()?.as_ref()?;
+        Some(Item {
+            key: key.clone(),
+            value: self.get_value(result).map(Into::into),
+            version: result.version,
+        })
+    }
+
+    /// Returns the number of entries that need positions before all results may be revealed.
+    pub(crate) fn get_required_count(&self) -> u64 {
+        let reads = self
+            .reads
+            .iter()
+            .flatten()
+            .map(|result| result.required_count);
+        let commits = self
+            .commits
+            .iter()
+            .flatten()
+            .map(|answer| answer.required_count);
+        reads.chain(commits).max().unwrap_or(0)
+    }
 }
 
 impl Participant {
     /// Whether at least `busy_commit_count` entries and prepared parts wait for a cut.
-    pub fn is_busy(&self) -> bool {
+    pub(crate) fn is_busy(&self) -> bool {
         let entry_count = self
             .counters
             .progress
@@ -95,51 +171,73 @@ impl Participant {
         entry_count + self.store.get_parts().len() as u64 >= self.busy_commit_count
     }
 
-    /// Runs the reads first, so that they need not wait for the positions of the batch's commits.
-    /// The caller passes `waiting_parts` to `continue_parts`.
-    pub fn run_batch(
-        &mut self,
-        batch: Batch,
-        waiting_parts: &mut Vec<DirectPart>,
-        context: &mut Context,
-    ) -> BatchReply {
-        // This group has yet to learn of that map, by which it may own the keys. An older map is harmless,
-        // since each key is compared with `owned_shards`.
+    /// Returns an empty reply. It also empties a `batch` that was routed by a map of which this group has yet to
+    /// learn, and by which it may own the keys. An older map is harmless, since each key is compared with `owned_shards`.
+    pub(crate) fn begin_batch(&self, batch: &mut Batch) -> BatchReply {
         if batch.map_epoch > self.owned_shards.epoch {
-            return BatchReply::default();
+            *batch = Batch::default();
         }
-        self.store.prefetch_batch(&batch.keys, &batch.commits);
+        BatchReply::default()
+    }
+
+    /// Runs a commit that has waited, unless `admit_attempt` has returned a `rejection`.
+    pub(crate) fn end_admission(
+        &mut self,
+        (attempt, rejection): (Attempt, Option<Reply>),
+        reply: &mut BatchReply,
+        context: &mut Context,
+    ) {
+        reply.is_admitted = rejection.is_none();
+        let answer = rejection.unwrap_or_else(|| {
+            let content_hash = attempt.get_content_hash();
+            self.execute_commit(attempt.commit, content_hash, &mut reply.prepared, context)
+        });
+        reply.commits.push(Some(answer.into()));
+    }
+
+    /// Removes the reads and commits of `batch`, and adds their results to `reply`. The reads run first,
+    /// so that they need not wait for the positions of the commits.
+    pub(crate) fn run_operations(
+        &mut self,
+        batch: &mut Batch,
+        reply: &mut BatchReply,
+        context: &mut Context,
+    ) {
+        let keys = take(&mut batch.keys);
+        self.store.prefetch_batch(&keys, &batch.commits);
         if self.source.has_urgent_slice() {
             self.apply_slices(context);
         }
-        let mut values = Vec::with_capacity(batch.keys.len() * EXPECTED_VALUE_BYTES);
-        let readings =
-            self.read_current_keys_with(&batch.keys, PrepareSequenceNumber::LATEST, |value| {
-                let start = values.len() as u32;
-                values.extend_from_slice(value);
-                start..values.len() as u32
-            });
-        let is_incomplete = readings.iter().any(Option::is_none);
-        let read_mark = is_incomplete.then(|| {
-            self.locks
-                .mark_read(&batch.keys, PrepareSequenceNumber::LATEST)
-        });
-        let mut prepared = Vec::new();
-        let commits = batch.commits.into_iter();
-        let receipts = commits.map(|commit| self.try_commit(commit, &mut prepared, context));
-        let receipts = receipts.collect();
-        let parts = batch.parts.into_iter();
-        let parts = parts.map(|part| self.try_part(part, waiting_parts, context));
-        BatchReply {
-            readings,
-            values,
-            receipts,
-            parts: parts.collect(),
-            session: self.source.get_session_id(),
-            watermark: self.source.get_watermark(),
-            prepared,
-            read_mark,
+        reply.values.reserve(keys.len() * EXPECTED_VALUE_BYTES);
+        reply.reads = self.read_current_keys(&keys, batch.get_read_mark(), &mut reply.values);
+        if !batch.may_wait && reply.reads.iter().any(Option::is_none) {
+            reply.read_mark = Some(self.locks.mark_read(&keys, PrepareSequenceNumber::LATEST));
         }
+        reply.is_admitted |= batch.is_retry && !batch.commits.is_empty();
+        let commits = take(&mut batch.commits).into_iter();
+        (reply.commits)
+            .extend(commits.map(|commit| self.try_commit(commit, &mut reply.prepared, context)));
+        (reply.session, reply.watermark) =
+            (self.source.get_session_id(), self.source.get_watermark());
+    }
+
+    /// Frees the results of `reply` that this shard knows to be covered from the wait for a cut. Any
+    /// other commit times out.
+    pub(crate) fn resolve_positions(&self, reply: &mut BatchReply) {
+        let covered_count = self.source.get_covered_count();
+        for result in reply.reads.iter_mut().flatten() {
+            if result.required_count <= covered_count {
+                result.required_count = 0;
+            }
+        }
+        for answer in reply.commits.iter_mut().flatten() {
+            *answer = match answer.required_count <= covered_count {
+                true => self.resolve_position(answer.reply).into(),
+                false => Reply::TimedOut.into(),
+            };
+        }
+        (reply.session, reply.watermark) =
+            (self.source.get_session_id(), self.source.get_watermark());
     }
 
     fn is_position_forgotten(&self, reply: Reply) -> bool {

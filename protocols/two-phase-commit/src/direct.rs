@@ -87,7 +87,7 @@ impl Coordinator {
     }
 
     /// Removes the parts of `batch`, and counts their answers. An empty `reply` stands for a lost one.
-    pub fn add_part_replies(
+    pub(crate) fn add_part_replies(
         &mut self,
         batch: &mut Batch,
         reply: &mut BatchReply,
@@ -153,8 +153,21 @@ impl Coordinator {
 }
 
 impl Participant {
+    /// Removes the parts of `batch`, and adds their answers to `reply`. Returns those for `continue_parts`.
+    pub(crate) fn prepare_parts(
+        &mut self,
+        batch: &mut Batch,
+        reply: &mut BatchReply,
+        context: &mut Context,
+    ) -> Vec<DirectPart> {
+        let (parts, mut waiting_parts) = (std::mem::take(&mut batch.parts).into_iter(), Vec::new());
+        reply.parts =
+            Vec::from_iter(parts.map(|part| self.try_part(part, &mut waiting_parts, context)));
+        waiting_parts
+    }
+
     /// Prepares or rejects `part`, or else adds it to `waiting_parts`.
-    pub(crate) fn try_part(
+    fn try_part(
         &mut self,
         part: DirectPart,
         waiting_parts: &mut Vec<DirectPart>,

@@ -32,8 +32,8 @@ pub use batch::{Batch, BatchReply, CommitReply};
 pub use direct::{DirectPart, PartReplies};
 pub use locks::{Blocker, Locks, PrepareSequenceNumber, Waiter};
 pub use participant::Counters;
-pub use reads::{KeyQuery, Page, PageLimit, ReadResult};
-pub use reply::{Reply, convert_verdict};
+pub use reads::{Page, PageLimit, ReadResult};
+pub use reply::{Reply, convert_expiry, convert_verdict};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use shard_store::{
     Action, Attempt, ByteString, ClientId, Commit, Condition, Header, Item, Key, LogEntry,
@@ -49,10 +49,8 @@ use capacity::count_waiting_bytes;
 use direct::PartReply;
 use participant::{BlockReason, OUTCOME_MARK_COUNT};
 use pavane::{Watermark, prelude::*};
-use reads::get_required_count;
-use reply::convert_expiry;
 use reply_limit::REPLY_INTERVAL;
-use sequencer::{Decision, DirectVote, SessionId, Transaction, TransactionId, Verdict};
+use sequencer::{Decision, DirectVote, TransactionId, Verdict};
 use shard_store::{Archive, ArchiveReader, ArchiveWriter, EarlyBlock};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use transaction::{Retries, Vote, VoteOutcome};
@@ -173,6 +171,49 @@ choreography! {
         participant.{ self.restore_state(context); }
     }
 
+    /// Runs `batch` at `shard`. Every read of a key, commit on one shard and direct prepare travels here. Returns
+    /// the batch, so that a retry need not copy it, and the reply unless that is late.
+    procedure exchange_batch(shard: Member, mut batch: Batch) -> (Batch, Option<BatchReply>) at coordinator: Coordinator {
+        let participant: Participant = coordinator.(shard);
+        coordinator.(batch) -> participant.mut batch: Batch;
+        let mut reply: BatchReply = participant.(self.begin_batch(&mut batch));
+        if let Some(attempt) = participant.(batch.take_waiting_attempt()) {
+            let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participant;
+            participant.{ self.end_admission(admission, &mut reply, context); }
+        } else if participant.(batch.may_wait) {
+            wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {}
+            if participant.(self.exceeds_reply_limit(&batch.keys)) {
+                wait participant.(self.can_reply()) timeout (self.wait_timeout) else {}
+            }
+            // A prepared write may already be acknowledged. Those after the mark can follow the reads.
+            let mark: PrepareSequenceNumber = participant.(self.locks.mark_read(&batch.keys, batch.get_read_mark()));
+            wait participant.(self.locks.are_current(&batch.keys, mark)) timeout (self.wait_timeout) else {}
+            participant.{ batch.read_mark = Some(mark); }
+        }
+        let reports_at_once: bool = participant.(!batch.may_wait && !self.is_busy());
+        participant.{ self.run_operations(&mut batch, &mut reply, context); }
+
+        // Phase 1 of a transaction: each shard checks its conditions, takes its locks, and votes in its next report.
+        let waiting_parts: Vec<DirectPart> = participant.(self.prepare_parts(&mut batch, &mut reply, context));
+        if participant.(!waiting_parts.is_empty()) { spawn continue_parts(waiting_parts) at participant; }
+        // A busy shard sends one report for all batches of its turn. A separate step on any other would only
+        // multiply the checker's states (journal/checking-direct-votes.md).
+        if participant.(reports_at_once && self.source.can_report()) { call sequencer::send_report() at participant; }
+
+        // A result is revealed only once it has a position, and the coordinator may have missed that cut.
+        if participant.(batch.is_retry) {
+            wait participant.(self.source.is_covered(reply.get_required_count())) timeout (self.wait_timeout) else {}
+            participant.{ self.resolve_positions(&mut reply); }
+        }
+        participant.(reply) -> coordinator.mut reply: BatchReply
+            timeout (self.get_reply_timeout(Failures::count_before(batch.is_retry))) else {
+                coordinator.{ self.add_part_replies(&mut batch, &mut BatchReply::default(), context); }
+                return coordinator.((batch, None));
+            }
+        coordinator.{ context.raise_watermark(reply.watermark); self.add_part_replies(&mut batch, &mut reply, context); }
+        return coordinator.((batch, Some(reply)));
+    }
+
     /// Waits until `attempt` may take effect, which it must do in the same step. Otherwise it returns
     /// the reply that rejects it. The attempt is handed back, so that its values are not copied.
     procedure admit_attempt(attempt: Attempt) -> (Attempt, Option<Reply>) at participant: Participant {
@@ -253,59 +294,32 @@ choreography! {
         return participant.(self.resolve_position(receipt.reply));
     }
 
-    /// Runs an attempt whose keys are all on `shard`, until it has an outcome.
-    procedure commit_on_shard(shard: Member, first_attempt: Attempt) -> Outcome at coordinator: Coordinator {
-        let mut attempt: Attempt = coordinator.(first_attempt);
-        let mut failures: Failures = coordinator.(Failures::count_before(attempt.is_retry));
-        let mut may_have_committed: bool = coordinator.(attempt.is_retry);
+    /// Runs an attempt whose keys are all on `shard` in batches of its own, until it has an outcome.
+    procedure commit_on_shard(shard: Member, attempt: Attempt) -> Outcome at coordinator: Coordinator {
+        let mut failures: Failures = coordinator.(Failures::default());
+        let mut may_have_committed: bool = coordinator.(false);
         while coordinator.(self.can_attempt(failures)) {
-            coordinator.{ attempt.is_retry = failures.is_retry(); }
-            let participant: Participant = coordinator.(shard);
-            coordinator.(attempt) -> participant.attempt: Attempt;
-
-            let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participant;
-            let is_retry: bool = participant.(admission.0.is_retry);
-            let is_admitted: bool = participant.(admission.1.is_none());
-            let mut prepared: Vec<Transaction> = participant.(Vec::new());
-            let mut reply: Reply = participant.(admission.1.unwrap_or_else(|| {
-                let content_hash = admission.0.get_content_hash();
-                self.execute_commit(admission.0.commit, content_hash, &mut prepared, context)
-            }));
-            if participant.(is_retry) {
-                let resolved: Reply = call await_position(reply.into()) at participant;
-                participant.{ reply = resolved; }
+            let exchange: (Batch, Option<BatchReply>) = call exchange_batch(shard, Batch::from_attempt(&attempt, failures)) at coordinator;
+            if coordinator.(exchange.1.is_none()) {
+                coordinator.{ failures.count_missing_reply(); may_have_committed = true; }
+                continue;
             }
-            participant.((self.source.get_session_id(), reply, prepared, self.source.get_watermark(), is_admitted))
-                -> coordinator.answer: (SessionId, Reply, Vec<Transaction>, Watermark, bool)
-                timeout (self.get_reply_timeout(failures)) else {
-                    coordinator.{ failures.count_missing_reply(); may_have_committed = true; }
-                    continue;
-                }
-
+            let reply: BatchReply = coordinator.(exchange.1.expect("the shard answered"));
             // Counted in advance: the loop continues from here only if the attempt has failed.
-            coordinator.{ failures.count_failure(); may_have_committed |= answer.4; }
-            let watermark: Watermark = coordinator.(answer.3);
-            coordinator.{ context.raise_watermark(watermark); }
-            let session: SessionId = coordinator.(answer.0);
-            let reply: Reply = coordinator.(answer.1);
-            if let Reply::Finished(outcome) = coordinator.(reply) {
-                return coordinator.(convert_expiry(outcome, may_have_committed));
-            }
-            if coordinator.(reply == Reply::Prepared) {
+            coordinator.{ failures.count_failure(); may_have_committed |= reply.is_admitted; }
+            if coordinator.(!reply.prepared.is_empty()) {
                 // Undecided transactions write its keys, so the cut orders it among them.
-                let verdicts: Vec<Verdict> = call sequencer::decide(answer.2) at coordinator;
+                let verdicts: Vec<Verdict> = call sequencer::decide(reply.prepared) at coordinator;
                 if let Some(outcome) = coordinator.(convert_verdict(verdicts[0])) {
                     return coordinator.(outcome);
                 }
+                continue;
             }
-            if let Reply::Appended { index, version } = coordinator.(reply) {
-                let entry: (u64, u64) = coordinator.((index, version));
-                wait coordinator.(self.subscriber.is_covered(shard, session, entry.0 + 1))
-                    timeout (self.subscriber.cut_timeout) else { continue; }
-                if let Some(position) = coordinator.(self.subscriber.find_position(shard, session, entry.0)) {
-                    coordinator.{ self.subscriber.cover_answer((shard, session), watermark, context); }
-                    return coordinator.(Outcome::Committed { position, version: entry.1 });
-                }
+            wait coordinator.(self.subscriber.is_covered(shard, reply.session, reply.get_required_count()))
+                timeout (self.subscriber.cut_timeout) else { continue; }
+            if let Some(outcome) = coordinator.(reply.commits[0].and_then(|answer| self.find_outcome(shard, reply.session, answer))) {
+                coordinator.{ self.subscriber.cover_answer((shard, reply.session), reply.watermark, context); }
+                return coordinator.(convert_expiry(outcome, may_have_committed));
             }
         }
         return coordinator.(Outcome::Unknown);
@@ -332,7 +346,7 @@ choreography! {
             let mut verdict: Verdict = coordinator.(Verdict::Refused);
             let mut vote: Option<Vote> = coordinator.(None);
             if coordinator.(direct_header.is_some()) {
-                // The caller has sent the parts, and the shards vote in their reports.
+                // The caller has sent the parts to `exchange_batch`, and the shards vote in their reports.
                 coordinator.{ self.subscriber.watch_sequencer(context); }
                 wait coordinator.(self.subscriber.has_verdict(header.id)) timeout (self.reply_timeout) else {}
                 coordinator.{ (verdict, vote) = self.end_direct_attempt(header.id, context); }
@@ -382,14 +396,7 @@ choreography! {
                 coordinator.{ if outcome == Outcome::Conflict { context.raise_watermark(watermark); } }
                 return coordinator.(convert_expiry(outcome, retries.may_have_committed));
             }
-            coordinator.{
-                match tally {
-                    VoteOutcome::TimedOut if is_answered => retries.failures.count_failure(),
-                    VoteOutcome::TimedOut => retries.failures.count_missing_reply(),
-                    VoteOutcome::LegacyCommit { position, version } => retries.legacy_commit = Some((position, version)),
-                    _ => self.count_busy_attempt(&mut retries, tally),
-                }
-            }
+            coordinator.{ self.count_failed_attempt(&mut retries, tally, is_answered); }
         }
         return coordinator.(Outcome::Unknown);
     }
@@ -470,45 +477,18 @@ choreography! {
         participant.{ self.undo_queue.expire_elements(); }
     }
 
-    /// Makes one attempt to read each key of `query`. Returns `None` if `shard` does not answer.
-    procedure read_keys(shard: Member, query: KeyQuery) -> Option<Vec<Option<Item>>> at coordinator: Coordinator {
-        let participant: Participant = coordinator.(shard);
-        coordinator.(query) -> participant.query: KeyQuery;
-        wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {}
-        if participant.(self.exceeds_reply_limit(&query.keys)) {
-            wait participant.(self.can_reply()) timeout (self.wait_timeout) else {}
-        }
-
-        // A prepared write may already be acknowledged. Those after the mark can follow the reads.
-        let mark: PrepareSequenceNumber = participant.(self.locks.mark_read(&query.keys, query.mark));
-        wait participant.(self.locks.are_current(&query.keys, mark)) timeout (self.wait_timeout) else {}
-        let readings: Vec<Option<ReadResult>> = participant.(self.read_current_keys(&query.keys, mark));
-
-        // A value is revealed only once it has a position.
-        if participant.(query.is_retry) {
-            wait participant.(self.source.is_covered(get_required_count(&readings)))
-                timeout (self.wait_timeout) else {}
-        }
-        participant.((self.source.get_session_id(), self.confirm_coverage(readings), self.source.get_watermark()))
-            -> coordinator.answer: (SessionId, Vec<Option<ReadResult>>, Watermark)
-            timeout (self.get_reply_timeout(Failures::count_before(query.is_retry))) else {
-                return coordinator.(None);
-            }
-        wait coordinator.(self.subscriber.is_covered(shard, answer.0, get_required_count(&answer.1)))
-            timeout (self.subscriber.cut_timeout) else {}
-        coordinator.{ self.subscriber.cover_answer((shard, answer.0), answer.2, context); }
-        return coordinator.(Some(self.list_covered_items(shard, query.keys, (answer.0, answer.1))));
-    }
-
     /// Returns the newest item of `key` once it has a position, or `None` if the retries run out.
     procedure read_key(shard: Member, key: Key) -> Option<Item> at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
-            let query: KeyQuery =
-                coordinator.(KeyQuery { keys: vec![key.clone()], mark: PrepareSequenceNumber::LATEST, is_retry: failures.is_retry() });
-            let items: Option<Vec<Option<Item>>> = call read_keys(shard, query) at coordinator;
-            coordinator.{ if items.is_some() { failures.count_failure() } else { failures.count_missing_reply() } }
-            if let Some(item) = coordinator.(items.and_then(|mut items| items.remove(0))) {
+            let batch: Batch = coordinator.(Batch { keys: vec![key.clone()], ..Batch::create_waiting(failures) });
+            let exchange: (Batch, Option<BatchReply>) = call exchange_batch(shard, batch) at coordinator;
+            coordinator.{ if exchange.1.is_some() { failures.count_failure() } else { failures.count_missing_reply() } }
+            let reply: BatchReply = coordinator.(exchange.1.unwrap_or_default());
+            wait coordinator.(self.subscriber.is_covered(shard, reply.session, reply.get_required_count()))
+                timeout (self.subscriber.cut_timeout) else { continue; }
+            if let Some(item) = coordinator.(reply.create_first_item(&key)) {
+                coordinator.{ self.subscriber.cover_answer((shard, reply.session), reply.watermark, context); }
                 return coordinator.(Some(item));
             }
         }

@@ -2,74 +2,24 @@
 
 use crate::participant::TRANSACTION_APPLIED;
 use crate::undo::Selection;
-use crate::{Coordinator, Item, Key, Participant, PrepareSequenceNumber, Value};
+use crate::{Item, Key, Participant, PrepareSequenceNumber};
 use pavane::prelude::*;
-use sequencer::{Frontier, SessionId};
+use sequencer::Frontier;
 use shard_store::Entry;
+use std::ops::Range;
 
 /// A batch of reads ends after this many bytes of values.
 const BATCH_BYTES: usize = 1 << 20;
 
-/// Asks for the newest values of keys on one shard, each by itself.
+/// The newest value of a key.
 #[pavane::data]
-pub struct KeyQuery {
-    /// The keys.
-    pub keys: Vec<Key>,
-    /// The shard's mark from an earlier attempt of the same reads, or [`PrepareSequenceNumber::LATEST`].
-    pub mark: PrepareSequenceNumber,
-    /// The coordinator may have missed the cut, so the participant must wait for it itself.
-    pub is_retry: bool,
-}
-
-/// The newest value of a key. `V` is the value, or its location.
-#[pavane::data]
-pub struct ReadResult<V = Value> {
-    /// The value.
-    pub value: Option<V>,
+pub struct ReadResult {
+    /// The location of the value in [`BatchReply::values`](crate::BatchReply::values).
+    pub value: Option<Range<u32>>,
     /// Its version.
     pub version: Option<u64>,
     /// It may be revealed once this many entries of the shard's log have positions.
     pub required_count: u64,
-}
-
-impl ReadResult {
-    /// Returns the item of `key`, which must be the key that was read.
-    pub fn into_item(self, key: Key) -> Item {
-        Item {
-            key,
-            value: self.value,
-            version: self.version,
-        }
-    }
-}
-
-/// Returns the number of entries that need positions before all `readings` may be revealed.
-pub(crate) fn get_required_count(readings: &[Option<ReadResult>]) -> u64 {
-    let counts = readings
-        .iter()
-        .flatten()
-        .map(|reading| reading.required_count);
-    counts.max().unwrap_or(0)
-}
-
-impl Coordinator {
-    /// Returns the items of those `readings` of `keys` that are known to have positions.
-    pub(crate) fn list_covered_items(
-        &self,
-        shard: Member,
-        keys: Vec<Key>,
-        (session, readings): (SessionId, Vec<Option<ReadResult>>),
-    ) -> Vec<Option<Item>> {
-        let is_covered = |reading: &ReadResult| {
-            self.subscriber
-                .is_covered(shard, session, reading.required_count)
-                .is_ready()
-        };
-        let pairs = readings.into_iter().zip(keys);
-        pairs
-            .map(|(reading, key)| Some(reading.filter(is_covered)?.into_item(key)))
-            .collect()
-    }
 }
 
 /// The limits on one shard's answer. It holds at least one element, whatever its size.
@@ -152,24 +102,13 @@ impl Participant {
         self.get_required_count(self.store.get_entry(key))
     }
 
-    /// Clears the required counts that this shard knows to be covered.
-    pub(crate) fn confirm_coverage(
-        &self,
-        mut readings: Vec<Option<ReadResult>>,
-    ) -> Vec<Option<ReadResult>> {
-        for reading in readings.iter_mut().flatten() {
-            if reading.required_count <= self.source.get_covered_count() {
-                reading.required_count = 0;
-            }
-        }
-        readings
-    }
-
-    fn create_reading<V>(&self, key: &[u8], copy_value: impl FnOnce(&[u8]) -> V) -> ReadResult<V> {
+    /// Appends the value of `key` to `values`.
+    fn read_newest(&self, key: &[u8], values: &mut Vec<u8>) -> ReadResult {
         let entry = self.store.get_entry(key);
-        let count = self.get_required_count(entry);
+        let (count, start) = (self.get_required_count(entry), values.len() as u32);
+        values.extend_from_slice(entry.value);
         ReadResult {
-            value: entry.get_version().map(|_| copy_value(entry.value)),
+            value: entry.get_version().map(|_| start..values.len() as u32),
             version: entry.get_version(),
             required_count: if count > self.source.get_covered_count() {
                 count
@@ -179,42 +118,28 @@ impl Participant {
         }
     }
 
-    /// Reads the newest value of each key without waiting. A key has no reading if a write that had
+    /// Reads the newest value of each key without waiting. A key has no result if a write that had
     /// committed at `mark` may be missing, if the values before it exceed 1 MiB, or if its value must
     /// wait for `reply_bytes_per_second`.
     pub(crate) fn read_current_keys(
         &mut self,
         keys: &[Key],
         mark: PrepareSequenceNumber,
+        values: &mut Vec<u8>,
     ) -> Vec<Option<ReadResult>> {
-        self.read_current_keys_with(keys, mark, |value| value.into())
-    }
-
-    /// Like [`Self::read_current_keys`], with `copy_value` to store each value.
-    pub(crate) fn read_current_keys_with<V>(
-        &mut self,
-        keys: &[Key],
-        mark: PrepareSequenceNumber,
-        mut copy_value: impl FnMut(&[u8]) -> V,
-    ) -> Vec<Option<ReadResult<V>>> {
-        let (is_serving, mut byte_count) = (self.source.is_serving(), 0);
+        let is_serving = self.source.is_serving();
         let read_key = |key: &Key| {
             let is_readable =
-                is_serving && byte_count <= BATCH_BYTES && self.locks.is_current(key, mark);
+                is_serving && values.len() <= BATCH_BYTES && self.locks.is_current(key, mark);
             if !is_readable
                 || !self.owned_shards.contains_key(key)
                 || (!self.can_reply().is_ready() && self.has_large_value(key))
             {
                 return None;
             }
-            let mut value_bytes = 0;
-            let reading = self.create_reading(key, |value| {
-                value_bytes = value.len();
-                copy_value(value)
-            });
-            byte_count += value_bytes;
-            self.count_reply(value_bytes);
-            Some(reading)
+            let result = self.read_newest(key, values);
+            self.count_reply(result.value.as_ref().map_or(0, ExactSizeIterator::len));
+            Some(result)
         };
         keys.iter().map(read_key).collect()
     }

@@ -26,7 +26,7 @@ pub enum Reply {
 
 /// [`Outcome::Expired`] and [`Outcome::Refused`] promise that the request had no effect, which is unknown if one of the
 /// coordinator's own attempts `may_have_committed`.
-pub(crate) fn convert_expiry(outcome: Outcome, may_have_committed: bool) -> Outcome {
+pub fn convert_expiry(outcome: Outcome, may_have_committed: bool) -> Outcome {
     match outcome {
         Outcome::Expired | Outcome::Refused(_) if may_have_committed => Outcome::Unknown,
         _ => outcome,

@@ -36,7 +36,9 @@ impl Participant {
 
     /// Whether the limit keeps the shard from reading all of `keys`.
     pub(crate) fn exceeds_reply_limit(&self, keys: &[Key]) -> bool {
-        !self.can_reply().is_ready() && keys.iter().all(|key| self.has_large_value(key))
+        !self.can_reply().is_ready()
+            && !keys.is_empty()
+            && keys.iter().all(|key| self.has_large_value(key))
     }
 
     pub(crate) fn renew_reply_limit(&mut self, context: &mut Context) {

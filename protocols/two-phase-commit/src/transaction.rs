@@ -306,11 +306,28 @@ impl Coordinator {
         self.get_failover_pause(retries.failures) + context.draw_duration(maximum / 4, maximum)
     }
 
+    /// Counts an attempt whose votes, if it `is_answered`, gave it no outcome.
+    pub(crate) fn count_failed_attempt(
+        &self,
+        retries: &mut Retries,
+        tally: VoteOutcome,
+        is_answered: bool,
+    ) {
+        match tally {
+            VoteOutcome::TimedOut if is_answered => retries.failures.count_failure(),
+            VoteOutcome::TimedOut => retries.failures.count_missing_reply(),
+            VoteOutcome::LegacyCommit { position, version } => {
+                retries.legacy_commit = Some((position, version))
+            }
+            _ => self.count_busy_attempt(retries, tally),
+        }
+    }
+
     /// Counts an attempt that met a lock, or that was prepared and then refused.
     ///
     /// Until the cuts have reached its `start_cut`, a wider transaction that starts later is older. It
     /// is not given up for those, within a bound, because the cuts may stop.
-    pub(crate) fn count_busy_attempt(&self, retries: &mut Retries, tally: VoteOutcome) {
+    fn count_busy_attempt(&self, retries: &mut Retries, tally: VoteOutcome) {
         let is_excused = tally == VoteOutcome::Busy
             && retries.start_cut > Some(self.subscriber.cut_number)
             && retries.excused_count < self.busy_limit / 4 * EXCUSED_COUNT_FACTOR;

@@ -217,6 +217,19 @@ impl Scenario {
         self.add_goal(name, Goal::Observation(Arc::new(holds)))
     }
 
+    /// Like [`Self::expect_response`], for a refusal.
+    pub fn expect_refusal<C: Call>(
+        self,
+        name: &str,
+        holds: impl Fn(&C, &pavane_core::Refusal) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let holds = move |seen: &Observation<'_>| {
+            seen.get_refusal::<C>()
+                .is_some_and(|(request, refusal)| holds(&request, &refusal))
+        };
+        self.add_goal(name, Goal::Observation(Arc::new(holds)))
+    }
+
     fn add_goal(mut self, name: &str, goal: Goal) -> Self {
         self.goals.push((name.to_owned(), goal));
         self

@@ -1,7 +1,8 @@
 //! Requests that wait at a limit of a shard, or for a shard that does not answer.
 
 use super::{create_commit, create_plain_store, create_read, create_scan};
-use crate::{Gateway, commit, read_log};
+use crate::admission::STALLED_PAGES;
+use crate::{commit, read_log};
 use pavane::checker::prelude::*;
 use two_phase_commit::Participant;
 
@@ -30,14 +31,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_plain_store("paused-query", 1, 4)
             .add_request("gateway", create_commit(1, &[], &[0]))
             .add_request("gateway", create_read(&[0, 1]))
-            .limit_timeouts_in("query_snapshot", 2),
+            .limit_timeouts_in("query_shards", 2),
         create_stalled_store("scans-at-stalled-shard", 1)
             .set_parameter("page_limit", 2)
             .add_request("gateway", create_scan(10))
             .add_request("gateway", create_scan(10))
             .add_node_invariant("one scan at most waits for a stalled shard", |node| {
-                node.get_role::<Gateway>()
-                    .is_none_or(|gateway| gateway.stalled_page_count <= 1)
+                node.get_load(STALLED_PAGES).count <= 1
             }),
         create_stalled_store("retry-at-stalled-shard", 2)
             .add_request("gateway", create_commit(1, &[], &[0, 1]))
@@ -81,7 +81,7 @@ fn create_full_archive_queue() -> Scenario {
         .add_request("gateway", create_read(1, 1000))
         .add_request("gateway", create_read(SPAN_COUNT - 2, 10))
         .limit_starts("load_entries", 1)
-        .limit_timeouts_in("query_snapshot", 1);
+        .limit_timeouts_in("query_shards", 1);
     (1..=SPAN_COUNT).fold(scenario, |scenario, request_id| {
         scenario
             .add_setup(Setup::request(

@@ -2,6 +2,7 @@
 
 use super::outages::{add_waiting, create_nodes};
 use super::{INTACT, create_commit, create_plain_store};
+use crate::admission::{COMMITS, INSTANCES};
 use crate::large_commits::MIN_RESERVED_BYTES;
 use crate::{Gateway, Shard, commit};
 use pavane::checker::prelude::*;
@@ -73,8 +74,8 @@ fn create_reserving_store(name: &str) -> Scenario {
 }
 
 fn is_idle(node: &NodeView) -> Option<bool> {
-    let gateway = node.get_role().map(|gateway: &Gateway| {
-        gateway.commit_backlog.is_empty() && gateway.instance_backlog.is_empty()
+    let gateway = node.get_role().map(|_: &Gateway| {
+        node.get_load(COMMITS).count == 0 && node.get_load(INSTANCES).count == 0
     });
     gateway.or(node
         .get_role()
@@ -88,13 +89,8 @@ fn limit_running_commits(scenario: Scenario, max_count: usize) -> Scenario {
             shard.counters.progress.count as usize + shard.store.get_parts().len()
         })
     };
-    let count_commits = move |node: &NodeView| {
-        let gateway = node.get_role::<Gateway>();
-        Some((
-            count_received(node),
-            gateway.map_or(0, |gateway| gateway.commit_backlog.count_requests()),
-        ))
-    };
+    let count_commits =
+        move |node: &NodeView| Some((count_received(node), node.get_load(COMMITS).count));
     scenario
         .add_global_invariant(
             "the running large commits are bounded",

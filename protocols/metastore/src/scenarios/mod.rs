@@ -11,6 +11,7 @@ mod leases;
 mod outages;
 mod queries;
 mod races;
+mod retries;
 mod script_model;
 mod scripts;
 mod shortages;
@@ -41,6 +42,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         outages::list_scenarios(),
         queries::list_scenarios(),
         races::list_scenarios(),
+        retries::list_scenarios(),
         scripts::list_scenarios(),
         shortages::list_scenarios(),
         slow_holders::list_scenarios(),

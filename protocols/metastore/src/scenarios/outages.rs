@@ -4,6 +4,7 @@ use super::{
     INTACT, add_plain_nodes, create_commit, create_deletion, create_log_read, create_plain_store,
     create_read, create_scenario, find_key,
 };
+use crate::admission::{COMMITS, INSTANCES};
 use crate::{
     Gateway, Key, LeaseResponse, Storage, acquire_lease, assign_leases, commit, get_lease,
     get_lease_key, hand_off_lease, nodes, read, release_lease, renew_lease,
@@ -134,10 +135,9 @@ fn list_share_scenarios() -> Vec<Scenario> {
         )
         .limit_starts("probe", 2)
         .limit_timeouts_in("probe_sequencer", 2)
-        .limit_timeouts_in("run_batch", 1)
+        .limit_timeouts_in("exchange_batch", 1)
         .expect_node("the read is retried beside the transactions", |node| {
-            node.get_role::<Gateway>()
-                .is_some_and(|gateway| gateway.instance_backlog.count_requests() == 9)
+            node.get_load(INSTANCES).count == 9
         }),
         add_waiting(
             create_nodes("refused-retry", 1),
@@ -148,16 +148,10 @@ fn list_share_scenarios() -> Vec<Scenario> {
         .add_request("gateway", create_read(&[0]))
         .limit_starts("probe", 2)
         .limit_timeouts_in("probe_sequencer", 2)
-        .limit_timeouts_in("read_keys", 1)
-        .expect_node(
-            "the read of a locked key ends before the transaction",
-            |node| {
-                node.get_role::<Gateway>().is_some_and(|gateway| {
-                    let has_ended = gateway.read_backlog.is_empty()
-                        && gateway.read_backlog != Default::default();
-                    has_ended && !gateway.commit_backlog.is_empty()
-                })
-            },
+        .limit_timeouts_in("exchange_batch", 1)
+        .expect_refusal(
+            "the read of a locked key is refused",
+            |_: &read::Request, refusal| refusal.kind == RefusalKind::Overloaded,
         ),
         create_nodes("transaction-at-stalled-shard", 1)
             .add_request("gateway", create_commit(1, &[], &[0, 1]))
@@ -165,7 +159,7 @@ fn list_share_scenarios() -> Vec<Scenario> {
             .limit_timeouts_in("probe", 2)
             .expect_node("the transaction waits without an attempt", |node| {
                 node.get_role::<Gateway>().is_some_and(|gateway| {
-                    !gateway.commit_backlog.is_empty()
+                    node.get_load(COMMITS).count > 0
                         && gateway.coordinator.subscriber.attempt_count == 0
                 })
             }),

@@ -5,6 +5,7 @@ use super::{
     add_plain_nodes, create_commit, create_deletion, create_plain_store, create_read, create_scan,
     create_scenario, create_tagged_commit, find_key,
 };
+use crate::admission::{INSTANCES, has_requests};
 use crate::{Gateway, commit, read, renew_lease, scan};
 use pavane::Call;
 use pavane::checker::prelude::*;
@@ -35,8 +36,8 @@ fn has_pending_state(node: &NodeView) -> Option<bool> {
         return Some(
             has_verdicts
                 || !gateway.snapshots.is_empty()
-                || gateway.has_requests()
-                || !gateway.instance_backlog.is_empty(),
+                || has_requests(|pool| node.get_load(pool))
+                || node.get_load(INSTANCES).count > 0,
         );
     }
     let shard = node.get_role::<Participant>()?;

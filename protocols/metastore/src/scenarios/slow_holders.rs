@@ -1,12 +1,13 @@
 //! Storage nodes whose transfers overlap with other work, or outlast their timeouts.
 
 use super::{add_plain_nodes, create_commit, create_scenario};
-use crate::{Gateway, Key, Shard, Storage, assign_leases, get_lease_key, nodes};
+use crate::admission::ASSIGNMENTS;
+use crate::{Key, Shard, Storage, assign_leases, get_lease_key, nodes};
 use pavane::checker::prelude::*;
 
 /// Two leases on one shard.
 const NAMES: [&str; 2] = ["{disk}0", "{disk}1"];
-/// What one of them adds to `assignment_bytes`.
+/// What one of them adds to the bytes of [`ASSIGNMENTS`].
 const NAME_BYTES: usize = NAMES[0].len() + 4;
 const RESPONSIBILITY: &str = "some node is responsible for the lease";
 
@@ -63,8 +64,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         .add_request("gateway", create_assignment(&NAMES[..1], None))
         .add_request("gateway", create_assignment(&NAMES[1..], None))
         .add_node_invariant("one assignment runs at a time", |node| {
-            node.get_role::<Gateway>()
-                .is_none_or(|gateway| gateway.assignment_bytes <= NAME_BYTES)
+            node.get_load(ASSIGNMENTS).byte_count <= NAME_BYTES
         }),
         // Three attempts then cover the lifetime of the grant, so the last timeout ends `pass_policy`.
         create_handoff("unconfirmed-policy")

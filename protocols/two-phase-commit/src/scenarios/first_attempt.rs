@@ -57,10 +57,10 @@ choreography! {
     procedure send_parts(plan: Plan) at coordinator: Coordinator {
         let shards: [Participant] = coordinator.(plan.list_shards());
         coordinator.(|shard| create_batch(&plan, shard)) -> shards.batch: Batch;
-        let mut waiting_parts: Vec<DirectPart> = shards.(Vec::new());
+        let mut reply: BatchReply = shards.(BatchReply::default());
+        let waiting_parts: Vec<DirectPart> = shards.(self.prepare_parts(&mut batch.clone(), &mut reply, context));
         let receiver: Coordinator = shards.(coordinator);
-        shards.((batch.clone(), self.run_batch(batch, &mut waiting_parts, context)))
-            -> receiver.mut answer: (Batch, BatchReply);
+        shards.((batch, reply)) -> receiver.mut answer: (Batch, BatchReply);
         receiver.{ self.add_part_replies(&mut answer.0, &mut answer.1, context); }
         if shards.(!waiting_parts.is_empty()) { spawn crate::continue_parts(waiting_parts) at shards; }
     }
@@ -82,9 +82,10 @@ choreography! {
     }
 
     /// Runs the only part of `batch`, and continues as `continue_part` does if it must wait.
-    procedure run_part(batch: Batch) -> PartResult at shard: Participant {
-        let mut waiting_parts: Vec<DirectPart> = shard.(Vec::new());
-        let mut reply: PartReply = shard.(self.run_batch(batch, &mut waiting_parts, context).parts.remove(0));
+    procedure run_part(mut batch: Batch) -> PartResult at shard: Participant {
+        let mut replies: BatchReply = shard.(BatchReply::default());
+        let mut waiting_parts: Vec<DirectPart> = shard.(self.prepare_parts(&mut batch, &mut replies, context));
+        let mut reply: PartReply = shard.(replies.parts.remove(0));
         if let Some(part) = shard.(waiting_parts.pop()) {
             let vote: DirectVote = shard.(part.create_vote());
             let admission: (Attempt, Option<Reply>) = call crate::admit_attempt(part.attempt) at shard;

@@ -24,6 +24,9 @@ pub type PlacementMask = u8;
 /// Both bits of a [`PlacementMask`].
 pub const ALL_PLACEMENTS: PlacementMask = 0b11;
 
+/// A further bit of a [`PlacementMask`], for the clusters that measure no delay and no load.
+pub const IDLE_CLUSTER: PlacementMask = 0b100;
+
 /// What is constant during an exploration.
 #[derive(Clone, Debug, Default)]
 pub struct Layout {
@@ -206,6 +209,8 @@ pub struct NodeTimers {
     pub frames: Vec<u64>,
     /// Whether a frame is inside a loop, and so sends keepalives.
     pub has_loop: bool,
+    /// Whether a request, or a frame that must end, waits without a deadline of its own or in a loop.
+    pub has_unbounded_wait: bool,
 }
 
 /// The latest part of a run at one node.
@@ -474,14 +479,16 @@ pub trait Machine: Send + Sync {
         NodeTimers::default()
     }
 
-    /// Lists the key and the shortest duration of each timer that `input` arms on the way from `state` to `next_state`.
+    /// Lists the key and the range of durations of each timer that `input` arms under `placement`, on the
+    /// way from `state` to `next_state`.
     fn list_armed_timers(
         &self,
         _node: usize,
         _state: &[u8],
         _input: NodeInput<'_>,
         _next_state: &[u8],
-    ) -> Vec<(u64, Duration)> {
+        _placement: PlacementMask,
+    ) -> Vec<(u64, [Duration; 2])> {
         Vec::new()
     }
 

@@ -63,10 +63,13 @@ pub fn run_continuation(
     for placement in [0b01, 0b10] {
         let mut run = Run::new(transitions, state, placement);
         judge_run(&mut run, continuation)?;
-        if run.has_overtaken_start {
+        if let Some(overtaking_index) = run.overtaking_index {
             let mut full_run = Run::new(transitions, state, placement);
             full_run.enable_all_starts();
             full_run.is_checked = false;
+            full_run.ignores_bounded_waits = run
+                .bounded_index
+                .is_none_or(|index| overtaking_index < index);
             judge_run(&mut full_run, continuation)?;
             run.depends_on_placement |= full_run.depends_on_placement;
         }

@@ -216,6 +216,12 @@ impl Environment {
             return TimingSample::Minimum;
         }
         self.timing_reads.borrow_mut().0.has_sample = true;
+        if !matches!(hint, Hint::Draw(_)) {
+            self.timing_reads.borrow_mut().0.has_load |=
+                self.timing.sample != TimingSample::Minimum;
+        } else if self.timing.has_longest_draws {
+            return TimingSample::Maximum;
+        }
         if self
             .timing_reads
             .borrow()

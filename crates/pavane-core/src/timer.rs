@@ -106,6 +106,7 @@ fn evaluate_all_samples<T>(context: &mut Context, compute: impl Fn(&Context) -> 
         let result = compute(context);
         let reads = TimingReads {
             has_sample: step_reads.0.has_sample,
+            has_load: step_reads.0.has_load,
             ..(context.environment.timing_reads.replace(step_reads.clone())).0
         };
         has_other_reads |= reads != step_reads.0;

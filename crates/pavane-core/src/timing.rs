@@ -13,6 +13,8 @@ pub struct Timing {
     pub combination: u64,
     /// Whether each flag has the value that it eventually has on a node without faults.
     pub is_fault_free: bool,
+    /// Whether each drawn duration is its maximum, whatever `sample`.
+    pub has_longest_draws: bool,
 }
 
 /// What local code has read since a [`Timing`] was selected.
@@ -36,6 +38,8 @@ pub struct TimingReads {
     pub rank: Option<Option<u32>>,
     /// Whether it saw a stopping process or a failed connection. [`Self::merge_reads`] ignores it.
     pub has_fault_flag: bool,
+    /// Whether it measured a delay or a load above the minimum. [`Self::merge_reads`] ignores it.
+    pub has_load: bool,
 }
 
 impl TimingReads {

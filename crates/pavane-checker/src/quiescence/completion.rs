@@ -69,13 +69,10 @@ fn list_frame_ids(run: &Run<'_>) -> Vec<(usize, u64)> {
         .collect()
 }
 
-/// Returns the unanswered request or the progress goal that the state of `run` lacks.
+/// Returns the acceptance of a request or the progress goal that the state of `run` lacks.
 fn find_missing_result(run: &Run<'_>) -> Result<Option<MissingResult>, Violation> {
     let transitions = run.semantics.transitions;
     let is_request = |id: &&_| transitions.get_message(**id).info.kind == MessageKind::Request;
-    if has_pending_request(run) {
-        return Ok(Some(MissingResult::Response));
-    }
     // A request that no node accepts is refused, which is an answer but not progress.
     if transitions.get_layout().requires_progress {
         let requests = run.state.network.iter().filter(is_request);
@@ -96,6 +93,8 @@ fn find_missing_result(run: &Run<'_>) -> Result<Option<MissingResult>, Violation
 #[derive(Default)]
 struct Completion {
     missing: Option<MissingResult>,
+    /// Whether a result is missing that no frame waits for.
+    has_unbounded_result: bool,
     has_reached_goals: bool,
     /// The frames whose end the run waits for.
     frames: Vec<(usize, u64)>,
@@ -111,13 +110,25 @@ impl Goal for Completion {
             self.has_reached_goals && matches!(missing, MissingResult::Goal(_))
         };
         self.missing = find_missing_result(run)?.filter(|missing| !is_reached(missing));
+        self.has_unbounded_result = self.missing.is_some();
+        if has_pending_request(run) {
+            self.missing = Some(MissingResult::Response);
+        }
         self.has_reached_goals |= self.missing.is_none();
         Ok(())
     }
 
-    fn is_reached(&mut self, run: &Run<'_>) -> bool {
+    fn is_reached(&mut self, run: &mut Run<'_>) -> bool {
+        // A loop that may remain sends keepalives to frames that may not.
+        run.depends_on_expiry =
+            run.has_unbounded_wait() || run.has_loop() || self.has_unbounded_result;
         if self.missing.is_some() {
             return false;
+        } else if !run.depends_on_expiry {
+            run.bounded_index.get_or_insert(run.steps.len());
+            if run.ignores_bounded_waits {
+                return true;
+            }
         }
         let (current, had_frames) = (list_frame_ids(run), !self.frames.is_empty());
         self.frames.retain(|frame| current.contains(frame));

@@ -40,7 +40,8 @@ fn has_open_request(run: &Run<'_>) -> bool {
 struct IdleClients;
 
 impl Goal for IdleClients {
-    fn is_reached(&mut self, run: &Run<'_>) -> bool {
+    fn is_reached(&mut self, run: &mut Run<'_>) -> bool {
+        run.depends_on_expiry = true;
         run.retry_timer.is_none() && !has_open_request(run)
     }
 }

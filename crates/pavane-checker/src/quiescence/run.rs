@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use super::clock::{Clock, Cycle, Deadline};
 use super::{Retry, rank_step};
-use crate::machine::{ActionKind, PlacementMask, TimerInfo, TimerKind};
+use crate::machine::{
+    ALL_PLACEMENTS, ActionKind, IDLE_CLUSTER, PlacementMask, TimerInfo, TimerKind,
+};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
-use crate::transitions::{StateId, Transitions};
+use crate::transitions::{StateId, Transition, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
 /// The most steps toward one goal, and the further ones for each node.
@@ -21,6 +23,8 @@ const BUSY_STEP_DURATION: Duration = Duration::from_micros(100);
 const TRAVERSAL_LIMIT: usize = 256;
 /// Most runs end after fewer timers than this, and need no hashes of their states.
 const UNRECORDED_VISIT_COUNT: usize = 3;
+/// A drawn duration is an end of one of this many equal parts of its range.
+const JITTER_INTERVAL_COUNT: u32 = 4;
 /// The node index of the clients' timer.
 const CLIENT_NODE: u32 = u32::MAX;
 
@@ -38,7 +42,7 @@ pub(super) enum End {
 /// What a run waits for.
 pub(super) trait Goal {
     /// Is called whenever time is about to pass.
-    fn is_reached(&mut self, run: &Run<'_>) -> bool;
+    fn is_reached(&mut self, run: &mut Run<'_>) -> bool;
 
     /// Is called after each step.
     fn observe_state(&mut self, _run: &Run<'_>) -> Result<(), Violation> {
@@ -66,8 +70,14 @@ pub(super) struct Run<'a> {
     pub depends_on_placement: bool,
     /// Whether the procedures that the scenario does not call fair start too.
     has_all_starts: bool,
-    /// Whether a timer has expired that a start which is not fair could have postponed.
-    pub has_overtaken_start: bool,
+    /// Whether the goal might never be reached if timers were renewed for ever.
+    pub depends_on_expiry: bool,
+    /// The number of steps before the latest such expiry that a start which is not fair could have postponed.
+    pub overtaking_index: Option<usize>,
+    /// The number of steps before the first state in which only frames with their own deadlines wait.
+    pub bounded_index: Option<usize>,
+    /// Whether the run need not await the end of those frames.
+    pub ignores_bounded_waits: bool,
     /// Whether invariants and monitors apply. Otherwise a step that fails is not taken.
     pub is_checked: bool,
     /// The first such failure.
@@ -101,7 +111,10 @@ impl<'a> Run<'a> {
             placement,
             depends_on_placement: false,
             has_all_starts: false,
-            has_overtaken_start: false,
+            depends_on_expiry: true,
+            overtaking_index: None,
+            bounded_index: None,
+            ignores_bounded_waits: false,
             is_checked: true,
             failure: None,
             failed_inputs: HashSet::new(),
@@ -129,7 +142,8 @@ impl<'a> Run<'a> {
             End::Cycle(cycle) => self.cycle = Some(cycle.first_traversal),
             End::StepLimit(step_count) => {
                 let message = format!(
-                    "the continuation still reaches new states at its limit of {step_count} steps, so it cannot tell a long wait from this: {violation}"
+                    "the continuation still reaches new states at its limit of {step_count} steps, so it cannot tell a long wait from this: {violation}; the steps cover {:.3} s",
+                    self.clock.now as f64 / 1e9
                 );
                 return Violation::new(ViolationKind::Undecided, message);
             }
@@ -305,7 +319,7 @@ impl<'a> Run<'a> {
         self.find_earliest_timer(false)
     }
 
-    fn has_loop(&self) -> bool {
+    pub fn has_loop(&self) -> bool {
         (self.state.nodes.iter()).any(|&id| self.semantics.transitions.get_timers(id).has_loop)
     }
 
@@ -339,10 +353,11 @@ impl<'a> Run<'a> {
         // Only a loop sends keepalives.
         let may_have_keepalive = timer.kind == TimerKind::Abandonment && self.has_loop();
         let is_expiry = matches!(timer.kind, TimerKind::Timeout | TimerKind::Field);
-        if (is_expiry || may_have_keepalive) && !self.has_overtaken_start {
+        if (is_expiry || may_have_keepalive) && self.depends_on_expiry {
             let start = self.find_earliest_timer(true);
-            self.has_overtaken_start =
-                start.is_some_and(|(_, _, start)| start.time <= self.clock.now);
+            if start.is_some_and(|(_, _, start)| start.time <= self.clock.now) {
+                self.overtaking_index = Some(self.steps.len());
+            }
         }
         let next_duration = if is_expiry {
             Duration::ZERO
@@ -354,6 +369,25 @@ impl<'a> Run<'a> {
             return Ok(());
         }
         self.take_step(step)
+    }
+
+    /// Returns a pseudorandom index below `count` for `step`.
+    fn choose_index(&mut self, step: Step, count: usize) -> usize {
+        if count > 1 {
+            self.choice_index = self.steps.len() + 1;
+        }
+        rank_step(
+            self.semantics.transitions,
+            step,
+            !((self.steps.len() * count) as u64),
+        ) as usize
+            % count
+    }
+
+    /// Whether something waits that only the expiry of another timer can end.
+    pub fn has_unbounded_wait(&self) -> bool {
+        (self.state.nodes.iter())
+            .any(|&id| self.semantics.transitions.get_timers(id).has_unbounded_wait)
     }
 
     /// Takes the input of `step`, with a pseudorandom outcome, or with one that fails a check.
@@ -380,17 +414,17 @@ impl<'a> Run<'a> {
             Vec::from_iter(transitions.list_transitions(source, cause).iter().zip(0..));
         self.depends_on_placement |= outcomes
             .iter()
-            .any(|(next, _)| next.excluded_placements.is_power_of_two());
+            .any(|(next, _)| (next.excluded_placements & ALL_PLACEMENTS).is_power_of_two());
         outcomes.retain(|(next, _)| next.excluded_placements & self.placement == 0);
-        if outcomes.len() > 1 {
-            self.choice_index = self.steps.len() + 1;
-        }
-        let failing_index = outcomes
-            .iter()
-            .position(|(next, _)| self.is_checked && next.violation.is_some());
-        let random_index =
-            rank_step(transitions, step, !(self.steps.len() as u64)) as usize % outcomes.len();
-        let (transition, outcome) = outcomes[failing_index.unwrap_or(random_index)];
+        let rank_outcome = |(next, _): &(&Transition, _)| {
+            (
+                !(self.is_checked && next.violation.is_some()),
+                next.excluded_placements & IDLE_CLUSTER,
+            )
+        };
+        let best_rank = outcomes.iter().map(rank_outcome).min();
+        outcomes.retain(|outcome| Some(rank_outcome(outcome)) == best_rank);
+        let (transition, outcome) = outcomes[self.choose_index(step, outcomes.len())];
         let step = Step { outcome, ..step };
         let enabled = EnabledStep {
             step,
@@ -407,10 +441,27 @@ impl<'a> Run<'a> {
         }
         let armed = match failure {
             Some(_) => &[],
-            None => transitions.list_armed_timers(source, cause, transition.state),
+            None => transitions.list_armed_timers(source, cause, transition.state, self.placement),
         };
+        let has_jitter = armed
+            .iter()
+            .any(|(_, [shortest, longest])| shortest < longest);
+        let level = self.choose_index(
+            step,
+            if has_jitter {
+                JITTER_INTERVAL_COUNT as usize + 1
+            } else {
+                1
+            },
+        ) as u32;
+        let armed = Vec::from_iter(armed.iter().map(|&(key, [shortest, longest])| {
+            (
+                key,
+                shortest + (longest - shortest) / JITTER_INTERVAL_COUNT * level,
+            )
+        }));
         self.steps
-            .push((step, source, self.clock.arm_timers(step.node, armed)));
+            .push((step, source, self.clock.arm_timers(step.node, &armed)));
         if self.is_checked {
             return self
                 .semantics

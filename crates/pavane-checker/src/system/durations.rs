@@ -1,11 +1,13 @@
 //! The periods and the durations of timers, which only the continuation compares.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::RwLock;
 use std::time::Duration;
 
 use pavane_core::{
-    Action, ActionKind, FrameId, Node, Observations, PartId, Timing, TimingSample, encode,
+    Action, ActionKind, FrameId, FrameStatus, Node, Observations, PartId, Timing, TimingReads,
+    TimingSample, TriggerKind, Wait, encode,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,7 +16,7 @@ use super::steps::NodeAction;
 use super::timing::{enumerate_outcomes, visit_timings};
 use super::waits::encode_frame_content;
 use super::{SystemMachine, get_gather_key};
-use crate::machine::{NodeInput, NodeTimers, TimerInfo, TimerKind};
+use crate::machine::{NodeInput, NodeTimers, PlacementMask, TimerInfo, TimerKind};
 
 /// The shortest and the longest duration of each statement or field that has armed a timer.
 pub(crate) type DurationRanges = BTreeMap<u64, [u64; 2]>;
@@ -188,6 +190,10 @@ impl SystemMachine {
                     contents.insert(status.id, encode_frame_content(&status));
                 }
                 let actions = self.list_actions(index, &header, node);
+                result.has_unbounded_wait |=
+                    has_unbounded_wait(node, &actions, header.pending_requests.len(), |status| {
+                        self.must_end(index, status)
+                    });
                 for (action, action_index) in actions.iter().zip(action_offset..) {
                     if let NodeAction::Core(action) = action
                         && let Some((kind, key, duration)) = self.inspect_timer(node, action)
@@ -219,7 +225,8 @@ impl SystemMachine {
         state: &[u8],
         mut input: NodeInput<'_>,
         next_state: &[u8],
-    ) -> Vec<(u64, Duration)> {
+        placement: PlacementMask,
+    ) -> Vec<(u64, [Duration; 2])> {
         let [sources, targets] = [state, next_state].map(list_processes);
         let mut process_index = (1..sources.len())
             .find(|&i| sources[i] != targets[i])
@@ -238,8 +245,7 @@ impl SystemMachine {
         {
             return Vec::new();
         }
-        let mut shortest = BTreeMap::new();
-        enumerate_outcomes(|choices, timing| {
+        let run_step = |choices: &[usize], timing| {
             self.modify_node(index, source, |header, node| {
                 node.set_choices(choices);
                 node.set_timing(timing);
@@ -248,34 +254,88 @@ impl SystemMachine {
                     self.finish_step(index, header, node, |step, node| {
                         node.set_tracing(true);
                         step.run_input(node, input);
-                        while node.poll_output().is_some() {}
-                        let (timeout, observations) =
-                            (node.get_abandon_timeout(), node.get_observations());
-                        let frames = observations
-                            .activities
-                            .iter()
-                            .map(|activity| activity.name.frame);
-                        let timers = list_started_timers(observations)
-                            .map(|(_, key, duration)| (key, duration));
-                        let timers = timers
-                            .chain(frames.map(|frame| (TimerKey::Abandonment(frame), timeout)));
-                        armed
-                            .extend(timers.map(|(key, duration)| {
-                                (key.compute_hash(process_index), duration)
-                            }));
+                        armed = collect_armed_timers(node, process_index);
                     });
-                if outcome.violation.is_none()
+                let is_match = outcome.violation.is_none()
+                    && outcome.excluded_placements & placement == 0
                     && StateHeader::split_state(&outcome.state).1
-                        == StateHeader::split_state(target).1
-                {
-                    for (key, duration) in armed {
-                        let entry = shortest.entry(key).or_insert(duration);
-                        *entry = duration.min(*entry);
-                    }
-                }
-                (None, option_counts, reads)
+                        == StateHeader::split_state(target).1;
+                (is_match.then_some(armed), option_counts, reads)
             })
+        };
+        let (mut ranges, mut matching_sample) = (BTreeMap::<_, [Duration; 2]>::new(), None);
+        enumerate_outcomes(|choices, timing| {
+            if matching_sample.is_some_and(|sample| sample != timing.sample) {
+                return (None, Vec::new(), TimingReads::default());
+            }
+            let (armed, option_counts, reads) = run_step(choices, timing);
+            matching_sample = matching_sample.or(armed.as_ref().map(|_| timing.sample));
+            let longest = LazyCell::new(|| {
+                run_step(
+                    choices,
+                    Timing {
+                        has_longest_draws: true,
+                        ..timing
+                    },
+                )
+                .0
+            });
+            for (key, (duration, is_constant)) in armed.into_iter().flatten() {
+                if ranges
+                    .get(&key)
+                    .is_none_or(|&[shortest, _]| duration < shortest)
+                {
+                    let other = (!is_constant).then(|| Some(longest.as_ref()?.get(&key)?.0));
+                    ranges.insert(
+                        key,
+                        [duration, duration.max(other.flatten().unwrap_or_default())],
+                    );
+                }
+            }
+            (None, option_counts, reads)
         });
-        shortest.into_iter().collect()
+        ranges.into_iter().collect()
     }
+}
+
+/// Maps the key of each timer that the current step of `node` has armed to its duration, and whether that is a constant.
+fn collect_armed_timers(node: &mut Node, process_index: usize) -> BTreeMap<u64, (Duration, bool)> {
+    while node.poll_output().is_some() {}
+    let (timeout, observations) = (node.get_abandon_timeout(), node.get_observations());
+    let timers =
+        list_started_timers(observations).map(|(_, key, duration)| (key, (duration, false)));
+    let abandonments = (observations.activities.iter())
+        .map(|activity| (TimerKey::Abandonment(activity.name.frame), (timeout, true)));
+    timers
+        .chain(abandonments)
+        .map(|(key, value)| (key.compute_hash(process_index), value))
+        .collect()
+}
+
+/// See [`NodeTimers::has_unbounded_wait`]. `node` has `actions` and `request_count` unanswered requests.
+fn has_unbounded_wait(
+    node: &Node,
+    actions: &[NodeAction],
+    request_count: usize,
+    must_end: impl Fn(&FrameStatus<'_>) -> bool,
+) -> bool {
+    let has_deadline = |frame| {
+        actions.iter().any(|action| {
+            matches!(action, NodeAction::Core(action) if action.frame == Some(frame)
+            && (action.kind == ActionKind::Abandon || action.get_timeout_slot().is_some()))
+        })
+    };
+    let is_request = |status: &FrameStatus<'_>| {
+        status
+            .part
+            .trigger
+            .is_some_and(|trigger| matches!(trigger.kind, TriggerKind::Request(_)))
+    };
+    let is_unbounded = |status: FrameStatus<'_>| {
+        (request_count > 0 || must_end(&status))
+            && (status.frame.is_some_and(|frame| frame.is_in_loop())
+                || status.wait != Wait::Children && !has_deadline(status.id))
+    };
+    node.list_frames().filter(is_request).count() < request_count
+        || node.list_frames().any(is_unbounded)
 }

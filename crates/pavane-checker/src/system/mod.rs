@@ -568,8 +568,9 @@ impl Machine for SystemMachine {
         state: &[u8],
         input: NodeInput<'_>,
         next_state: &[u8],
-    ) -> Vec<(u64, std::time::Duration)> {
-        self.measure_armed_timers(node, state, input, next_state)
+        placement: PlacementMask,
+    ) -> Vec<(u64, [std::time::Duration; 2])> {
+        self.measure_armed_timers(node, state, input, next_state, placement)
     }
 
     fn hash_content(&self, item: Item<'_>) -> u128 {

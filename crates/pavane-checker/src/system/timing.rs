@@ -5,7 +5,7 @@ use pavane_core::{HintValues, Node, Timing, TimingReads, TimingSample};
 use super::SystemMachine;
 use super::outcomes::OutcomeIndex;
 use super::steps::NodeAction;
-use crate::machine::{ALL_PLACEMENTS, Outcome, PlacementMask};
+use crate::machine::{ALL_PLACEMENTS, IDLE_CLUSTER, Outcome, PlacementMask};
 use crate::violation::{Violation, ViolationKind};
 
 /// The greatest number of combinations of flags and ranks with which one step runs. A step with more
@@ -25,7 +25,7 @@ pub(super) fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
             reads.merge_reads(run(Timing {
                 sample,
                 combination,
-                is_fault_free: false,
+                ..Timing::default()
             }));
             if is_truncated || index + 1 >= reads.combination_count {
                 break;
@@ -165,14 +165,15 @@ impl SystemMachine {
         index: usize,
         reads: TimingReads,
     ) -> PlacementMask {
-        match reads.rank {
+        let mask = match reads.rank {
             _ if reads.has_fault_flag => ALL_PLACEMENTS,
             Some(rank) => {
                 let own_rank = self.get_own_rank(index);
                 u8::from(rank != Some(own_rank)) | u8::from(rank.is_some()) << 1
             }
             None => 0,
-        }
+        };
+        mask | if reads.has_load { IDLE_CLUSTER } else { 0 }
     }
 }
 

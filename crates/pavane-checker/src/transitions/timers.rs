@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use super::{Cause, Memo, MessageId, StateId, Transitions};
-use crate::machine::{ActionKind, Item, NodeInput, NodeTimers, RecentSteps, TimerInfo, TimerKind};
+use crate::machine::{
+    ActionKind, Item, NodeInput, NodeTimers, PlacementMask, RecentSteps, TimerInfo, TimerKind,
+};
 use crate::semantics::{GlobalState, Input, Step};
 
-/// A state, an input, and the state after it.
-type StepKey = (StateId, Cause, StateId);
+/// A state, an input, the state after it, and a placement.
+type StepKey = (StateId, Cause, StateId, PlacementMask);
 
 pub(super) struct TimerTables {
     message_hashes: Memo<MessageId, u128>,
     timers: Memo<StateId, NodeTimers>,
-    armed_timers: Memo<StepKey, Vec<(u64, Duration)>>,
+    armed_timers: Memo<StepKey, Vec<(u64, [Duration; 2])>>,
     content_hashes: Memo<StateId, u128>,
 }
 
@@ -135,19 +137,26 @@ impl Transitions {
         state: StateId,
         cause: Cause,
         next_state: StateId,
-    ) -> &[(u64, Duration)] {
+        placement: PlacementMask,
+    ) -> &[(u64, [Duration; 2])] {
         let list_timers = || {
             let (source, target) = (self.get_state(state), self.get_state(next_state));
             let input = self.convert_cause(cause);
             // The call only repeats a step that has not failed.
             let result = self.run_guarded(!source.fingerprint, |machine| {
-                machine.list_armed_timers(source.node, &source.bytes, input, &target.bytes)
+                machine.list_armed_timers(
+                    source.node,
+                    &source.bytes,
+                    input,
+                    &target.bytes,
+                    placement,
+                )
             });
             result.unwrap_or_default()
         };
         self.timer_tables
             .armed_timers
-            .get_or_insert(&(state, cause, next_state), list_timers)
+            .get_or_insert(&(state, cause, next_state, placement), list_timers)
             .1
     }
 

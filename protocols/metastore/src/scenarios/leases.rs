@@ -77,7 +77,7 @@ fn create_holders(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
         .add_nodes(nodes::storage(), 2)
         .add_setup(Setup::request(
             "gateway",
-            create_assignment(1, handoff_interval_ms),
+            create_assignment(10_000, handoff_interval_ms),
         ))
         .limit_starts("rotate_lease", 3)
         .add_pair_invariant(

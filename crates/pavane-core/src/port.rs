@@ -177,6 +177,11 @@ impl ReplicatedStateMachine {
         (self.start_refusal.as_deref()).or(self.host.services.problem.as_deref())
     }
 
+    /// Returns the encoding of what the running role last passed to `Context::set_summary`, or no bytes.
+    pub fn get_summary(&self) -> &[u8] {
+        &self.host.services.summary
+    }
+
     /// Stops the role, if it runs, drops its frames and held outputs, and undoes its changes since the
     /// last committed batch.
     ///

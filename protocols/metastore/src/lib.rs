@@ -65,6 +65,7 @@ choreography! {
     use protocol lease::Leasing;
     use protocol replicated_log::ReplicatedLog;
     use protocol rotation::LeaseRotation;
+    use protocol sequencer::SourceAbsence;
     use role generations::GenerationRecorder;
     use role replicated_log::Leader;
     use role replicated_log::Replica;

@@ -1,5 +1,7 @@
 //! A group returns to disks with an uncommitted entry, which a later leader had replaced by one of equal size.
 
+#[path = "forked_rollbacks/absent_shards.rs"]
+mod absent_shards;
 #[path = "forked_rollbacks/restores.rs"]
 mod restores;
 

@@ -71,6 +71,7 @@ impl LeaderState {
             commit_index: self.committed.map_or(0, |entry| entry.index),
             is_stalled: false,
             problem: None,
+            summary: Vec::new(),
         }
     }
 }
@@ -80,6 +81,7 @@ impl Leader {
         Append {
             is_stalled: self.stall_count == STALL_TIMEOUT_COUNT,
             problem: context.get_port().get_problem().map(String::from),
+            summary: context.get_port().get_summary().to_vec(),
             ..append
         }
     }

@@ -212,6 +212,8 @@ pub struct Append {
     pub is_stalled: bool,
     /// Why the replicated role does not serve, for the status of the followers.
     pub problem: Option<String>,
+    /// See `Context::set_summary`.
+    pub summary: Vec<u8>,
 }
 
 impl Append {

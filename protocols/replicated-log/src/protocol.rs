@@ -85,6 +85,8 @@ choreography! {
         is_disk_unverified: bool,
         /// [`Recovery::accepts_loss`] of this node, until it is voting.
         accepts_loss: bool,
+        /// The summary of the latest append that had one, with the end of that append.
+        durable role_summary: Cell<(EntryId, Vec<u8>)>,
         /// Why the replicated role does not serve, according to the leader.
         role_problem: Option<String>,
         /// The highest index that is known to be committed.

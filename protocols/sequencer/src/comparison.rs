@@ -1,5 +1,6 @@
 //! The sequencer's half of the comparison of histories.
 
+use crate::absence::Evidence;
 use crate::epochs::compute_watermark_count;
 use crate::ledger::{Boundary, SourceRecord};
 use crate::session::{Grant, HistorySummary, Session, compute_version_floor};
@@ -79,6 +80,9 @@ impl Sequencer {
             self.is_committed_backup = recovery.is_committed_backup;
             self.leader_term = context.get_term().unwrap_or(*self.term);
         }
+        if self.has_recovered() {
+            self.load_absence_mismatch();
+        }
         context.set_problem(self.get_health(context).into_problem());
     }
 
@@ -127,8 +131,12 @@ impl Sequencer {
         (self.source_terms.get(source).copied()).unwrap_or(self.get_record(source).source_term)
     }
 
-    /// Whether no source has a cut that the ledger lacks.
+    /// Whether the sources have confirmed that the ledger lacks no cut.
     pub fn is_serving(&self) -> bool {
+        self.has_recovered() && self.mismatch.is_none()
+    }
+
+    pub(crate) fn has_recovered(&self) -> bool {
         self.sessions.recovery_id == self.recovery_id
     }
 
@@ -164,7 +172,7 @@ impl Sequencer {
     }
 
     /// Whether a message of `source` in the session `id` still describes its state.
-    fn is_current(&self, source: Member, id: SessionId) -> bool {
+    pub(crate) fn is_current(&self, source: Member, id: SessionId) -> bool {
         let session = self.get_record(source).session;
         self.is_serving() && session.sequencer_recovery == self.recovery_id && session.id == id
     }
@@ -214,10 +222,13 @@ impl Sequencer {
         transaction.sources.select_members(is_stale).is_empty()
     }
 
-    /// Lists the sources whose claims the sequencer needs before it serves.
+    /// Lists the sources whose claims the sequencer still needs.
     pub(crate) fn list_awaited_sources(&self, context: &Context) -> MemberSet {
-        let sources = context.list_members::<Source>();
-        sources.select_members(|source| !self.is_serving() && self.claims.get(source).is_none())
+        match self.has_recovered() {
+            true => self.absences.list_members(),
+            false => (context.list_members::<Source>())
+                .select_members(|source| self.claims.get(source).is_none()),
+        }
     }
 
     pub(crate) fn add_claim(
@@ -226,8 +237,10 @@ impl Sequencer {
         claim: &HistorySummary,
         context: &mut Context,
     ) {
-        if self.is_serving() {
-            if self.find_session(source, claim).is_none()
+        if self.has_recovered() {
+            self.compare_absent_source(source, claim, context);
+            if self.is_serving()
+                && self.find_session(source, claim).is_none()
                 && self.compare_claim(source, claim).is_match()
             {
                 self.open_session(source, claim);
@@ -235,15 +248,7 @@ impl Sequencer {
             return;
         }
         self.claims.insert(source, claim.clone());
-        // An acceptance that some disk has already recorded belongs to an earlier loss.
-        let restore_times = self
-            .claims
-            .join_values(|claim| Max(claim.last_session.restore_time_ms));
-        let last_restore_time_ms = restore_times
-            .map_or(0, |time| time.0)
-            .max(self.sessions.restore_time_ms);
-        let accepts_loss = self.accepts_loss && self.operator_time_ms > last_restore_time_ms;
-
+        let accepts_loss = self.has_new_acceptance();
         let mut mismatches = self.claims.map_values(|source, claim| {
             let is_blocking =
                 self.compare_claim(source, claim).is_sequencer_behind && !accepts_loss;
@@ -255,23 +260,40 @@ impl Sequencer {
             .join_values(|mismatch| Min(mismatch.clone()))
             .and_then(|mismatch| mismatch.0);
         if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
-            let has_unproven_cuts = self.may_have_unproven_cuts();
-            self.end_epoch(self.sessions.recovery_id);
-            self.sessions.recovery_id = self.recovery_id;
-            self.sessions.recovery_term = self.leader_term;
-            self.sessions.restore_time_ms = last_restore_time_ms.max(self.restore_time_ms);
-            let floor = compute_version_floor(self.sessions.restore_time_ms, self.start_time_ms);
-            self.sessions.version_floor = floor.max(self.sessions.version_floor);
-            if has_unproven_cuts {
-                self.renumber_unproven_cuts();
-            }
-            self.open_claimed_sessions(accepts_loss);
-            let next_version = self.sessions.version_floor + 1;
-            let offset = next_version.saturating_sub(self.ledger.end.position);
-            self.sessions.version_offset = offset.max(self.sessions.version_offset);
-            self.store_terms();
+            self.complete_recovery();
         }
         context.set_problem(self.get_health(context).into_problem());
+    }
+
+    fn get_last_restore_time_ms(&self) -> u64 {
+        let time = (self.claims).join_values(|claim| Max(claim.last_session.restore_time_ms));
+        (time.map_or(0, |time| time.0)).max(self.sessions.restore_time_ms)
+    }
+
+    /// An acceptance that some disk has already recorded belongs to an earlier loss.
+    fn has_new_acceptance(&self) -> bool {
+        self.accepts_loss && self.operator_time_ms > self.get_last_restore_time_ms()
+    }
+
+    /// Begins to serve. Each source has made a claim that does not prevent that, or is absent.
+    pub(crate) fn complete_recovery(&mut self) {
+        let accepts_loss = self.has_new_acceptance();
+        self.evidence_reports = MemberMap::new();
+        let has_unproven_cuts = self.has_new_operator_time() && !self.is_committed_backup;
+        self.end_epoch(self.sessions.recovery_id);
+        self.sessions.recovery_id = self.recovery_id;
+        self.sessions.recovery_term = self.leader_term;
+        self.sessions.restore_time_ms = self.get_last_restore_time_ms().max(self.restore_time_ms);
+        let floor = compute_version_floor(self.sessions.restore_time_ms, self.start_time_ms);
+        self.sessions.version_floor = floor.max(self.sessions.version_floor);
+        if has_unproven_cuts {
+            self.renumber_unproven_cuts();
+        }
+        self.open_claimed_sessions(accepts_loss);
+        let next_version = self.sessions.version_floor + 1;
+        let offset = next_version.saturating_sub(self.ledger.end.position);
+        self.sessions.version_offset = offset.max(self.sessions.version_offset);
+        self.store_terms();
     }
 
     fn open_claimed_sessions(&mut self, accepts_loss: bool) {
@@ -285,6 +307,7 @@ impl Sequencer {
         self.sessions
             .records
             .merge(&records, |record, new| *record = *new);
+        self.end_absences(&records.list_members());
     }
 
     fn open_session(&mut self, source: Member, claim: &HistorySummary) {
@@ -293,6 +316,9 @@ impl Sequencer {
         let record = self.create_record(source, claim);
         self.sessions.records.insert(source, record);
         self.source_terms.remove(source);
+        if self.absences.get(source).is_some() {
+            self.absences.remove(source);
+        }
     }
 
     fn create_record(&self, source: Member, claim: &HistorySummary) -> SessionRecord {
@@ -326,23 +352,41 @@ impl Sequencer {
             .map_or(0, |record| record.last_cut)
     }
 
+    /// Returns the last cut and the last term that `source` can have received from this history.
+    pub(crate) fn get_history_end(&self, source: Member) -> (u64, u64) {
+        match self.absences.get(source) {
+            Some(absence) => (absence.last_cut, absence.term),
+            None => (self.get_last_cut(source), *self.term),
+        }
+    }
+
     /// Within one session each side's history only grows, so counts decide. Equal counts in unrelated
     /// sessions may stand for different entries.
-    fn compare_claim(&self, source: Member, claim: &HistorySummary) -> Comparison {
-        let (record, last_session) = (self.get_record(source), claim.last_session);
-        let count = self.batch.get_count(&self.ledger, source);
-        let is_related = last_session.id == record.session.id
-            || (last_session.id == record.previous_id
+    fn is_related(&self, evidence: Evidence) -> bool {
+        let record = self.get_record(evidence.source);
+        let count = self.batch.get_count(&self.ledger, evidence.source);
+        evidence.session_id == record.session.id
+            || (evidence.session_id == record.previous_id
                 && count <= record.first_count
-                && claim.cut <= record.first_cut);
+                && evidence.cut <= record.first_cut)
+    }
+
+    pub(crate) fn is_behind(&self, evidence: Evidence) -> bool {
+        let session_number = self.get_record(evidence.source).session.number;
+        evidence.cut > self.get_history_end(evidence.source).0
+            || self.has_sequencer_lost_term(evidence)
+            || (!self.is_related(evidence) && evidence.session_number >= session_number)
+    }
+
+    fn compare_claim(&self, source: Member, claim: &HistorySummary) -> Comparison {
+        let (record, evidence) = (self.get_record(source), claim.get_evidence(source));
+        let count = self.batch.get_count(&self.ledger, source);
         Comparison {
             is_source_behind: claim.progress.count < count
                 || self.has_source_lost_term(source, claim)
                 || !self.can_continue_slices(source, claim)
-                || (!is_related && last_session.number <= record.session.number),
-            is_sequencer_behind: claim.cut > self.get_last_cut(source)
-                || self.has_sequencer_lost_term(source, claim)
-                || (!is_related && last_session.number >= record.session.number),
+                || (!self.is_related(evidence) && evidence.session_number <= record.session.number),
+            is_sequencer_behind: self.is_behind(evidence),
         }
     }
 
@@ -355,11 +399,11 @@ impl Sequencer {
     }
 
     /// Until it stores its grant, a source repeats the term of a history whose loss was accepted.
-    fn has_sequencer_lost_term(&self, source: Member, claim: &HistorySummary) -> bool {
-        let record = self.get_record(source);
-        let is_accepted = claim.last_session.id == record.previous_id
-            && claim.terms.sequencer <= record.previous_term;
-        claim.terms.sequencer > *self.term && !is_accepted
+    fn has_sequencer_lost_term(&self, evidence: Evidence) -> bool {
+        let record = self.get_record(evidence.source);
+        let is_accepted = evidence.session_id == record.previous_id
+            && evidence.sequencer_term <= record.previous_term;
+        evidence.sequencer_term > self.get_history_end(evidence.source).1 && !is_accepted
     }
 
     /// Whether every slice after the claim's cut is retained, and decides only prepared transactions.
@@ -379,7 +423,7 @@ impl Sequencer {
                 .is_none_or(|ids| decisions.all(|decision| ids.contains(&decision.id)))
     }
 
-    fn describe_mismatch(
+    pub(crate) fn describe_mismatch(
         &self,
         source: Member,
         claim: &HistorySummary,
@@ -405,10 +449,11 @@ impl Sequencer {
                 self.get_source_term(source)
             );
         }
-        if self.has_sequencer_lost_term(source, claim) {
+        let (last_cut, last_term) = self.get_history_end(source);
+        if self.has_sequencer_lost_term(claim.get_evidence(source)) {
             term_details += &format!(
                 "; the data of the sequencer ends in its leader term {}, but {name} has seen its term {}",
-                *self.term, claim.terms.sequencer
+                last_term, claim.terms.sequencer
             );
         }
         Some(format!(
@@ -417,7 +462,7 @@ impl Sequencer {
             claim.cut,
             claim.progress.count,
             self.get_record(source).session.number,
-            self.get_last_cut(source),
+            last_cut,
             self.batch.get_count(&self.ledger, source),
         ))
     }

@@ -11,6 +11,7 @@
 //! Each side is the witness of the other's history. After a start from disks alone, which may be old
 //! or empty, a role serves only once `open_session` has compared the two.
 
+mod absence;
 mod batch;
 mod comparison;
 mod contact;
@@ -27,6 +28,7 @@ mod subscriber;
 mod types;
 mod votes;
 
+pub use absence::{Absence, EvidenceReports, SourceAbsence, SourcesOmitted};
 pub use batch::Batch;
 pub use comparison::Sessions;
 pub use contact::FailureDetector;
@@ -87,7 +89,11 @@ choreography! {
         is_committed_backup: bool,
         /// The claims since the recovery, until every source has made one.
         claims: MemberMap<HistorySummary>,
-        /// How one of `claims` shows that the ledger is old.
+        /// What the replicas of leaderless sources have reported meanwhile.
+        evidence_reports: MemberMap<EvidenceReports>,
+        /// The sources that a recovery has omitted, until their next session.
+        durable absences: Cell<MemberMap<Absence>>,
+        /// How one of `claims` or `absences` shows that the ledger is old.
         mismatch: Option<String>,
         /// What has arrived since the last cut. Sources repeat their reports if it is lost.
         batch: Batch,
@@ -323,12 +329,14 @@ choreography! {
 
     on start start_sequencer at sequencer: Sequencer {
         sequencer.{ self.begin_recovery(context); }
-        if sequencer.(!self.is_serving()) {
+        if sequencer.(!self.has_recovered()) {
             call end_sessions() at sequencer;
         }
     }
 
-    on timer repeat_end_sessions at sequencer: Sequencer every (CLAIM_INTERVAL) when (!self.is_serving()) {
+    on timer repeat_end_sessions at sequencer: Sequencer every (CLAIM_INTERVAL)
+        when (!self.has_recovered() || !self.absences.is_empty())
+    {
         call end_sessions() at sequencer;
     }
 

@@ -38,11 +38,10 @@ impl Source {
 
 impl Sequencer {
     /// Whether an operator has chosen the disks since the last sessions were opened, however many recoveries ago.
-    pub(crate) fn may_have_unproven_cuts(&self) -> bool {
+    pub(crate) fn has_new_operator_time(&self) -> bool {
         // Data without `epochs` has the time of its last restore only in `sessions`.
         self.operator_time_ms > self.epochs.operator_time_ms
             && self.operator_time_ms != self.sessions.restore_time_ms
-            && !self.is_committed_backup
     }
 
     /// Takes new versions from the floor for the transactions of the cuts that no source has received.

@@ -176,6 +176,7 @@ impl Source {
             self.recovery_id = context.get_recovery().id;
             self.pending_terms.source = context.get_term().unwrap_or(self.terms.source);
         }
+        self.publish_evidence(context);
         self.is_claim_due = !self.has_session();
         if self.has_session() {
             self.announce_term(context);
@@ -259,6 +260,7 @@ impl Source {
             });
             self.announce_term(context);
             self.recovered_transactions = TransactionIds::default();
+            self.publish_evidence(context);
             context.notify(SERVING);
             self.is_claim_due = false;
             self.claim_timer.cancel();

@@ -135,7 +135,7 @@ impl Source {
     }
 
     /// Takes the next slice. The caller must apply or store its decisions in the same step, and apply
-    /// them before it takes another.
+    /// them before it takes another. It must also call [`Self::publish_evidence`].
     ///
     /// A deposed leader of a replicated source can receive a slice for the entries and transactions
     /// of its successor. It drops such a slice; none of its outputs is released any more.

@@ -112,6 +112,7 @@ impl Participant {
         if self.source.applied.cut == cut {
             return;
         }
+        self.source.publish_evidence(context);
         self.locks.notify_awaited_keys(context);
         self.drop_covered_entries();
         self.notify_capacity(context);

@@ -59,3 +59,28 @@ fn restarted_replicas_vote_beside_a_dead_one_but_not_after_a_reboot() {
     joining.sort();
     assert_eq!(joining, list_replicas(1));
 }
+
+#[test]
+fn other_groups_serve_after_a_power_loss_without_one_replica() {
+    let cluster = Cluster::start("small");
+    let (gateway, keys) = (&cluster.list_gateways()[0], list_keys_by_shard("key"));
+    write_keys(gateway, 1, &keys);
+    let names = cluster.list_nodes("name", |_| true);
+    let other_names = cluster.list_nodes("name", |node| node["name"] != "shard-0-2");
+    for request_id in [2, 4] {
+        cluster.cut_power(&names);
+        cluster.apply_action("start", &other_names);
+        write_keys(gateway, request_id, &keys[1..]);
+        write_keys(gateway, request_id + 1, &keys[3..]);
+    }
+    assert_eq!(read_values(gateway, &keys[1..]), ["4", "4", "5"]);
+    let status = cluster.run_pavane(&["status"]);
+    assert!(
+        status.contains("missing: shard-0-2. If a machine is lost"),
+        "{status}"
+    );
+
+    cluster.run_pavane(&["up"]);
+    assert_eq!(read_values(gateway, &keys), ["1", "4", "4", "5"]);
+    write_keys(gateway, 6, &keys);
+}

@@ -378,10 +378,15 @@ fn describe_group_problem(replicas: &[NodeReport]) -> Option<String> {
         "group {group} has no leader: {voting_count} of {} vote",
         format_count(replicas.len(), "replica")
     );
+    let advice = match 2 * voting_count <= replicas.len() && 2 * absent_names.len() < replicas.len()
+    {
+        true => ". If a machine is lost for good, run `pavane cluster replace MACHINE`",
+        false => "",
+    };
     Some(if absent_names.is_empty() {
         summary
     } else {
-        format!("{summary}; missing: {}", absent_names.join(", "))
+        format!("{summary}; missing: {}{advice}", absent_names.join(", "))
     })
 }
 

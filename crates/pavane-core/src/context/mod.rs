@@ -213,6 +213,13 @@ impl Context<'_> {
         self.services.problem = problem;
     }
 
+    /// Sets a few bytes that describe this replicated role's durable state. Each replica stores them before it
+    /// acknowledges this step's changes, and can read them without a leader. Call it at each start too.
+    pub fn set_summary(&mut self, summary: &impl borsh::BorshSerialize) {
+        self.services.summary.clear();
+        crate::encode_into(summary, &mut self.services.summary);
+    }
+
     /// Refuses the node's running requests as `Unknown`, so that their clients go elsewhere. Their frames
     /// continue, and their responses are dropped. To the checker that is a loss of those responses.
     pub fn interrupt_requests(&mut self, cause: &'static str) {

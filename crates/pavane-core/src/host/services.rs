@@ -50,6 +50,8 @@ pub(crate) struct Services {
     pub recovery: Option<crate::Recovery>,
     /// Why the role does not serve.
     pub problem: Option<String>,
+    /// See `Context::set_summary`.
+    pub summary: Vec<u8>,
     /// The outputs that no record covers yet.
     pub outputs: Vec<Output>,
     pub effects: Vec<Effect>,
@@ -87,6 +89,7 @@ impl Services {
             nonce: 0,
             recovery: None,
             problem: None,
+            summary: Vec::new(),
             outputs: Vec::new(),
             effects: Vec::new(),
             result: None,
@@ -111,6 +114,7 @@ impl Services {
     /// Also discards what a step that panicked has left behind.
     pub(super) fn clear_volatile_state(&mut self) {
         self.problem = None;
+        self.summary.clear();
         let mut channels = std::mem::take(&mut self.channels);
         channels.clear_volatile_state();
         *self = Self {

@@ -192,14 +192,19 @@ impl Node {
             encode_into(&(&self.environment.entry_reads, first_index), output);
         }
         if let Some(port) = &mut self.port {
+            // Without a summary, a state has the hash that earlier traces have recorded.
+            let has_summary = !port.get_summary().is_empty();
             encode_into(
                 &(
                     port.applied_index,
-                    port.is_paused,
+                    u8::from(port.is_paused) | (u8::from(has_summary) << 1),
                     &port.host.services.problem,
                 ),
                 output,
             );
+            if has_summary {
+                encode_into(&port.host.services.summary, output);
+            }
             port.host.encode_state(has_channels, output);
         }
         self.hosts
@@ -217,12 +222,16 @@ impl Node {
         }
         if let Some(port) = &mut self.port {
             port.first_index = first_index;
-            let (applied_index, is_paused, problem) = BorshDeserialize::deserialize(&mut input)?;
-            port.is_paused = is_paused;
+            let (applied_index, flags, problem) = <(_, u8, _)>::deserialize(&mut input)?;
+            port.is_paused = flags & 1 != 0;
+            let summary = match flags & 2 {
+                0 => Vec::new(),
+                _ => Vec::deserialize(&mut input)?,
+            };
             (port.applied_index, port.is_start_pending) = (applied_index, false);
             let (host, mut step_context) = self.get_host(self.hosts.len());
             host.decode_state(&mut step_context, &mut input)?;
-            host.services.problem = problem;
+            (host.services.problem, host.services.summary) = (problem, summary);
         }
         for host_index in 0..self.hosts.len() {
             let (host, mut step_context) = self.get_host(host_index);

@@ -19,7 +19,7 @@ enum Restore {
 }
 
 /// Writes one key on each of the first `shard_count` of two shards.
-fn create_commit(request_id: u64, shard_count: usize) -> commit::Request {
+pub fn create_commit(request_id: u64, shard_count: usize) -> commit::Request {
     let create_write = |shard_index| {
         let mut keys = (0..).map(|number: u32| number.to_string());
         let key = keys.find(|key| compute_shard_index(key.as_bytes(), 2) == shard_index);
@@ -38,7 +38,7 @@ fn create_commit(request_id: u64, shard_count: usize) -> commit::Request {
 
 impl Cluster {
     /// Returns the position and the version.
-    fn commit_until_answered(&mut self, request: &commit::Request) -> (u64, u64) {
+    pub fn commit_until_answered(&mut self, request: &commit::Request) -> (u64, u64) {
         for _ in 0..10 {
             let token = self.simulation.send_request(GATEWAY, request);
             self.run_ticks(1500);
@@ -51,7 +51,7 @@ impl Cluster {
     }
 
     /// Starts all nodes on `disks`, or with an empty one at `lost_index`, after `accept-loss` or a restore.
-    fn restore_disks(
+    pub fn restore_disks(
         &mut self,
         disks: Vec<Records>,
         lost_index: Option<usize>,

@@ -103,6 +103,7 @@ impl Replica {
             self.generations.set(Default::default());
             self.epoch_starts.set(Default::default());
             self.stored_commits.set(Default::default());
+            self.role_summary.set(Default::default());
         }
         if previous != self.get_last() {
             return Err(create_refusal(format!(

@@ -332,6 +332,7 @@ impl Replica {
                 commit_index: self.commit_index,
                 is_stalled: false,
                 problem: None,
+                summary: Vec::new(),
             },
         }
     }

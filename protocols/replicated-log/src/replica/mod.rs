@@ -16,6 +16,7 @@ mod replacement;
 mod replication;
 mod restore;
 mod resumption;
+mod summary;
 mod witness;
 
 pub use backup::Pin;

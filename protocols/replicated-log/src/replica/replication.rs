@@ -37,6 +37,7 @@ impl Replica {
         self.observe_term(append.term);
         self.observe_epoch(epoch);
         self.observe_leader(leader, append.is_stalled, context);
+        self.store_summary(&append);
         if self.role_problem != append.problem {
             self.role_problem.clone_from(&append.problem);
             self.report_status(context);

@@ -13,7 +13,10 @@ pub struct ForkedPosition(pub u64);
 choreography! {
     protocol SequencerDriver;
     use protocol crate::Sequencing;
+    use protocol super::absence::AbsenceDriver;
     use role crate::Sequencer;
+    use role replicated_log::Leader;
+    use role replicated_log::Replica;
 
     role Writer[] {
         include source: crate::Source,
@@ -38,7 +41,8 @@ choreography! {
         verification: Option<(HistoryStatus, bool)>,
     }
 
-    node writer { Writer }
+    #[optional] node writer { Writer }
+    #[optional] node replica { Leader, Replica, replicated Writer }
     node client { Client }
     node sequencer { Sequencer }
 
@@ -68,6 +72,7 @@ choreography! {
                     context.emit(&ForkedPosition(position));
                 }
             }
+            self.source.publish_evidence(context);
         }
     }
 

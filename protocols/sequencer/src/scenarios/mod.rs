@@ -1,5 +1,6 @@
 //! What the checker explores. Transactions are covered by the scenarios of `two-phase-commit`.
 
+mod absence;
 mod availability;
 mod claims;
 mod driver;
@@ -20,6 +21,7 @@ const ANY_DISK: &[Disk] = &[Disk::Intact, Disk::Old, Disk::Empty];
 pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_order_scenarios();
     scenarios.extend(list_history_scenarios());
+    scenarios.extend(absence::list_scenarios());
     scenarios.extend(availability::list_scenarios());
     scenarios.extend(claims::list_scenarios());
     scenarios.extend(positions::list_scenarios());

@@ -1,6 +1,7 @@
 //! A non-blocking connection with optional TLS and its buffers, for an edge-triggered poller.
 
-mod detached;
+mod detached_read;
+mod detached_write;
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, Write};
@@ -13,7 +14,9 @@ use rustix::net::{RecvFlags, recv};
 
 use crate::network::stream::Stream;
 
-pub(crate) use detached::DetachedWrite;
+pub(crate) use detached_read::DetachedRead;
+use detached_read::ReadAhead;
+pub(crate) use detached_write::DetachedWrite;
 
 /// The bytes that one read asks for. It bounds the work that one connection causes at a time.
 const READ_BYTES: usize = 256 << 10;
@@ -32,7 +35,7 @@ pub enum ReadState {
     Closed,
 }
 
-/// What a channel shares with its detached writes.
+/// What a channel shares with its detached reads and writes.
 struct Transport {
     stream: Stream,
     tls: Option<Box<Mutex<rustls::Connection>>>,
@@ -41,6 +44,27 @@ struct Transport {
 }
 
 impl Transport {
+    /// Appends the result of one read to `buffer`.
+    fn receive_plaintext(&self, buffer: &mut Vec<u8>) -> io::Result<ReadState> {
+        let start = buffer.len();
+        buffer.reserve(READ_BYTES);
+        // Unlike `read`, this call passes no file system layer.
+        let result = recv(&self.stream, spare_capacity(buffer), RecvFlags::empty());
+        let state = match result.map(|(length, _)| length) {
+            Ok(0) => ReadState::Closed,
+            Ok(_) if buffer.len() < buffer.capacity() => ReadState::Drained,
+            Ok(_) | Err(rustix::io::Errno::INTR) => ReadState::Pending,
+            Err(rustix::io::Errno::AGAIN) => ReadState::Drained,
+            Err(error) => return Err(error.into()),
+        };
+        if let Some(mut tls) = self.lock_tls()
+            && decrypt_in_place(&mut tls, buffer, start)?
+        {
+            return Ok(ReadState::Closed);
+        }
+        Ok(state)
+    }
+
     fn lock_tls(&self) -> Option<MutexGuard<'_, rustls::Connection>> {
         Some(self.tls.as_ref()?.lock().expect("rustls does not panic"))
     }
@@ -51,6 +75,7 @@ pub struct Channel {
     transport: Arc<Transport>,
     /// The start of an incomplete packet.
     unconsumed: Vec<u8>,
+    read_ahead: Option<ReadAhead>,
     output: Vec<u8>,
     written_bytes: usize,
     /// The plaintext of the detached writes that have yet to return.
@@ -74,6 +99,7 @@ impl Channel {
                 is_stalled: AtomicBool::new(false),
             }),
             unconsumed: Vec::new(),
+            read_ahead: None,
             output: Vec::new(),
             written_bytes: 0,
             detached_bytes: 0,
@@ -84,7 +110,10 @@ impl Channel {
     /// Returns the socket. Register it for reading and writing.
     pub fn get_stream(&mut self) -> &mut dyn mio::event::Source {
         let transport = Arc::get_mut(&mut self.transport);
-        transport.expect("no write is detached").stream.get_source()
+        transport
+            .expect("no operation is detached")
+            .stream
+            .get_source()
     }
 
     pub(crate) fn get_socket(&self) -> &Stream {
@@ -148,32 +177,19 @@ impl Channel {
     /// which then stays in the processor's cache.
     pub fn read_input(&mut self, buffer: &mut Vec<u8>) -> io::Result<ReadState> {
         self.take_input(buffer);
-        let start = buffer.len();
-        buffer.reserve(READ_BYTES);
-        // Unlike `read`, this call passes no file system layer.
-        let result = recv(
-            self.get_socket(),
-            spare_capacity(buffer),
-            RecvFlags::empty(),
-        );
-        let state = match result.map(|(length, _)| length) {
-            Ok(0) => ReadState::Closed,
-            Ok(_) if buffer.len() < buffer.capacity() => ReadState::Drained,
-            Ok(_) | Err(rustix::io::Errno::INTR) => ReadState::Pending,
-            Err(rustix::io::Errno::AGAIN) => ReadState::Drained,
-            Err(error) => return Err(error.into()),
+        let result = match self.read_ahead.take() {
+            Some(read_ahead) => read_ahead.consume_input(buffer),
+            None => self.transport.receive_plaintext(buffer),
         };
-        if let Some(mut tls) = self.transport.lock_tls() {
-            let result = decrypt_in_place(&mut tls, buffer, start);
-            if result.is_err() && !self.has_detached_write() && self.unsent.is_empty() {
-                // The alert tells the other side why it was refused.
-                _ = tls.write_tls(&mut self.get_socket());
-            }
-            if result? {
-                return Ok(ReadState::Closed);
-            }
+        if result.is_err()
+            && !self.has_detached_write()
+            && self.unsent.is_empty()
+            && let Some(mut tls) = self.transport.lock_tls()
+        {
+            // The alert tells the other side why it was refused.
+            _ = tls.write_tls(&mut self.get_socket());
         }
-        Ok(state)
+        result
     }
 
     /// Like [`Self::read_input`], without the read.

@@ -70,9 +70,9 @@ declare_settings! {
     /// older requests once their queue has stood for 15 times as long.
     #[serde(with = "humantime_serde")]
     max_queue_delay: Duration = Duration::from_millis(200),
-    /// The busy percentage of the event loop from which a second thread encrypts and writes its output
-    /// to clients. With 0 it always does, and above 100 never. It costs a tenth more CPU, and below
-    /// saturation it gains no latency (journal/lead-time.md).
+    /// The busy percentage of the event loop from which other threads do its socket I/O and TLS; half
+    /// of it on a machine with two cores for each node. With 0 they always do, and above 100 never
+    /// (journal/io-threads.md).
     writer_thread_load_percent: u32 = 85,
     /// The memory of a replica, if it may not use all that its machine and cgroups have free.
     memory_limit_bytes: usize = usize::MAX,

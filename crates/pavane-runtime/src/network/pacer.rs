@@ -53,6 +53,8 @@ pub(crate) struct Share {
     pub spans_machines: bool,
     /// The cluster's nodes of all kinds.
     pub node_count: usize,
+    /// Whether the machine has two cores for each of its nodes.
+    pub has_spare_cores: bool,
 }
 
 /// Returns the weight of a round: one group's rounds never queue behind each other, and many groups' do.
@@ -73,6 +75,12 @@ impl Share {
             group_count,
             local_group_count: group_count.min(neighbor_count),
             node_count: manifest.nodes.len(),
+            has_spare_cores: 2 * manifest
+                .nodes
+                .iter()
+                .filter(|other| other.get_host() == node.get_host())
+                .count()
+                <= core_count,
             spans_machines: list_replicas().any(|other| other.get_host() != node.get_host()),
         }
     }
@@ -261,6 +269,7 @@ mod tests {
                 local_group_count: group_count,
                 spans_machines: false,
                 node_count: 1,
+                has_spare_cores: false,
             },
             MAX_INTERVAL,
         )

@@ -303,10 +303,15 @@ impl Server {
             ),
             ("loop_turns_total", "Turns of the event loop", calls.waits),
             ("socket_reads_total", "Reads of sockets", calls.reads),
+            (
+                "socket_thread_reads_total",
+                "Reads that an I/O thread made",
+                calls.detached_reads,
+            ),
             ("socket_writes_total", "Flushes of sockets", calls.writes),
             (
                 "socket_thread_writes_total",
-                "Flushes that the writer thread made",
+                "Flushes that the I/O threads made",
                 calls.detached_writes,
             ),
             (

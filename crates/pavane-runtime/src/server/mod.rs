@@ -245,7 +245,7 @@ impl Server {
     fn record_turn(&mut self) {
         let duration = self.start_time.elapsed() - self.now;
         self.node.add_busy_time(duration);
-        self.connections.writer.record_turn(self.now, duration);
+        self.connections.io_threads.record_turn(self.now, duration);
         self.metrics.turn_durations.record_duration(duration);
         if duration > STALL_DURATION {
             let (duration_ms, is_leader) = (duration.as_millis(), self.leadership.is_some());

@@ -97,12 +97,12 @@ pub async fn writer_thread_delivers_large_and_small_responses() {
                 + "GET /status HTTP/1.1\r\nConnection: close\r\n\r\n";
             let output = cluster.exchange_bytes(FRONT, input.as_bytes()).await;
             assert_eq!(output.matches("HTTP/1.1 200").count(), 4, "{output}");
-            assert!(
-                cluster
-                    .read_metric(FRONT, "pavane_socket_thread_writes_total")
-                    .await
-                    >= 4.0
-            );
+            for name in [
+                "pavane_socket_thread_reads_total",
+                "pavane_socket_thread_writes_total",
+            ] {
+                assert!(cluster.read_metric(FRONT, name).await >= 4.0, "{name}");
+            }
         }
     }
 }

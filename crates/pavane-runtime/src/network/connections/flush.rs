@@ -19,6 +19,7 @@ const MAX_WRITE_BYTES: usize = 4 << 20;
 impl Connections {
     /// Flushes the urgent connections, and the paced ones if their interval has passed.
     pub fn flush_connections(&mut self, ignore_pacing: bool) {
+        self.begin_flush();
         self.flush_urgent_connections(ignore_pacing);
         self.flush_deadline = None;
         // A batch that reaches its leader late waits for a whole round, so peers precede clients.
@@ -32,19 +33,16 @@ impl Connections {
         if self.flush_paced_connections(true, due_time, ignore_pacing) {
             self.next_peer_flush = self.now + interval;
         }
-        self.complete_writes(false);
+        self.io_threads.submit_batches();
         let due_time = match is_unpaced {
             true => self.now,
             false => self.response_timing.get_due_time(interval),
         };
-        self.writer.begin_flush(self.unflushed.len());
         if self.flush_paced_connections(false, due_time, ignore_pacing) {
             self.response_timing.record_flush(self.now, interval);
         }
-        self.writer.submit_batch();
-        if ignore_pacing {
-            self.complete_writes(true);
-        }
+        self.io_threads.submit_batches();
+        while ignore_pacing && self.complete_batch(true) {}
         self.shed_output();
     }
 

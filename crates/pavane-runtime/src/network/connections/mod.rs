@@ -4,12 +4,13 @@
 //! read and flushed at once. All others are *paced*: under load they neither wake the node nor get
 //! flushed more than once per interval.
 
+mod detached;
 mod flush;
+mod io_threads;
 mod keepalive;
 mod lateness;
 mod limits;
 mod wait;
-mod writer;
 
 use std::collections::VecDeque;
 use std::io;
@@ -24,9 +25,10 @@ use pavane_core::Watermark;
 use slab::Slab;
 use socket2::SockRef;
 
+use self::detached::Detachment;
+use self::io_threads::IoThreads;
 use self::lateness::ResponseTiming;
 use self::limits::{Limits, Usage};
-use self::writer::Writer;
 use super::Waker;
 use super::http::Session;
 use super::local_user::UserVerifier;
@@ -93,7 +95,7 @@ pub(crate) struct Connection {
     is_urgent: bool,
     is_read_queued: bool,
     is_flush_queued: bool,
-    /// Whether a flush waits for the writer thread.
+    /// Whether a flush waits for a detached write.
     is_flush_deferred: bool,
     is_write_blocked: bool,
 }
@@ -112,7 +114,8 @@ pub(crate) struct CallCounts {
     pub waits: u64,
     pub reads: u64,
     pub writes: u64,
-    /// The writes that the writer thread made.
+    /// Those of the reads and writes that the I/O threads made.
+    pub detached_reads: u64,
     pub detached_writes: u64,
 }
 
@@ -147,7 +150,8 @@ pub(crate) struct Connections {
     pub schedules: Schedules,
     /// When the first connection in `unflushed` that `schedules` does not hold is due.
     flush_deadline: Option<Duration>,
-    pub writer: Writer,
+    pub io_threads: IoThreads,
+    detachment: Detachment,
     pub response_timing: ResponseTiming<ConnectionId>,
     pub surplus: SurplusReplicas,
     /// When the output that `surplus` holds is due.
@@ -183,7 +187,12 @@ impl Connections {
             poll,
             events: Events::with_capacity(1024),
             is_poll_skipped: false,
-            writer: Writer::new(settings.writer_thread_load_percent, waker.clone()),
+            io_threads: IoThreads::new(
+                settings.writer_thread_load_percent,
+                share.has_spare_cores,
+                waker.clone(),
+            ),
+            detachment: Detachment::default(),
             waker,
             user_verifier: (tls.is_none() && !settings.allow_other_users)
                 .then(|| UserVerifier::new(listener.address))
@@ -263,6 +272,7 @@ impl Connections {
     pub fn queue_read(&mut self, id: ConnectionId) {
         if let Some(connection) = find_slot(&mut self.slots, id) {
             connection.is_paused = false;
+            connection.channel.record_readiness();
             if !std::mem::replace(&mut connection.is_read_queued, true) {
                 match connection.is_peer() {
                     true => self.readable_peers.push_back(id),
@@ -276,6 +286,9 @@ impl Connections {
     /// this read. The caller reads it once.
     pub fn take_readable(&mut self, prefer_client: bool) -> Option<(ConnectionId, Duration)> {
         self.response_timing.current_peer = None;
+        if !prefer_client {
+            self.detach_reads();
+        }
         loop {
             let is_client_next = self.readable_peers.is_empty()
                 || (prefer_client && !self.readable_clients.is_empty());
@@ -284,6 +297,7 @@ impl Connections {
             } else {
                 (self.readable_peers.pop_front()?, self.busy_time)
             };
+            self.await_read(id);
             let Some(connection) = find_slot(&mut self.slots, id) else {
                 continue;
             };
@@ -388,8 +402,8 @@ impl Connections {
                 _ = connection.channel.flush_output();
             }
             self.limits.release_usage(&connection.usage);
-            if connection.channel.has_detached_write() {
-                // The socket stays open until that write returns, and its token is reused before.
+            if connection.channel.has_detached_write() || connection.channel.has_detached_read() {
+                // The socket stays open until that operation returns, and its token is reused before.
                 let descriptor = connection.channel.get_socket().as_fd().as_raw_fd();
                 _ = self.poll.registry().deregister(&mut SourceFd(&descriptor));
             }

@@ -10,6 +10,9 @@ use std::time::Duration;
 /// `epoll_wait` rounds up to milliseconds, which matters only for timeouts below this.
 const PRECISE_TIMEOUT: Duration = Duration::from_millis(4);
 
+/// The longest wait while an I/O thread has a batch. Most batches end without a wakeup.
+const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
 /// A longer turn is a stall, such as a pause of the process, and no sign of overload.
 const MAX_COUNTED_TURN: Duration = Duration::from_millis(20);
 
@@ -34,7 +37,9 @@ impl Connections {
             deadline,
             has_work.then_some(now),
             self.flush_deadline,
-            self.writer.get_next_deadline(now),
+            self.io_threads
+                .has_pending_batch()
+                .then_some(now + COMPLETION_POLL_INTERVAL),
             self.schedules.get_next_deadline(),
             self.next_held_flush,
             self.accept_time,

@@ -10,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use super::dial::{connect_socket, connect_socket_blocking};
 use super::{Channel, ClientError, codec};
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest};
+use crate::network::stream::Stream as Socket;
 use crate::tls::{self, Identity};
 use crate::wire::{Packet, WireError, decode_packet};
 
@@ -85,10 +86,16 @@ impl ClientConfig {
 
     /// Connects, and completes the TLS handshake.
     pub(crate) async fn open_transport(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let socket = connect_socket(address).await?;
-        socket.set_nodelay(true)?;
-        // The socket's buffer would otherwise hide the progress of a large request.
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(super::driver::WRITE_BYTES as u32)?;
+        let socket: Box<dyn Stream> = match connect_socket(address).await? {
+            Socket::Unix(socket) => Box::new(tokio::net::UnixStream::from_std(socket.into())?),
+            Socket::Tcp(socket) => {
+                socket.set_nodelay(true)?;
+                // The socket's buffer would otherwise hide the progress of a large request.
+                socket2::SockRef::from(&socket)
+                    .set_tcp_notsent_lowat(super::driver::WRITE_BYTES as u32)?;
+                Box::new(tokio::net::TcpStream::from_std(socket.into())?)
+            }
+        };
         Ok(match &self.tls {
             Some(config) => Box::new(
                 tokio_rustls::TlsConnector::from(config.clone())
@@ -98,7 +105,7 @@ impl ClientConfig {
                     )
                     .await?,
             ),
-            None => Box::new(socket),
+            None => socket,
         })
     }
 
@@ -141,7 +148,7 @@ impl ClientConfig {
                 .as_ref()
                 .map(tls::create_client_session)
                 .transpose()?;
-            let mut channel = Channel::new(mio::net::TcpStream::from_std(socket), session)?;
+            let mut channel = Channel::from_stream(socket, session)?;
             codec::encode_hello(channel.get_output(), self.cluster_id);
             Ok(channel)
         };

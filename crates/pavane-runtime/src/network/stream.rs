@@ -1,4 +1,4 @@
-//! TCP sockets, and the Unix domain sockets that replace them between the nodes of one machine.
+//! TCP sockets, and the Unix domain sockets that replace them within one machine.
 //!
 //! A node also listens on an abstract Unix address that is named after its TCP address. Such an
 //! address has the scope and the lifetime of a port (journal/unix-sockets.md).
@@ -103,6 +103,14 @@ fn create_unix_address(address: SocketAddr) -> Option<UnixAddress> {
 #[cfg(not(target_os = "linux"))]
 fn create_unix_address(_: SocketAddr) -> Option<UnixAddress> {
     None
+}
+
+/// Connects to the node at `address` through its Unix socket, if that belongs to this process's user or
+/// to root. Any user can take the name beside a node that listens only on its port.
+pub(crate) fn connect_to_local_node(address: SocketAddr) -> Option<UnixStream> {
+    let stream = UnixStream::connect_addr(&create_unix_address(address)?).ok()?;
+    let user_id = rustix::net::sockopt::socket_peercred(&stream).ok()?.uid;
+    (user_id.is_root() || user_id == rustix::process::geteuid()).then_some(stream)
 }
 
 /// The listening sockets of a node.

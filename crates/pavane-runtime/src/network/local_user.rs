@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
 
-use super::stream::Stream;
+use super::stream::{Stream, get_peer_user_id};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 
@@ -162,7 +162,7 @@ impl SocketTable {
     /// Returns the owner of the other socket of `stream`. Fails if that socket is closed.
     fn get_remote_user_id(&self, stream: &Stream, is_outgoing: bool) -> io::Result<u32> {
         let Stream::Tcp(stream) = stream else {
-            return Ok(rustix::net::sockopt::socket_peercred(stream)?.uid.as_raw());
+            return get_peer_user_id(stream);
         };
         let remote = stream.peer_addr()?;
         let entry = match self.find_socket(remote, stream.local_addr()?)? {

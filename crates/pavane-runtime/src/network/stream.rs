@@ -13,6 +13,7 @@ use mio::event::Source;
 use mio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 const LISTEN_BACKLOG: i32 = 4096;
@@ -109,8 +110,15 @@ fn create_unix_address(_: SocketAddr) -> Option<UnixAddress> {
 /// to root. Any user can take the name beside a node that listens only on its port.
 pub(crate) fn connect_to_local_node(address: SocketAddr) -> Option<UnixStream> {
     let stream = UnixStream::connect_addr(&create_unix_address(address)?).ok()?;
-    let user_id = rustix::net::sockopt::socket_peercred(&stream).ok()?.uid;
-    (user_id.is_root() || user_id == rustix::process::geteuid()).then_some(stream)
+    let user_id = get_peer_user_id(&stream).ok()?;
+    [0, rustix::process::geteuid().as_raw()]
+        .contains(&user_id)
+        .then_some(stream)
+}
+
+/// rustix cannot represent the process id 0, which a peer in another PID namespace has.
+pub(super) fn get_peer_user_id(socket: &impl AsFd) -> io::Result<u32> {
+    Ok(getsockopt(socket, PeerCredentials)?.uid())
 }
 
 /// The listening sockets of a node.

@@ -113,6 +113,7 @@ fn main() {
         },
         transport::{
             message_waits_for_a_peer_that_starts_later,
+            io_threads_keep_the_bytes_of_each_connection_in_order,
             messages_to_a_peer_that_stops_reading_are_dropped,
             partition_drops_messages_in_one_direction,
             messages_follow_the_leader,

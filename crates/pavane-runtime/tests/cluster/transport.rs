@@ -215,3 +215,28 @@ pub async fn leader_announces_itself_to_a_restarted_peer() {
         0.0
     );
 }
+
+/// The large values fill the sockets, so the threads' writes are incomplete and their reads split packets.
+pub async fn io_threads_keep_the_bytes_of_each_connection_in_order() {
+    for has_tls in [false, true] {
+        let prefix = format!(
+            "tls = {has_tls}\n[runtime]\nwriter_thread_load_percent = 0\nuse_unix_sockets = {}",
+            !has_tls
+        );
+        let cluster = Cluster::start(&prefix, &[FRONT, BACK]).await;
+        let mut puts = Vec::new();
+        for client_index in 0..20 {
+            let client = cluster.connect_client(FRONT).await;
+            for repeat_count in [1, 100_000, 100] {
+                let key = format!("{client_index}/{repeat_count}");
+                let value = key.repeat(repeat_count);
+                puts.push((client.call(&create_put(&key, &value)), key, value));
+            }
+        }
+        let back = cluster.connect_client(BACK).await;
+        for (call, key, value) in puts {
+            assert!(call.await.unwrap());
+            assert!(get_value(&back, &key).await == Some(value), "{key}");
+        }
+    }
+}

@@ -1,12 +1,12 @@
 //! The steady state of `replicated_log::register`, written as message handlers without the compiler.
 //!
-//! It shares the transport, the write-ahead log and the batches of the projected log. A round has no
+//! It shares the transport, the write-ahead log and the batches, window and pacing of the projected log. A round has no
 //! instance, gather, timeout or timer: the leader counts acknowledgements in a field. The first
 //! replica leads for ever, so there is no election, heartbeat or catch-up, and the disks must be empty.
 
 mod handler;
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use handler::{Handler, Trigger, create_part, create_trigger, implement_role};
 use pavane_core::bytes::Bytes;
@@ -20,6 +20,8 @@ use replicated_log::register::write;
 static ALLOCATOR: pavane_runtime::Allocator = pavane_runtime::Allocator;
 
 const TERM: u64 = 1;
+/// The default `window_size` of the projected log.
+const WINDOW_SIZE: usize = 16;
 
 #[derive(Default)]
 struct Register {
@@ -37,8 +39,14 @@ struct Leader {
     /// The addresses of the replicas. `None` on a follower.
     replicas: Option<GroupName>,
     last_index: u64,
-    /// The acknowledgements that the last entry still needs.
-    missing_count: usize,
+    /// The acknowledgements that each uncommitted entry still needs, oldest first.
+    missing_counts: VecDeque<usize>,
+}
+
+impl Leader {
+    fn get_commit_index(&self) -> u64 {
+        self.last_index - self.missing_counts.len() as u64
+    }
 }
 
 implement_role!(Register, Family::Single, durable values, parts [WRITE]);
@@ -78,26 +86,27 @@ impl Trigger for Start {
     }
 }
 
-/// The term, index and payload of an entry. The entry before it is committed.
-type Entry = (u64, u64, Bytes);
+/// The term, index and payload of an entry, and the commit index.
+type Entry = (u64, u64, Bytes, u64);
 
 struct SendBatch;
 static SEND_BATCH: PartInfo =
-    create_trigger::<SendBatch>("send_batch", TriggerKind::Condition(|_, _| Duration::ZERO));
+    create_trigger::<SendBatch>("send_batch", TriggerKind::Condition(|_, context| context.align_interval(context.get_batch_interval())));
 
 impl Trigger for SendBatch {
     type Role = Leader;
     type Input = ();
 
     fn is_enabled(leader: &Leader, context: &Context) -> bool {
-        leader.replicas.is_some() && leader.missing_count == 0 && context.get_port().has_batch()
+        leader.replicas.is_some() && leader.missing_counts.len() < WINDOW_SIZE && context.get_port().has_batch()
     }
 
     fn run(leader: &mut Leader, (): (), context: &mut Context) {
         let replicas = leader.replicas.as_ref().expect("this node leads");
         leader.last_index += 1;
-        leader.missing_count = replicas.members.len() / 2 + 1;
-        let entry: Entry = (TERM, leader.last_index, context.get_port_mut().take_batch());
+        leader.missing_counts.push_back(replicas.members.len() / 2 + 1);
+context.announce_batch_interval(context.get_batch_interval());
+        let entry: Entry = (TERM, leader.last_index, context.get_port_mut().take_batch(), leader.get_commit_index());
         context.multicast(replicas, APPEND.id, 0, &[], &entry);
     }
 }
@@ -112,7 +121,7 @@ impl Handler for Append {
     fn handle(
         replica: &mut Replica,
         sender: Member,
-        (term, index, payload): Entry,
+        (term, index, payload, commit_index): Entry,
         context: &mut Context,
     ) {
         let log = &mut replica.log;
@@ -130,7 +139,7 @@ impl Handler for Append {
         };
         context.send(leader, ACKNOWLEDGE.id, 0, &[], &index);
 
-        for index in context.get_port().get_applied_index() + 1..index {
+        for index in context.get_port().get_applied_index() + 1..=commit_index {
             let payload = log
                 .read_payload(index, context)
                 .expect("the entry is retained");
@@ -148,11 +157,13 @@ impl Handler for Acknowledge {
     type Message = u64;
 
     fn handle(leader: &mut Leader, _: Member, index: u64, context: &mut Context) {
-        if index == leader.last_index && leader.missing_count > 0 {
-            leader.missing_count -= 1;
-            if leader.missing_count == 0 {
-                context.get_port_mut().commit_batch(index);
-            }
+        let Some(offset) = index.checked_sub(leader.get_commit_index() + 1) else {
+            return;
+        };
+        leader.missing_counts[offset as usize] -= 1;
+        // Each replica acknowledges in order, so only the oldest entry can reach its majority.
+        if leader.missing_counts.pop_front_if(|count| *count == 0).is_some() {
+            context.get_port_mut().commit_batch(index);
         }
     }
 }

@@ -4,6 +4,7 @@ use crate::Leader;
 use crate::messages::{
     Append, Ballot, Entry, EntryId, Epoch, Generations, LeaderMessage, Term, VoteRequest,
 };
+use crate::window::Window;
 use pavane::prelude::*;
 
 /// Until its first entry is committed, a leader sends heartbeats this many times as often: the
@@ -19,7 +20,7 @@ const MAX_QUORUM_TIMEOUT_COUNT: u32 = 10;
 /// The expiries of `stall_timer` that make a stall. A pause of the leader's own process causes one.
 const STALL_TIMEOUT_COUNT: u32 = 2;
 
-/// The state of a leader in one term. At most one batch is uncommitted.
+/// The state of a leader in one term.
 #[pavane::data]
 #[derive(Default)]
 pub struct LeaderState {
@@ -31,10 +32,7 @@ pub struct LeaderState {
     last: EntryId,
     /// The last entry that this leader has committed.
     committed: Option<EntryId>,
-    /// The number of batches that the role has produced.
-    batch_count: u64,
-    /// Whether the last batch, or the first entry, still needs a majority.
-    is_batch_pending: bool,
+    window: Window,
     has_started_role: bool,
     /// Whether a rejoin waits for the next entry.
     needs_entry: bool,
@@ -42,7 +40,7 @@ pub struct LeaderState {
     quorum_timeout_count: u32,
 }
 
-/// The batch that a round confirms: the last one that was taken before the round began.
+/// The batches that a round confirms: those that were taken before it began.
 #[pavane::data]
 #[derive(Copy)]
 pub struct Round {
@@ -54,8 +52,16 @@ impl LeaderState {
     fn get_round(&self) -> Round {
         Round {
             term: self.term,
-            batch_count: self.batch_count,
+            batch_count: self.window.count_taken_batches(),
         }
+    }
+
+    /// Adds a batch to the window, and returns its append.
+    fn add_batch(&mut self, payload: Option<Bytes>) -> Append {
+        let byte_count = payload.as_ref().map_or(0, Bytes::len);
+        let append = self.create_append(payload);
+        self.window.push_batch(self.last, byte_count);
+        append
     }
 
     /// Returns the next append, which adds an entry to the log if it has a `payload`.
@@ -69,6 +75,7 @@ impl LeaderState {
             previous,
             entries: Vec::from_iter(payload.map(|payload| Entry { term, payload })),
             commit_index: self.committed.map_or(0, |entry| entry.index),
+            is_heartbeat: false,
             is_stalled: false,
             problem: None,
             summary: Vec::new(),
@@ -149,10 +156,9 @@ impl Leader {
             epoch: ballot.epoch,
             generations,
             last: ballot.last,
-            is_batch_pending: true,
             ..LeaderState::default()
         });
-        state.create_append(Some(Bytes::new()))
+        state.add_batch(Some(Bytes::new()))
     }
 
     pub(crate) fn end_term(&mut self, context: &mut Context) {
@@ -168,13 +174,14 @@ impl Leader {
         self.get_term() == term && context.get_port().is_running()
     }
 
+    /// Returns the number of batches that wait for a majority.
+    pub fn count_uncommitted_batches(&self) -> usize {
+        (self.state.as_ref()).map_or(0, |state| state.window.count_uncommitted_batches())
+    }
+
     /// Whether the role has no uncommitted change and no held output.
     pub(crate) fn has_committed_all(&self, context: &Context) -> bool {
-        let is_batch_pending = self
-            .state
-            .as_ref()
-            .is_some_and(|state| state.is_batch_pending);
-        !is_batch_pending && !context.get_port().has_batch()
+        self.count_uncommitted_batches() == 0 && !context.get_port().has_batch()
     }
 
     /// Ends the term, and returns the ballot of a successor that has this leader's whole log.
@@ -219,7 +226,7 @@ impl Leader {
     pub(crate) fn can_start_role(&self, context: &Context) -> bool {
         self.state.as_ref().is_some_and(|state| {
             !state.has_started_role
-                && !state.is_batch_pending
+                && state.window.is_empty()
                 && context.get_port().get_applied_index() == state.last.index
         })
     }
@@ -235,7 +242,9 @@ impl Leader {
     pub(crate) fn can_append(&self, context: &Context) -> bool {
         let port = context.get_port();
         self.state.as_ref().is_some_and(|state| {
-            port.is_running() && !state.is_batch_pending && (port.has_batch() || state.needs_entry)
+            port.is_running()
+                && state.window.has_capacity(self.window_size.max(1))
+                && (port.has_batch() || state.needs_entry)
         })
     }
 
@@ -247,16 +256,17 @@ impl Leader {
     pub(crate) fn take_batch(&mut self, context: &mut Context) -> Append {
         context.announce_batch_interval(self.get_batch_interval(context));
         let state = self.get_state();
-        state.batch_count += 1;
-        state.is_batch_pending = true;
         let payload = context.get_port_mut().take_batch();
         let has_entry = std::mem::take(&mut state.needs_entry) || !payload.is_empty();
-        let append = state.create_append(has_entry.then_some(payload));
+        let append = state.add_batch(has_entry.then_some(payload));
         self.add_status(append, context)
     }
 
     pub(crate) fn create_heartbeat(&mut self, context: &Context) -> Append {
-        let append = self.get_state().create_append(None);
+        let append = Append {
+            is_heartbeat: true,
+            ..self.get_state().create_append(None)
+        };
         self.add_status(append, context)
     }
 
@@ -285,22 +295,20 @@ impl Leader {
         self.get_state().get_round()
     }
 
-    /// Handles the acknowledgement of `round` by a majority.
+    /// Handles the acknowledgement of `round` by a majority, which has thus stored the entries of all its batches.
     pub(crate) fn commit_round(&mut self, round: Round, context: &mut Context) {
         let is_held = self.is_held();
-        let Some(state) = self
-            .state
-            .as_mut()
-            .filter(|state| state.get_round() == round)
-        else {
+        let Some(state) = self.state.as_mut().filter(|state| {
+            state.term == round.term && !state.window.has_later_commit(round.batch_count)
+        }) else {
             return;
         };
         state.quorum_timeout_count = 0;
-        if !is_held && std::mem::take(&mut state.is_batch_pending) {
-            state.committed = Some(state.last);
+        while !is_held && let Some(last) = state.window.pop_batch(round.batch_count) {
+            state.committed = Some(last);
             // The replica stops the role when it learns of a later leader's commits.
             if context.get_port().is_running() {
-                context.get_port_mut().commit_batch(state.last.index);
+                context.get_port_mut().commit_batch(last.index);
             }
         }
         self.restart_quorum_timers(context);

@@ -23,6 +23,7 @@ mod protocol;
 pub mod register;
 mod replica;
 mod scenarios;
+mod window;
 
 pub use messages::{Elected, EntryId, Term};
 pub use protocol::{

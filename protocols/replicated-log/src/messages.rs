@@ -208,6 +208,8 @@ pub struct Append {
     pub previous: EntryId,
     pub entries: Vec<Entry>,
     pub commit_index: u64,
+    /// Whether the round has no batch of its own, as in an idle group.
+    pub is_heartbeat: bool,
     /// Whether no majority has answered the leader's latest rounds.
     pub is_stalled: bool,
     /// Why the replicated role does not serve, for the status of the followers.

@@ -37,6 +37,8 @@ choreography! {
         durable log: SpillSequence<Term>,
         /// The last entry of `log`. Each record that changes it holds it whole, so it outlasts damage of earlier ones.
         durable log_end: Cell<EntryId>,
+        /// The commit index that came with the entries of `log`. Releases up to 0.5.0 stored none.
+        durable proven_index: Cell<Option<u64>>,
         /// [`Recovery::lost_log_end`] of this node, until it is voting.
         lost_log_end: Option<EntryId>,
         /// The payloads that replace damaged ones of `log`.
@@ -180,6 +182,8 @@ choreography! {
 
         /// The least time between two batches. Under load the runtime chooses a longer one.
         parameter batch_interval: Duration = Duration::ZERO,
+        /// The most batches that wait for a majority.
+        parameter window_size: usize = 16,
         /// The longest time between two rounds.
         parameter heartbeat_interval: Duration = HEARTBEAT_INTERVAL,
         /// The time without a majority after which the leader steps down.
@@ -349,15 +353,16 @@ choreography! {
 
     // Log replication (5.3) and reads (8).
 
-    /// Replicates what the role did since the last batch. A batch of reads has no entry.
+    /// Replicates what the role did since the last batch, beside the rounds of up to `window_size` earlier
+    /// ones. A batch of reads has no entry.
     on condition append_batch at leader: Leader when (self.can_append(context) && !context.get_port().is_paused())
-        limit (64) interval (context.align_interval(self.get_batch_interval(context)))
+        limit (1024) interval (context.align_interval(self.get_batch_interval(context)))
     {
         let append: Append = leader.(self.take_batch(context));
         call replicate(append) at leader;
     }
 
-    /// A heartbeat names the leader's last entry, so it also retries a lost round: a replica
+    /// A heartbeat names the leader's last entry, so it also retries lost rounds: a replica
     /// acknowledges it if it has that entry, and otherwise catches up.
     on timer send_heartbeat at leader: Leader from self.heartbeat_timer limit (256) {
         let heartbeat: Append = leader.(self.create_heartbeat(context));

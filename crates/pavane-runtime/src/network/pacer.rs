@@ -91,6 +91,8 @@ struct Window {
     start: Duration,
     call_count: u32,
     round_count: u32,
+    /// The rounds that began while no other was in flight.
+    isolated_round_count: u32,
     message_count: u32,
 }
 
@@ -172,9 +174,10 @@ impl Pacer {
         self.window.call_count += 1;
     }
 
-    /// Counts the messages and responses that wait for a round.
-    pub fn record_messages(&mut self, count: u32) {
-        self.window.message_count += count;
+    /// Counts a batch with `message_count` outputs, which `is_overlapping` if an earlier one is uncommitted.
+    pub fn record_batch(&mut self, message_count: u32, is_overlapping: bool) {
+        self.window.message_count += message_count;
+        self.window.isolated_round_count += u32::from(!is_overlapping);
     }
 
     pub fn record_round(&mut self, duration: Duration) {
@@ -197,7 +200,8 @@ impl Pacer {
             true => Duration::ZERO,
             false => interval.min(max_interval),
         };
-        let (round_count, message_count) = (self.window.round_count, self.window.message_count);
+        let (round_count, message_count) =
+            (self.window.isolated_round_count, self.window.message_count);
         self.is_sequential =
             f64::from(message_count) < f64::from(round_count) * MIN_ROUND_MESSAGE_COUNT;
         if self.is_sequential {
@@ -298,7 +302,7 @@ mod tests {
         for _ in 0..200 {
             now += duration.max(pacer.get_interval());
             pacer.window.call_count += 2 * peer_count;
-            pacer.record_messages(peer_count);
+            pacer.record_batch(peer_count, false);
             pacer.record_round(duration);
             pacer.update_interval(now, true);
         }

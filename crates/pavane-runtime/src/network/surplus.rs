@@ -20,7 +20,8 @@ const MAX_BYPASS_CREDIT: u32 = 2 * BYPASS_COST;
 
 struct Follower {
     node_index: usize,
-    has_answered: bool,
+    /// When its latest input was read.
+    input_time: Option<Duration>,
     is_surplus: bool,
 }
 
@@ -43,7 +44,7 @@ impl SurplusReplicas {
         self.followers = indices
             .map(|node_index| Follower {
                 node_index,
-                has_answered: false,
+                input_time: None,
                 is_surplus: false,
             })
             .collect();
@@ -55,40 +56,41 @@ impl SurplusReplicas {
         self.followers.clear();
     }
 
-    pub fn begin_round(&mut self, now: Duration, typical_duration: Duration) {
+    /// Notes that the oldest uncommitted round is one that began at `start_time`.
+    pub fn begin_round(&mut self, start_time: Duration, typical_duration: Duration) {
         self.bypass_credit = MAX_BYPASS_CREDIT.min(self.bypass_credit + 1);
-        self.bypass_time =
-            (self.bypass_credit >= BYPASS_COST).then(|| now + typical_duration * LATE_ROUND_FACTOR);
-        for follower in &mut self.followers {
-            follower.has_answered = false;
+        self.bypass_time = (self.bypass_credit >= BYPASS_COST)
+            .then(|| start_time + typical_duration * LATE_ROUND_FACTOR);
+    }
+
+    pub fn record_input(&mut self, node_index: usize, now: Duration) {
+        if let Some(follower) =
+            (self.followers.iter_mut()).find(|follower| follower.node_index == node_index)
+        {
+            follower.input_time = Some(now);
         }
     }
 
-    pub fn record_input(&mut self, node_index: usize) {
-        for follower in &mut self.followers {
-            follower.has_answered |= follower.node_index == node_index;
-        }
-    }
-
-    /// Keeps as few of the followers that answered as have ever sufficed, the present ones first.
-    pub fn commit_round(&mut self) {
+    /// Keeps as few of the followers that answered since `start_time` as have ever sufficed, the present ones first.
+    pub fn commit_round(&mut self, start_time: Duration) {
+        let has_answered = |follower: &Follower| follower.input_time >= Some(start_time);
         self.bypass_time = None;
         let answer_count = self
             .followers
             .iter()
-            .filter(|follower| follower.has_answered)
+            .filter(|follower| has_answered(follower))
             .count();
         if self
             .followers
             .iter()
-            .any(|follower| !follower.is_surplus && !follower.has_answered)
+            .any(|follower| !follower.is_surplus && !has_answered(follower))
         {
             self.bypass_credit = self.bypass_credit.max(BYPASS_COST);
         }
         let needed_count = answer_count.min(self.needed_count.unwrap_or(usize::MAX));
         self.needed_count = Some(needed_count);
         self.followers
-            .sort_by_key(|follower| !follower.has_answered);
+            .sort_by_key(|follower| !has_answered(follower));
         for (rank, follower) in self.followers.iter_mut().enumerate() {
             follower.is_surplus = rank >= needed_count;
         }
@@ -148,12 +150,12 @@ mod tests {
                     counts[index - 1] += 1;
                     if !silent.contains(&index) && answer_count < 2 {
                         answer_count += 1;
-                        surplus.record_input(index);
+                        surplus.record_input(index, now);
                     }
                 }
                 now = surplus.get_release_time();
             }
-            surplus.commit_round();
+            surplus.commit_round(start);
         }
         (counts, longest_wait)
     }

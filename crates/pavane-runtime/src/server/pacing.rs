@@ -1,5 +1,6 @@
 //! Connects the node's batches to the pacer, and the pacer's interval to the node.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use pavane_core::{BatchCounts, BatchSchedule};
@@ -11,8 +12,8 @@ use crate::network::Announcement;
 #[derive(Default)]
 pub(super) struct Rounds {
     counts: BatchCounts,
-    /// When the replication of the uncommitted batch began.
-    start_time: Option<Duration>,
+    /// When the replication of each uncommitted batch began, oldest first.
+    start_times: VecDeque<Duration>,
     /// The start of the turn that took the latest batch.
     pub batch_time: Duration,
 }
@@ -34,25 +35,36 @@ impl Server {
             });
     }
 
-    /// Reports the round that has ended in this turn, and the one that has begun.
+    /// Reports the rounds that have ended in this turn, and those that have begun.
     pub(super) fn record_rounds(&mut self) {
         let counts = self.node.get_batch_counts();
         let previous = std::mem::replace(&mut self.rounds.counts, counts);
-        let (pacer, surplus) = (&mut self.connections.pacer, &mut self.connections.surplus);
-        if counts.committed_count != previous.committed_count
-            && let Some(start_time) = self.rounds.start_time.take()
-        {
-            pacer.record_round(self.now.saturating_sub(start_time));
-            surplus.commit_round();
-            self.metrics
-                .round_durations
-                .record_duration(self.now.saturating_sub(start_time));
+        let start_times = &mut self.rounds.start_times;
+        if !self.node.get_port().is_some_and(|port| port.is_running()) {
+            return start_times.clear();
         }
-        if counts.taken_count != previous.taken_count {
+        let (pacer, surplus) = (&mut self.connections.pacer, &mut self.connections.surplus);
+        let taken_count = (counts.taken_count - previous.taken_count) as usize;
+        let committed_count = (counts.committed_count - previous.committed_count) as usize;
+        let is_overlapping = start_times.len() > committed_count;
+        if taken_count > 0 {
             self.rounds.batch_time = self.now;
-            let now = *self.rounds.start_time.insert(self.start_time.elapsed());
-            pacer.record_messages((counts.output_count - previous.output_count) as u32);
-            surplus.begin_round(now, pacer.get_typical_round());
+            start_times.extend(std::iter::repeat_n(self.start_time.elapsed(), taken_count));
+            pacer.record_batch(
+                (counts.output_count - previous.output_count) as u32,
+                is_overlapping,
+            );
+        }
+        for start_time in start_times.drain(..committed_count.min(start_times.len())) {
+            let duration = self.now.saturating_sub(start_time);
+            pacer.record_round(duration);
+            surplus.commit_round(start_time);
+            self.metrics.round_durations.record_duration(duration);
+        }
+        if let Some(&start_time) = start_times.front()
+            && (committed_count > 0 || !is_overlapping)
+        {
+            surplus.begin_round(start_time, pacer.get_typical_round());
         }
     }
 

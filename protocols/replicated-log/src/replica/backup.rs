@@ -113,7 +113,7 @@ impl Replica {
         let entries = entries
             .into_iter()
             .map(|(term, payload)| Entry { term, payload });
-        self.merge_entries(previous, entries.collect());
+        self.merge_entries(previous, entries.collect(), u64::MAX);
         self.term.set(self.get_last().term);
         self.store_backup_end();
         Ok(())

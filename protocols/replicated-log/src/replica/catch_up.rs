@@ -76,6 +76,7 @@ impl PullBackoff {
 #[pavane::data]
 #[derive(Default)]
 pub struct Backlog {
+    /// Ascending by `previous`.
     appends: VecDeque<Append>,
     byte_count: usize,
     /// The bytes that the next pulls may copy beyond this group's share of `chunk_bytes`.
@@ -122,6 +123,11 @@ impl Backlog {
         self.series.chunks.len()
     }
 
+    /// Returns the number of buffered appends.
+    pub fn count_appends(&self) -> usize {
+        self.appends.len()
+    }
+
     pub(super) fn count_bytes(append: &Append) -> usize {
         append
             .entries
@@ -132,7 +138,9 @@ impl Backlog {
 
     fn push_append(&mut self, append: Append, byte_limit: usize) {
         self.byte_count += Self::count_bytes(&append);
-        self.appends.push_back(append);
+        let index =
+            pavane::find_partition_point(&self.appends, |other| other.previous < append.previous);
+        self.appends.insert(index, append);
         while self.byte_count > byte_limit {
             self.pop_append();
         }
@@ -172,6 +180,27 @@ impl Replica {
         self.backlog.credit_count = credit_count.min(self.catch_up_buffer_bytes);
         if !append.entries.is_empty() {
             self.backlog.push_append(append, self.catch_up_buffer_bytes);
+        }
+    }
+
+    /// Stores the appends that have overtaken the one just stored. If no gap remains, no pull is needed.
+    pub(super) fn store_reordered_appends(&mut self, context: &mut Context) {
+        if self.backlog.appends.is_empty() {
+            return;
+        }
+        self.store_backlog(u64::MAX, context);
+        if self.backlog.appends.is_empty() && self.catch_up == CatchUp::Needed {
+            self.catch_up = CatchUp::Idle;
+        }
+    }
+
+    /// Stores the buffered appends that continue the log and begin before `end_index`.
+    fn store_backlog(&mut self, end_index: u64, context: &mut Context) {
+        while self.backlog.appends.front().is_some_and(|append| {
+            append.previous.index < end_index && self.matches_leader(append.previous)
+        }) {
+            let append = self.backlog.pop_append();
+            self.store_append(append, context);
         }
     }
 
@@ -330,6 +359,7 @@ impl Replica {
                 previous,
                 entries,
                 commit_index: self.commit_index,
+                is_heartbeat: false,
                 is_stalled: false,
                 problem: None,
                 summary: Vec::new(),
@@ -388,12 +418,7 @@ impl Replica {
         } else {
             self.get_last().index
         };
-        while self.backlog.appends.front().is_some_and(|append| {
-            append.previous.index < end_index && self.matches_leader(append.previous)
-        }) {
-            let append = self.backlog.pop_append();
-            self.store_append(append, context);
-        }
+        self.store_backlog(end_index, context);
         if !is_last || !self.backlog.appends.is_empty() {
             self.catch_up = CatchUp::Needed;
         }

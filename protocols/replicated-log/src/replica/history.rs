@@ -51,14 +51,17 @@ impl Replica {
         TermEnds(ends)
     }
 
-    /// Returns the last entry that the log alone shows to be committed. A leader creates an
-    /// entry only after it has committed its previous one.
+    /// Returns the last entry that the disk alone shows to be committed. Any number of later ones may not be.
     pub(crate) fn find_proven_commit(&self) -> EntryId {
+        let index = self.proven_index.or_else(|| self.infer_legacy_commit());
+        (index.and_then(|index| self.get_position(index))).unwrap_or(self.get_base())
+    }
+
+    /// Up to release 0.5.0, a leader created an entry only after it had committed its previous one.
+    fn infer_legacy_commit(&self) -> Option<u64> {
         let get_term = |index| self.get_position(index).map(|entry| entry.term);
         (self.get_base().index..self.get_last().index)
             .rfind(|&index| get_term(index) == get_term(index + 1))
-            .and_then(|index| self.get_position(index))
-            .unwrap_or(self.get_base())
     }
 
     /// Whether a position in `append` contradicts a committed entry of this log.
@@ -136,5 +139,24 @@ impl Replica {
             self.report_status(context);
         }
         self.accepts_loss
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::messages::Entry;
+    use pavane::Role;
+
+    #[test]
+    fn only_the_entries_of_a_released_version_prove_their_predecessors() {
+        let mut replica = Replica::create(&Default::default());
+        for term in [0, 1, 1, 1, 2] {
+            replica.log.push(term, Bytes::new());
+        }
+        assert_eq!(replica.find_proven_commit(), EntryId { term: 1, index: 2 });
+        let (term, payload) = (2, Bytes::new());
+        replica.merge_entries(replica.get_last(), vec![Entry { term, payload }; 3], 4);
+        assert_eq!(replica.find_proven_commit(), EntryId { term, index: 4 });
     }
 }

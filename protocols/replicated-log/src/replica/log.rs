@@ -56,6 +56,7 @@ impl Replica {
         self.log.push(base.term, Bytes::new());
         self.dropped_term_ends.set(term_ends.take_prefix(base));
         self.log_end.set(base);
+        self.proven_index.set(Some(base.index));
         self.prune_damage();
         self.has_verified_checkpoint = false;
     }
@@ -91,9 +92,25 @@ impl Replica {
         self.prune_damage();
     }
 
+    /// Discards the entries from `index` on.
+    pub(super) fn truncate_log(&mut self, index: u64) {
+        let proven_index = self.find_proven_commit().index.min(index - 1);
+        self.proven_index.set(Some(proven_index));
+        self.commit_index = self.commit_index.min(index - 1);
+        self.log.truncate(index);
+        self.log_end.set(self.get_last());
+        self.has_verified_checkpoint = false;
+        self.prune_damage();
+    }
+
     /// Adds the leader's `entries` after `previous`, which matches. It truncates only at a conflict:
     /// a delayed message must not remove entries that were acknowledged since.
-    pub(super) fn merge_entries(&mut self, previous: EntryId, entries: Vec<Entry>) {
+    pub(super) fn merge_entries(
+        &mut self,
+        previous: EntryId,
+        entries: Vec<Entry>,
+        commit_index: u64,
+    ) {
         if self.log.get_range().is_empty() {
             self.reset_log(EntryId::default(), TermEnds::default());
         }
@@ -103,14 +120,17 @@ impl Replica {
                     index > self.commit_index,
                     "entry {index} of term {term} conflicts with a committed entry"
                 );
+                let proven_index = self.find_proven_commit().index;
                 assert!(
-                    self.is_voting() || index > self.find_proven_commit().index,
+                    self.is_voting() || index > proven_index,
                     "entry {index} of term {term} conflicts with an entry that was committed before this start"
                 );
                 self.log.truncate(index);
                 let stored_index = self.log.push(term, payload);
                 assert_eq!(stored_index, index, "each entry is stored at its own index");
                 self.log_end.set(EntryId { term, index });
+                let proven_index = proven_index.max(commit_index).min(index);
+                self.proven_index.set(Some(proven_index));
             }
         }
     }

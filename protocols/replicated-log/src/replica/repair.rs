@@ -400,11 +400,7 @@ impl Replica {
             "discarding the log from index {} to {}, because the first of these entries is damaged and {reason}",
             entry.index, last.index
         ));
-        self.log.truncate(entry.index);
-        self.log_end.set(self.get_last());
-        self.commit_index = self.commit_index.min(entry.index - 1);
-        self.has_verified_checkpoint = false;
-        self.prune_damage();
+        self.truncate_log(entry.index);
         true
     }
 }

@@ -46,9 +46,10 @@ impl Replica {
             self.defer_append(append);
             return None;
         }
-        let is_idle = append.entries.is_empty();
+        let is_idle = append.is_heartbeat;
         self.add_rebuild_credit(&append);
         self.store_append(append, context);
+        self.store_reordered_appends(context);
         self.schedule_announcement(is_idle, context);
         if !is_idle && self.can_defer_entries(context) {
             self.schedule_full_batch(context);
@@ -65,7 +66,7 @@ impl Replica {
             self.has_lost_log.set(true);
         }
         self.record_epoch_start(self.epoch.term, self.epoch.previous);
-        self.merge_entries(append.previous, append.entries);
+        self.merge_entries(append.previous, append.entries, append.commit_index);
         self.commit_index = self.commit_index.max(append.commit_index.min(last_index));
         self.complete_admission(context);
     }

@@ -106,9 +106,7 @@ impl Replica {
             context.log_notice(format!(
                 "dropping entry {index}, which was not committed at the time of the backup"
             ));
-            self.log.truncate(index);
-            self.log_end.set(self.get_last());
-            self.has_verified_checkpoint = false;
+            self.truncate_log(index);
         }
         is_uncommitted
     }

@@ -32,7 +32,7 @@ fn verify_hold(history: &mut BackupHistory, observation: &Observation) -> Result
     }
 }
 
-fn create_hold(name: &str, size: usize, bounds: Bounds) -> Scenario {
+pub fn create_hold(name: &str, size: usize, bounds: Bounds) -> Scenario {
     let (hold_id, timeout_ms) = (1, 100);
     let client = Client::new()
         .send(

@@ -10,6 +10,7 @@ mod holds;
 mod lost_disks;
 mod nightly;
 mod operator;
+mod pipeline;
 mod properties;
 mod quick;
 mod rebuilds;
@@ -47,6 +48,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         lost_disks::list_scenarios(),
         nightly::list_scenarios(),
         operator::list_scenarios(),
+        pipeline::list_scenarios(),
         rebuilds::list_scenarios(),
         resumption::list_scenarios(),
         stored_history::list_scenarios(),

@@ -28,14 +28,15 @@ fn get_write_visibility(node: &NodeView) -> Option<(bool, bool)> {
 }
 
 /// The leader of term 1 has committed key 1, and may be deposed while it writes key 0.
-fn create_undo_scenario() -> Scenario {
+pub fn create_undo_scenario(name: &str, writes: usize) -> Scenario {
     let bounds = Bounds {
         elections: 1,
         use_pre_vote: false,
-        writes: 1,
+        writes,
+        is_concurrent: true,
         ..NONE
     };
-    add_committed_keys(enable_timers(create_scenario("undo", 3, bounds)), 1)
+    add_committed_keys(enable_timers(create_scenario(name, 3, bounds)), 1)
         .add_node_invariant("a deposed leader keeps its committed state", |node| {
             get_roles(node).is_none_or(|(replica, register)| {
                 !replica.is_elected || *replica.term > 1 || register.values.contains_key(&1)
@@ -47,13 +48,13 @@ fn create_undo_scenario() -> Scenario {
             get_write_visibility,
             |stopped, leader| !(stopped.0 && leader.1),
         )
-        .expect_node("an undone write stays in the log", |node| {
+        .expect_node("an undone write stays in the log", move |node| {
             let is_leading =
                 (node.get_role::<Leader>()).is_some_and(|leader| leader.get_term() > 0);
             get_roles(node).is_some_and(|(replica, register)| {
                 replica.is_elected
                     && !is_leading
-                    && (*replica.term, replica.get_last().index) == (1, 3)
+                    && (*replica.term, replica.get_last().index) == (1, 2 + writes as u64)
                     && !register.values.contains_key(&0)
             })
         })
@@ -77,7 +78,7 @@ fn create_rebuild_scenario(name: &str, heartbeats: usize) -> Scenario {
 
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
-        create_undo_scenario(),
+        create_undo_scenario("undo", 1),
         create_rebuild_scenario("rebuild", 3)
             .limit_starts("apply_entries", 0)
             .add_node_invariant("only the first append applies a slice", |node| {

@@ -87,8 +87,10 @@ fn follower_that_a_new_leader_needs_is_not_paced() {
     cluster.cut_links.insert((0, 2));
     run_period(&mut cluster, 0, 6_000);
     cluster.kill_node(0);
+    // A connection closes after its last append has arrived.
+    cluster.run_tick();
     (1..3).for_each(|index| cluster.get_node(index).handle_disconnection(0));
-    let elapsed = wait_for_new_leader(&mut cluster, 1, SECOND);
+    let elapsed = TICK + wait_for_new_leader(&mut cluster, 1, SECOND);
     println!("a new leader with a late follower after {elapsed:?}");
     assert!(elapsed <= 100 * TICK, "{elapsed:?}");
 }

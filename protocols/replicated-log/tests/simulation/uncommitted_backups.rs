@@ -13,14 +13,28 @@ fn copy_all_disks(cluster: &Cluster) -> Vec<Records> {
 /// Returns a group, a backup in which `holder_count` replicas have a write, and the index of another
 /// replica. After the backup, the others have replaced that write.
 fn create_forked_backup(size: usize, holder_count: usize) -> (Cluster, Vec<Records>, usize) {
+    create_forked_window(size, holder_count, 1)
+}
+
+/// Like [`create_forked_backup`], with `entry_count` uncommitted entries.
+fn create_forked_window(
+    size: usize,
+    holder_count: usize,
+    entry_count: u64,
+) -> (Cluster, Vec<Records>, usize) {
     let (mut cluster, leader, _) = start_group(size, 0, &[]);
     write_value(&mut cluster, 0, "acknowledged");
     let indices = Vec::from_iter((0..size).map(|offset| (leader + offset) % size));
     let (holders, others) = indices.split_at(holder_count);
     (cluster.cut_links).extend(others.iter().map(|&other| (leader, other)));
-    let value = "replaced".into();
-    cluster.send_request(leader, &write::Request { key: 0, value });
+    let expected_index = cluster.get_replica(leader).get_last().index + entry_count;
+    for _ in 0..entry_count {
+        let value = "replaced".into();
+        cluster.send_request(leader, &write::Request { key: 0, value });
+        cluster.run_tick();
+    }
     cluster.run_for(20 * TICK);
+    assert_eq!(cluster.get_replica(leader).get_last().index, expected_index);
     let backup = copy_all_disks(&cluster);
 
     let (term, _) = cluster.find_leader().unwrap();
@@ -54,6 +68,17 @@ fn restart_all_replicas(cluster: &mut Cluster, disks: &[Records], recovery: Reco
 fn restore_drops_an_entry_that_a_majority_lacks() {
     for (size, holder_count) in [(3, 1), (4, 1), (5, 1), (5, 2)] {
         let (mut cluster, backup, _) = create_forked_backup(size, holder_count);
+        let restore = create_restore(&cluster);
+        restart_all_replicas(&mut cluster, &backup, restore);
+        wait_for_service(&mut cluster);
+        assert_value(&mut cluster, 0, "acknowledged");
+    }
+}
+
+#[test]
+fn restore_drops_a_whole_window_that_a_majority_lacks() {
+    for (size, holder_count) in [(3, 1), (5, 2)] {
+        let (mut cluster, backup, _) = create_forked_window(size, holder_count, 16);
         let restore = create_restore(&cluster);
         restart_all_replicas(&mut cluster, &backup, restore);
         wait_for_service(&mut cluster);

@@ -308,7 +308,7 @@ impl Connections {
                 self.pacer.record_call();
                 self.next_paced_read = self.now + self.pacer.get_read_interval();
             } else if let Protocol::Peer(node_index) = connection.protocol {
-                self.surplus.record_input(node_index);
+                self.surplus.record_input(node_index, self.now);
             }
             return Some((id, self.busy_time - queue_time));
         }

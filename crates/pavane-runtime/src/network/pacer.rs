@@ -2,10 +2,11 @@
 //!
 //! A socket call or a sync costs about the same for one message as for fifty. A leader takes one
 //! batch in each interval, and any other node reads and writes each connection once. The interval is
-//! the longer of two terms, both of which are zero on a lightly loaded node (journal/pacing.md):
+//! the longest of three terms, all of which are zero on a lightly loaded node (journal/pacing.md):
 //!
 //! - The *budget* term holds the rate of calls to the node's share of its machine.
 //! - The *congestion* term follows the time for which a leader's rounds queue, wherever they do.
+//! - The *pipeline* term starts a leader's rounds no faster than its followers can sync them.
 
 use std::time::Duration;
 
@@ -35,8 +36,10 @@ const READS_PER_INTERVAL: u32 = 2;
 const STEP_FACTOR: f64 = 0.8;
 /// A window of this length resets the interval.
 const IDLE_TIME: Duration = Duration::from_secs(1);
-/// The rounds whose median is the typical duration.
-const ROUND_SAMPLE_COUNT: usize = 9;
+/// The rounds or syncs whose median is the typical duration.
+const SAMPLE_COUNT: usize = 9;
+/// More rounds in flight would save less than an eighth of a round.
+const PIPELINE_DEPTH: u32 = 4;
 /// The shortest duration of a round rises by this fraction in a second, so that it follows a new path.
 const BASE_DRIFT_RATE: f64 = 0.02;
 
@@ -96,6 +99,19 @@ struct Window {
     message_count: u32,
 }
 
+/// The latest durations, oldest first.
+#[derive(Default)]
+struct Samples([Duration; SAMPLE_COUNT]);
+
+impl Samples {
+    /// Returns the new median.
+    fn add_sample(&mut self, duration: Duration) -> Duration {
+        self.0.rotate_left(1);
+        self.0[SAMPLE_COUNT - 1] = duration;
+        *{ self.0 }.select_nth_unstable(SAMPLE_COUNT / 2).1
+    }
+}
+
 pub(crate) struct Pacer {
     share: Share,
     max_interval: Duration,
@@ -104,8 +120,9 @@ pub(crate) struct Pacer {
     is_sequential: bool,
     budget_interval: Duration,
     interval: Duration,
-    /// The durations of the latest rounds, oldest first.
-    round_durations: [Duration; ROUND_SAMPLE_COUNT],
+    sync_durations: Samples,
+    typical_sync: Duration,
+    round_durations: Samples,
     typical_round: Duration,
     /// The duration of a round that does not queue.
     base_round: Option<Duration>,
@@ -138,7 +155,9 @@ impl Pacer {
             is_sequential: true,
             budget_interval: Duration::ZERO,
             interval: Duration::ZERO,
-            round_durations: Default::default(),
+            sync_durations: Samples::default(),
+            typical_sync: Duration::ZERO,
+            round_durations: Samples::default(),
             typical_round: Duration::ZERO,
             base_round: None,
         }
@@ -183,10 +202,11 @@ impl Pacer {
     pub fn record_round(&mut self, duration: Duration) {
         self.window.round_count += 1;
         self.base_round = Some(self.base_round.unwrap_or(duration).min(duration));
-        self.round_durations.rotate_left(1);
-        self.round_durations[ROUND_SAMPLE_COUNT - 1] = duration;
-        let mut durations = self.round_durations;
-        self.typical_round = *durations.select_nth_unstable(ROUND_SAMPLE_COUNT / 2).1;
+        self.typical_round = self.round_durations.add_sample(duration);
+    }
+
+    pub fn record_sync(&mut self, duration: Duration) {
+        self.typical_sync = self.sync_durations.add_sample(duration);
     }
 
     pub fn update_interval(&mut self, now: Duration, is_leader: bool) {
@@ -210,7 +230,10 @@ impl Pacer {
         } else {
             self.budget_interval = bound(self.compute_budget_term(elapsed));
             let floor = self.interval.mul_f64(get_min_decay_factor(elapsed));
-            let target = self.budget_interval.max(self.compute_congestion_term());
+            let target = self
+                .budget_interval
+                .max(self.compute_congestion_term())
+                .max(self.compute_pipeline_term());
             self.interval = bound(quantize_interval(target.max(floor), max_interval));
         }
         let drift = 1.0 + BASE_DRIFT_RATE * elapsed.as_secs_f64();
@@ -240,12 +263,18 @@ impl Pacer {
             .checked_div(self.window.round_count)
             .unwrap_or_default();
         // After a sudden load, the typical round is still that of the idle node.
-        let latest_round = self.round_durations[ROUND_SAMPLE_COUNT - 1];
+        let latest_round = self.round_durations.0[SAMPLE_COUNT - 1];
         let interval = self
             .interval
             .max(MIN_INTERVAL)
             .max(round_period.min(self.typical_round.max(latest_round)));
         interval.mul_f64(load.min(MAX_GROWTH_FACTOR))
+    }
+
+    /// A slow disk on the leader's own node delays no round, so a sync counts for at most a round.
+    fn compute_pipeline_term(&self) -> Duration {
+        let round = self.typical_round * u32::from(self.window.round_count > 0);
+        self.typical_sync.clamp(round / PIPELINE_DEPTH, round)
     }
 
     fn compute_congestion_term(&self) -> Duration {
@@ -344,7 +373,7 @@ mod tests {
 
     #[test]
     fn leaders_that_share_a_machine_take_fewer_batches() {
-        assert_eq!(simulate_rounds(&mut create_pacer(32.0, 1.0), 12, 1_000), 0);
+        assert!(simulate_rounds(&mut create_pacer(32.0, 1.0), 12, 1_000) < 300);
         let interval_us = simulate_rounds(&mut create_pacer(1.5, 64.0), 12, 1_000);
         assert!((9_000..12_000).contains(&interval_us), "{interval_us}");
     }
@@ -370,15 +399,28 @@ mod tests {
     }
 
     #[test]
+    fn interval_follows_the_sync_time_between_a_quarter_and_a_whole_round() {
+        for (sync_us, expected_us) in [(100, 1_000), (2_000, 2_000), (50_000, 4_000)] {
+            let mut pacer = create_pacer(32.0, 1.0);
+            (0..SAMPLE_COUNT).for_each(|_| pacer.record_sync(Duration::from_micros(sync_us)));
+            let interval_us = simulate_rounds(&mut pacer, 12, 4_000);
+            assert!(
+                interval_us.abs_diff(expected_us) < expected_us / 8,
+                "{interval_us}"
+            );
+        }
+    }
+
+    #[test]
     fn one_client_at_a_time_is_never_delayed() {
         assert_eq!(simulate_rounds(&mut create_pacer(0.5, 64.0), 2, 500), 0);
     }
 
     #[test]
-    fn queueing_lengthens_the_interval_but_distance_does_not() {
+    fn only_queueing_lengthens_the_interval_beyond_a_quarter_round() {
         let mut pacer = create_pacer(32.0, 64.0);
-        assert_eq!(simulate_rounds(&mut pacer, 12, 3_000), 0);
+        assert!(simulate_rounds(&mut pacer, 12, 3_000) < 850);
         assert!(simulate_rounds(&mut pacer, 12, 6_000) > 6_000);
-        assert_eq!(simulate_rounds(&mut pacer, 12, 3_000), 0);
+        assert!(simulate_rounds(&mut pacer, 12, 3_000) < 850);
     }
 }

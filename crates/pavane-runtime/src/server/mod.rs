@@ -257,6 +257,7 @@ impl Server {
 
     fn poll_storage(&mut self) -> Result<(), NodeError> {
         if let Some(completion) = self.storage.poll_completion(&mut self.node)? {
+            self.connections.pacer.record_sync(completion.duration);
             self.metrics.log_bytes += completion.byte_count as u64;
             self.metrics
                 .sync_durations

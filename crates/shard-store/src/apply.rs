@@ -201,6 +201,7 @@ impl Contents {
             Record::EndSpan { .. } => {}
             Record::Renumber(_) => unreachable!("apply_change applies it"),
             Record::Compressed
+            | Record::Packed
             | Record::Commit
             | Record::LegacyCommit { .. }
             | Record::Prepare

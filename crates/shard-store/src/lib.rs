@@ -314,7 +314,7 @@ impl Durable for Store {
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
         let start_length = output.len();
-        compression::compress_changes(&self.changes, output);
+        compression::pack_changes(&self.changes, output);
         self.logged_bytes += (output.len() - start_length) as u64;
         self.changes.clear();
     }

@@ -1,9 +1,9 @@
 //! The changes of a [`Store`](crate::Store), and their encoding.
 //!
 //! Every replica receives, writes and keeps each commit, so its integers have a variable length (LEB128).
-//! `compression.rs` follows the same layout.
+//! `compression/` follows the same layout.
 
-use crate::compression::expand_changes;
+use crate::compression::{expand_legacy_changes, unpack_changes};
 use crate::entry::check_key;
 use crate::legacy_outcomes::{LegacyEviction, LegacyLink};
 use crate::outcomes::{Link, RequestKey, read_content_hash, write_content_hash};
@@ -71,9 +71,11 @@ pub enum Record {
         end: u64,
         runs: Vec<u8>,
     },
-    /// The remaining changes are compressed.
+    /// The remaining changes are compressed, as versions 0.3.0 to 0.5.0 did it.
     Compressed,
     Renumber(Box<crate::renumbering::Renumbering>),
+    /// The remaining changes are packed.
+    Packed,
 }
 
 /// A decoded change.
@@ -316,7 +318,8 @@ pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
             write_commit(location, link, &mut output, |output| output.extend(payload));
             Change::Converted(output)
         }
-        Record::Compressed => Change::Converted(expand_changes(std::mem::take(input))?),
+        Record::Compressed => Change::Converted(expand_legacy_changes(std::mem::take(input))?),
+        Record::Packed => Change::Converted(unpack_changes(std::mem::take(input))?),
         record => Change::Other(record),
     })
 }

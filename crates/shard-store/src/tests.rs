@@ -530,13 +530,17 @@ proptest! {
         }
         let (expected, mut compressed) = (store.changes.clone(), Vec::new());
         store.take_changes(&mut compressed, None);
-        prop_assert!(compression::expand_changes(&compressed[1..]).unwrap() == expected);
+        prop_assert!(compression::unpack_changes(&compressed[1..]).unwrap() == expected);
     }
 
     #[test]
     fn arbitrary_compressed_changes_never_panic(bytes in vec(prop_oneof![0..9u8, any::<u8>()], 0..80)) {
-        let result = compression::expand_changes(&bytes);
+        let result = compression::expand_legacy_changes(&bytes);
         prop_assert!(result.is_ok() || !bytes.is_empty());
+        for stream_bytes in 0..=bytes.len() as u32 {
+            let result = compression::unpack_changes(&[&bytes[..], &stream_bytes.to_le_bytes()].concat());
+            prop_assert!(result.is_err() || stream_bytes > 0);
+        }
     }
 }
 
@@ -569,5 +573,5 @@ fn a_batched_put_logs_little_beyond_its_value() {
     }
     let mut changes = Vec::new();
     store.take_changes(&mut changes, None);
-    assert!(changes.len() <= 30 * (256 + 32), "{} bytes", changes.len());
+    assert!(changes.len() <= 30 * (256 + 18), "{} bytes", changes.len());
 }

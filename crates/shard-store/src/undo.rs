@@ -125,6 +125,7 @@ impl UndoBuffer {
             Record::AddConflict { .. } | Record::EndSpan { .. } => {}
             Record::Commit
             | Record::Compressed
+            | Record::Packed
             | Record::Decision
             | Record::LegacyClient { .. }
             | Record::LegacyCommit { .. }

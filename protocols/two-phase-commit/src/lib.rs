@@ -77,7 +77,7 @@ choreography! {
     /// One shard.
     #[pavane(migrate(prepared: Table<TransactionId, shard_store::LegacyPart> => Participant::migrate_parts))]
     // `store` and `archive`, as versions 0.3.0 to 0.5.0 described them.
-    #[pavane(legacy_types(0xaee72d40, 0x1538ad64))]
+    #[pavane(legacy_types(0x652ff0ba, 0x1538ad64))]
     role Participant[] {
         /// Reports the shard's log and receives its slices.
         include source: sequencer::Source,

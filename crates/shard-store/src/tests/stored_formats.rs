@@ -99,3 +99,57 @@ fn a_rebuild_keeps_the_index_of_an_empty_queue_of_outcomes() {
     }
     assert_eq!(rebuilt.get_outcome_range(), 1..1);
 }
+
+#[test]
+fn packed_parts_keep_their_stored_form() {
+    let mut changes = Vec::new();
+    // More boot nonces than a batch can refer to, each used twice, and keys of both alphabets.
+    for number in 0..200u64 {
+        let key = match number % 3 {
+            0 => format!("blocks/{:020x}", number.pow(8)),
+            _ => format!("Directory {number}/file"),
+        };
+        let write = Write {
+            key: key.as_str().into(),
+            value: Some(vec![1; number as usize].into()),
+        };
+        let mut commit = create_commit(number as u8, u64::MAX >> (number % 64), vec![write]);
+        commit.conditions = Vec::from([&key[..], "other"].map(|key| Condition {
+            key: key.into(),
+            version: Some(number << 40),
+        }));
+        let id = TransactionId {
+            boot_nonce: (number % 100).wrapping_mul(0x9E37_79B9_7F4A_7C15),
+            number,
+            request_hash: !number,
+        };
+        let header = Header {
+            id,
+            coordinator: pavane::Member::from_node(1),
+            base_cut: number,
+            start_cut: number / 2,
+        };
+        let action = Action::Prepare(Part {
+            write_indices: vec![1],
+            is_home: number % 2 == 0,
+            header,
+            content_hash: number + 1,
+        });
+        pavane::encode_into(&record::Record::Prepare, &mut changes);
+        parts::write_part(
+            &Attempt {
+                commit,
+                action,
+                is_retry: false,
+            },
+            &mut changes,
+        );
+    }
+    let mut packed = Vec::new();
+    compression::pack_changes(&changes, &mut packed);
+    assert!(compression::unpack_changes(&packed[1..]).unwrap() == changes);
+    assert_eq!(
+        xxhash_rust::xxh3::xxh3_64(&packed),
+        3_926_734_169_154_599_999
+    );
+}

@@ -100,6 +100,7 @@ pub fn run_recorded_main(system: System, kind: NodeKind, record_json: &str) -> !
         std::process::exit(result.is_err().into());
     }
     let arguments = Arguments::parse();
+    reserve_descriptors();
     // A write to a file can block for as long as the disk stalls, so the event loop makes none.
     let (log_writer, log_guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(MAX_QUEUED_LOG_LINES)
@@ -147,6 +148,15 @@ fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<S
     let mut server = server.serve_until_stopped()?;
     server.record_stop();
     Ok(server)
+}
+
+/// Linux doubles the table of descriptors from 64 on. Once a process has a second thread, each doubling
+/// blocks the call for a grace period of RCU, which is tens of milliseconds on a busy machine.
+fn reserve_descriptors() {
+    const RESERVED_COUNT: u64 = 4096;
+
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limit.min(RESERVED_COUNT) as i32 - 1);
 }
 
 fn raise_file_limit() {

@@ -1,33 +1,23 @@
 //! The node's reads of its write-ahead log, and the free space beside it.
 
 use std::cell::{Cell, RefCell};
+use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::task::Poll;
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use bytes::Bytes;
 use pavane_core::Disk;
 use pavane_wal::{Error, Reader};
 
+use super::background_reader::BackgroundReader;
 use super::scrubber::Scrubber;
 
-/// The least size of a background read.
-const READ_AHEAD_BYTES: usize = 512 << 10;
 /// The free space that counts for no node, up to a quarter of the file system.
 /// It covers the writes between two measurements.
 const RESERVED_BYTES: u64 = 1 << 30;
 const FREE_SPACE_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Bytes of the log, after their offset.
-type Extent = (u64, Bytes);
-
-struct BackgroundRead {
-    requested_range: Range<u64>,
-    thread: JoinHandle<Result<Extent, Error>>,
-}
 
 pub(crate) struct LogDisk {
     reader: Reader,
@@ -36,9 +26,7 @@ pub(crate) struct LogDisk {
     sharing_count: u64,
     scrubber: Scrubber,
     free_space: Cell<Option<(Instant, Option<u64>)>>,
-    /// The result of the last background read.
-    extent: RefCell<Extent>,
-    background_read: RefCell<Option<BackgroundRead>>,
+    background_reader: RefCell<BackgroundReader>,
 }
 
 impl LogDisk {
@@ -52,12 +40,11 @@ impl LogDisk {
         let sharing_count = sharing_count.max(1) as u64;
         Ok(Self {
             scrubber: Scrubber::spawn(reader.clone(), sharing_count, damaged_ranges)?,
+            background_reader: RefCell::new(BackgroundReader::new(reader.clone())),
             reader,
             path,
             sharing_count,
             free_space: Cell::default(),
-            extent: RefCell::default(),
-            background_read: RefCell::default(),
         })
     }
 
@@ -65,21 +52,6 @@ impl LogDisk {
         self.scrubber.report_damage(range);
         io::Error::other(error)
     }
-}
-
-fn read_extent(reader: &Reader, offset: u64, length: usize) -> Result<Extent, Error> {
-    let bytes = match reader.read_range(offset, length.max(READ_AHEAD_BYTES)) {
-        Err(Error::OutOfRange { end_offset, .. }) => {
-            let stored_bytes = (end_offset.saturating_sub(offset) as usize).min(READ_AHEAD_BYTES);
-            reader.read_range(offset, length.max(stored_bytes))
-        }
-        result => result,
-    };
-    // The damage may lie in the part that was read ahead.
-    Ok((
-        offset,
-        bytes.or_else(|_| reader.read_range(offset, length))?,
-    ))
 }
 
 impl Disk for LogDisk {
@@ -101,39 +73,11 @@ impl Disk for LogDisk {
     }
 
     fn poll_read(&self, offset: u64, length: usize) -> Poll<io::Result<Bytes>> {
-        let requested_range = offset..offset + length as u64;
-        let (mut extent, mut handle) =
-            (self.extent.borrow_mut(), self.background_read.borrow_mut());
-        if let Some(finished) = handle.take_if(|read| read.thread.is_finished()) {
-            match finished.thread.join() {
-                Ok(Ok(result)) => *extent = result,
-                Ok(Err(error)) if finished.requested_range == requested_range => {
-                    return Poll::Ready(Err(self.report_failure(requested_range, error)));
-                }
-                // That range may have been deleted since.
-                Ok(Err(_)) => {}
-                Err(_) => return Poll::Ready(self.read(offset, length)),
-            }
-        }
-        if let Some(start) = offset.checked_sub(extent.0).map(|start| start as usize)
-            && start + length <= extent.1.len()
-        {
-            return Poll::Ready(Ok(extent.1.slice(start..start + length)));
-        }
-        if handle.is_none() {
-            let (reader, builder) = (self.reader.clone(), thread::Builder::new());
-            let read = move || read_extent(&reader, offset, length);
-            match builder.name("wal-reader".to_owned()).spawn(read) {
-                Ok(thread) => {
-                    *handle = Some(BackgroundRead {
-                        requested_range,
-                        thread,
-                    })
-                }
-                Err(_) => return Poll::Ready(self.read(offset, length)),
-            }
-        }
-        Poll::Pending
+        (self
+            .background_reader
+            .borrow_mut()
+            .poll_read(offset, length))
+        .map_err(|error| self.report_failure(offset..offset + length as u64, error))
     }
 
     fn get_free_bytes(&self) -> Option<u64> {

@@ -1,5 +1,6 @@
 //! The event loop's handle to the write-ahead log. Other threads make the calls that wait for the file system.
 
+mod background_reader;
 mod log_disk;
 mod recovery;
 mod salvage;

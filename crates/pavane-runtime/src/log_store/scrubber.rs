@@ -14,6 +14,10 @@ use pavane_wal::Reader;
 const HOST_BYTES_PER_SECOND: u64 = 16 << 20;
 /// A pass pauses after this many bytes.
 const STEP_BYTES: u64 = 256 << 10;
+/// The passes of a host have a read in progress for at most one part in this many, so they yield to a busy disk.
+const DUTY_CYCLE_DIVISOR: u32 = 4;
+/// The most by which slow reads lower the rate.
+const MAX_SLOWDOWN: u32 = 16;
 /// The pause after a pass, as a multiple of its duration.
 const PAUSE_FACTOR: u32 = 10;
 /// The least pause before a pass. Recovery has just verified the end of the log.
@@ -117,6 +121,7 @@ impl Worker {
     fn verify_log(&mut self) -> pavane_wal::Result<()> {
         let reader = self.reader.clone();
         let (mut offset, end_offset, mut step_bytes) = (0, reader.get_offsets().end, 0);
+        let mut step_start = Instant::now();
         while offset < end_offset
             && let Some(verification) = reader.verify_batch(offset)?
         {
@@ -124,12 +129,13 @@ impl Worker {
             self.report_ranges(verification.damaged_ranges);
             step_bytes += verification.disk_bytes;
             if step_bytes >= STEP_BYTES {
-                let host_bytes = std::mem::take(&mut step_bytes) * self.sharing_count;
-                if !self.pause_thread(Duration::from_millis(
-                    host_bytes * 1000 / HOST_BYTES_PER_SECOND,
-                )) {
+                let min_pause = Duration::from_millis(step_bytes * 1000 / HOST_BYTES_PER_SECOND);
+                let pause = (step_start.elapsed() * DUTY_CYCLE_DIVISOR)
+                    .clamp(min_pause, min_pause * MAX_SLOWDOWN);
+                if !self.pause_thread(pause * self.sharing_count as u32) {
                     break;
                 }
+                (step_bytes, step_start) = (0, Instant::now());
             }
         }
         Ok(())

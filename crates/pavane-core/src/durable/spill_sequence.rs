@@ -8,9 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{fmt, io, marker::PhantomData, ops::Range, panic::UnwindSafe, task::Poll};
 
-/// The synced payloads that stay in memory, for the readers that follow the end closely.
-const CACHE_BYTES: usize = 1 << 20;
-const CACHE_ELEMENT_COUNT: u64 = 4;
+/// The synced payloads that stay in memory, for the readers that follow the end closely: those within one of
+/// these element counts of the end, and within its byte count. The second covers a leader's window, whose
+/// entries a follower applies only after they are committed.
+const CACHE_LIMITS: [(u64, u64); 3] = [(4, u64::MAX), (20, 6 << 20), (u64::MAX, 1 << 20)];
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct Element<M> {
@@ -312,17 +313,19 @@ impl<M: Data> Durable for SpillSequence<M> {
     fn handle_synced(&mut self, end_offset: u64) {
         let range = self.get_range();
         self.cached_from = self.cached_from.clamp(range.start, range.end);
-        let evictable_end =
-            (range.end.saturating_sub(CACHE_ELEMENT_COUNT)).min(self.elements.get_logged_end());
+        let evictable_end = range.end.min(self.elements.get_logged_end());
         let evictable_count = evictable_end.saturating_sub(self.cached_from) as usize;
         for element in self
             .elements
             .iter_mut_from(self.cached_from)
             .take(evictable_count)
         {
-            let is_recent =
-                |offset| offset + u64::from(element.length) + CACHE_BYTES as u64 > end_offset;
-            if element.offset.is_some_and(is_recent) {
+            let later_bytes = (element.get_offsets())
+                .map_or(u64::MAX, |offsets| end_offset.saturating_sub(offsets.end));
+            let is_within = |(element_count, byte_count)| {
+                range.end - self.cached_from <= element_count && later_bytes <= byte_count
+            };
+            if CACHE_LIMITS.into_iter().any(is_within) {
                 break;
             }
             element.payload.take_if(|_| element.offset.is_some());

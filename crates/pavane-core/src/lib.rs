@@ -53,6 +53,7 @@ mod system_names;
 mod timer;
 mod timing;
 mod watermark;
+mod worker_pool;
 
 pub use activity::{Activity, ActivityKind};
 pub use address::{FrameId, GroupName, Name, PartId, RoleId};
@@ -118,4 +119,5 @@ pub use system_names::Declaration;
 pub use timer::{Timer, TimerSource, Timers, evaluate_early_timeout_without_effects};
 pub use timing::{Fidelity, HintValues, Timing, TimingReads, TimingSample};
 pub use watermark::Watermark;
+pub use worker_pool::{WorkerPool, WorkerTask};
 pub use {borsh, bytes, serde};

@@ -24,13 +24,16 @@ pub struct ReplicatedStateMachine {
     last_batch_bytes: usize,
     pub(crate) is_start_pending: bool,
     pub(crate) is_paused: bool,
+    pub(crate) worker_pool: crate::WorkerPool,
+    pub(crate) local_group_count: usize,
+    has_deferred_work: bool,
     /// Why the role takes no step in this term. The log sees it as running, and transfers it.
     pub(crate) start_refusal: Option<String>,
     pub(crate) batch_counts: BatchCounts,
 }
 
 impl ReplicatedStateMachine {
-    pub(crate) fn new(mut host: RoleExecutor) -> Self {
+    pub(crate) fn new(mut host: RoleExecutor, group_count: usize) -> Self {
         host.has_replicated_log = true;
         Self {
             host,
@@ -39,6 +42,9 @@ impl ReplicatedStateMachine {
             last_batch_bytes: 0,
             is_start_pending: false,
             is_paused: false,
+            worker_pool: Default::default(),
+            local_group_count: group_count.max(1),
+            has_deferred_work: false,
             start_refusal: None,
             batch_counts: BatchCounts::default(),
         }
@@ -72,8 +78,38 @@ impl ReplicatedStateMachine {
         if !payload.is_empty() {
             let result = self.host.apply_record(payload, index, None);
             result.unwrap_or_else(|error| panic!("cannot apply entry {index}: {error}"));
+            self.detect_deferred_work();
         }
         self.applied_index = index;
+    }
+
+    /// Whether a field of the role [has deferred work](crate::Durable::has_deferred_work), all of which
+    /// [`Self::start_role`] would do in one step.
+    pub fn has_deferred_work(&self) -> bool {
+        self.has_deferred_work
+    }
+
+    fn detect_deferred_work(&mut self) {
+        self.has_deferred_work = false;
+        (self.host.role.state)
+            .visit_durable(&mut |_, field| self.has_deferred_work |= field.has_deferred_work());
+    }
+
+    /// Returns the number of groups with a replica on this machine, for pacing only. Without a
+    /// placement it counts all groups.
+    pub fn count_local_groups(&self) -> usize {
+        self.local_group_count
+    }
+
+    /// Calls [`crate::Durable::run_deferred_work`] on each field. After a call with `has_caught_up`, an entry
+    /// that is applied before the end of the work can make it begin again.
+    pub fn run_deferred_work(&mut self, has_caught_up: bool) {
+        let pool = self.worker_pool;
+        (self.host.role.state)
+            .visit_durable(&mut |_, field| field.run_deferred_work(pool, has_caught_up));
+        if self.has_deferred_work {
+            self.detect_deferred_work();
+        }
     }
 
     /// Returns the index of the first entry that a rebuild needs. It only counts committed entries,
@@ -103,7 +139,7 @@ impl ReplicatedStateMachine {
         self.stop_role();
         self.host.invalidate_decoded_state();
         self.host.reset_storage();
-        self.applied_index = 0;
+        (self.applied_index, self.has_deferred_work) = (0, false);
     }
 
     /// Tells the role that the log of this node begins at `index`.

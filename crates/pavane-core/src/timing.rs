@@ -90,6 +90,7 @@ pub(crate) enum Hint {
     OutputCount,
     Pressure(u8),
     Shortage,
+    TurnDuration,
 }
 
 /// The values that one step has read.

@@ -38,6 +38,7 @@ mod server;
 mod suspensions;
 pub mod tls;
 mod wire;
+mod workers;
 
 pub use allocator::Allocator;
 pub use build_record::BuildRecord;

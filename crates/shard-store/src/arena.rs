@@ -15,14 +15,28 @@ const MIN_PAGE_SLOT_COUNT: u32 = 32;
 const LARGE_CLASS: u8 = 0;
 const MAX_SLOT_BYTES: usize = 2048;
 
+/// Slots up to this size have half the step, since padding is a large part of a small entry.
+const MAX_SMALL_SLOT_BYTES: usize = 128;
+const SMALL_STEP_BYTES: usize = SLOT_STEP_BYTES / 2;
+/// The classes that the smaller step adds.
+const EXTRA_CLASS_COUNT: usize = MAX_SMALL_SLOT_BYTES / SLOT_STEP_BYTES;
+
+const fn get_slot_bytes(class: u8) -> usize {
+    match class as usize * SMALL_STEP_BYTES {
+        slot_bytes @ ..=MAX_SMALL_SLOT_BYTES => slot_bytes,
+        _ => (class as usize - EXTRA_CLASS_COUNT) * SLOT_STEP_BYTES,
+    }
+}
+
 /// Returns the number of slots in a page of `class`. They nearly fill a power of two, because an
 /// allocator rounds other sizes up by as much as a quarter.
 fn count_page_slots(class: u8) -> u32 {
     const COUNTS: [u8; 256] = {
         let (mut counts, mut class) = ([1; 256], 1u32);
         while class < 256 {
+            let slot_bytes = get_slot_bytes(class as u8) as u32;
             counts[class as usize] =
-                ((class * MIN_PAGE_SLOT_COUNT).next_power_of_two() / class) as u8;
+                ((slot_bytes * MIN_PAGE_SLOT_COUNT).next_power_of_two() / slot_bytes) as u8;
             class += 1;
         }
         counts
@@ -32,6 +46,7 @@ fn count_page_slots(class: u8) -> u32 {
 
 /// The address of an entry.
 #[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(Rust, packed)]
 pub struct Handle {
     class: u8,
     index: u32,
@@ -64,9 +79,12 @@ impl Handle {
     }
 
     fn get_slot_bytes(self) -> usize {
-        usize::from(self.class) * SLOT_STEP_BYTES
+        get_slot_bytes(self.class)
     }
 }
+
+/// A class, and the indices of some of its slots.
+pub type SlotRange = (u8, std::ops::Range<u32>);
 
 #[derive(Clone, Default)]
 struct Class {
@@ -96,11 +114,12 @@ pub struct Arena {
 /// Returns the class of the slots that fit `entry`, and the bytes that it takes.
 fn classify_entry(entry: Entry) -> (u8, usize) {
     let length = HEADER_BYTES + entry.count_bytes();
-    if length > MAX_SLOT_BYTES {
-        (LARGE_CLASS, length)
-    } else {
-        (length.div_ceil(SLOT_STEP_BYTES) as u8, length)
-    }
+    let class = match length {
+        ..=MAX_SMALL_SLOT_BYTES => length.div_ceil(SMALL_STEP_BYTES) as u8,
+        _ if length > MAX_SLOT_BYTES => LARGE_CLASS,
+        _ => (length.div_ceil(SLOT_STEP_BYTES) + EXTRA_CLASS_COUNT) as u8,
+    };
+    (class, length)
 }
 
 impl Arena {
@@ -169,6 +188,36 @@ impl Arena {
         prefetch_range(slot.as_ptr(), slot.len());
     }
 
+    /// Starts to load the first bytes of a slot, which hold most keys.
+    pub fn prefetch_key(&self, handle: Handle) {
+        prefetch_range(self.get_slot(handle).as_ptr(), 64);
+    }
+
+    /// Divides all slots into ranges of at most `slot_count`.
+    pub fn list_slot_ranges(&self, slot_count: usize) -> Vec<SlotRange> {
+        let ranges = (self.classes.iter().zip(0..)).flat_map(|(class, class_index)| {
+            let starts = (0..class.slot_count).step_by(slot_count);
+            starts.map(move |start| {
+                (
+                    class_index,
+                    start..class.slot_count.min(start + slot_count as u32),
+                )
+            })
+        });
+        ranges.collect()
+    }
+
+    /// Iterates over the slots that are in use among some of one class.
+    pub fn iter_entries(
+        &self,
+        (class, indices): SlotRange,
+    ) -> impl Iterator<Item = (Handle, Entry<'_>)> {
+        let handles = indices.map(move |index| Handle::new(class, index));
+        (handles.filter(|&handle| !self.get_slot(handle).is_empty()))
+            .map(|handle| (handle, self.get_entry(handle)))
+            .filter(|(_, entry)| entry.version > 0)
+    }
+
     /// Stores `entry`, in the slot of `previous` if that has the right size.
     pub fn store_entry(&mut self, entry: Entry, phase: u8, previous: Option<Handle>) -> Handle {
         let (class, length) = classify_entry(entry);
@@ -211,20 +260,24 @@ impl Arena {
         handle
     }
 
-    /// Frees a slot. If an eighth of its class is free, the class shrinks, and may move one entry:
-    /// the result then holds the old and the new handle of that entry.
-    pub fn free_slot(&mut self, handle: Handle) -> Option<(Handle, Handle)> {
+    /// A call of [`Self::compact_class`] should follow.
+    pub fn free_slot(&mut self, handle: Handle) {
         let class_index = usize::from(handle.class);
         self.classes[class_index].free_indices.push(handle.index);
         self.classes[class_index].free_count += 1;
         if handle.class == LARGE_CLASS {
             self.classes[class_index].pages[handle.locate_slot().0] = Box::default();
-            return None;
+        } else {
+            self.get_slot_mut(handle)[..8].fill(0);
         }
-        self.get_slot_mut(handle)[..8].fill(0);
+    }
 
-        let mut moved = None;
+    /// Shrinks the class of `handle` if an eighth of it is free. That may move one entry: the result then
+    /// holds the old and the new handle of that entry.
+    pub fn compact_class(&mut self, handle: Handle) -> Option<(Handle, Handle)> {
+        let (class_index, mut moved) = (usize::from(handle.class), None);
         while moved.is_none()
+            && handle.class != LARGE_CLASS
             && self.classes[class_index].free_count
                 > self.classes[class_index].slot_count / 8 + MIN_PAGE_SLOT_COUNT
         {

@@ -6,6 +6,7 @@ use crate::Key;
 use crate::clients::{ClientRecord, PARTITION_COUNT};
 use crate::forgotten::{Block, LegacyFloors};
 use crate::history::{History, iter_pairs};
+use crate::key_table::PREFETCH_KEY_COUNT;
 use crate::outcomes::{ClientKey, RecordedOutcome, RequestKey};
 use crate::parts::{read_part, write_part};
 use crate::record::convert_legacy_payload;
@@ -13,6 +14,7 @@ use crate::{Contents, Entry, Payload, Store};
 use borsh::{BorshDeserialize, BorshSerialize};
 use global_order::TransactionId;
 use pavane::{PHASE_COUNT, decode, encode, encode_into, read_slice, write_slice};
+use smallvec::SmallVec;
 use std::{fmt, io};
 
 /// Histories are written at this fraction of the speed of the rest of a pass. A rebuild gets their newer
@@ -339,10 +341,7 @@ impl Contents {
                     self.table
                         .set_entry(Entry::read_entry(input)?, self.phase, |_, _| ())
                 }
-                Element::Entry => {
-                    self.table
-                        .set_entry(Entry::read_entry(input)?, self.get_due_phase(), |_, _| ())
-                }
+                Element::Entry => self.restore_entries(input)?,
                 Element::Reset => {
                     (self.singles, self.transactions) = Default::default();
                     (self.outcomes, self.legacy_outcomes) = Default::default();
@@ -406,6 +405,24 @@ impl Contents {
                     self.transactions.drop_prefix(position);
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Stores the entry at the start of `input` and some that directly follow, and overlaps their cache misses.
+    fn restore_entries(&mut self, input: &mut &[u8]) -> io::Result<()> {
+        let mut entries = SmallVec::<[Entry; PREFETCH_KEY_COUNT]>::new();
+        entries.push(Entry::read_entry(input)?);
+        let tag = encode(&Element::Entry);
+        while entries.len() < PREFETCH_KEY_COUNT
+            && let Some(rest) = input.strip_prefix(&tag[..])
+        {
+            *input = rest;
+            entries.push(Entry::read_entry(input)?);
+        }
+        self.table.prefetch_entries(entries.iter().copied());
+        for entry in entries {
+            self.table.set_entry(entry, self.get_due_phase(), |_, _| ());
         }
         Ok(())
     }

@@ -3,43 +3,61 @@
 use crate::Entry;
 use crate::Key;
 use crate::arena::{Arena, Handle};
+use crate::index_builder::IndexBuilder;
 use crate::key_index::KeyIndex;
-use crate::partition::Partition;
+use crate::partition::{PARTITION_COUNT, Partition, get_partition_index};
+use crate::replay_queue::ReplayQueue;
+use pavane::WorkerPool;
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64;
-
-/// Partitions grow one at a time, so that no step rehashes the whole table.
-const PARTITION_COUNT: usize = 64;
 
 /// The most keys whose cache misses are overlapped.
 pub const PREFETCH_KEY_COUNT: usize = 64;
 /// The same for a scan, which may stop at any key.
 const VISIT_KEY_COUNT: usize = 24;
 
+/// A replay maintains the ordered index only below this many keys. Sorting them afterwards is several times faster.
+const MIN_DEFERRED_KEY_COUNT: usize = if cfg!(test) { 8 } else { 1 << 18 };
+
+/// A replay without [`KeyTable::run_deferred_work`] applies its queue beyond this many batches.
+const MAX_QUEUED_BATCH_COUNT: usize = 2;
+
+#[derive(Clone)]
+enum IndexState {
+    Current(KeyIndex),
+    /// The build, if it has begun since the last change of the table.
+    Deferred(Option<Box<IndexBuilder>>),
+}
+
 /// A hash table for lookups, and an ordered index that only creations and deletions change.
 #[derive(Clone)]
 pub struct KeyTable {
     arena: Arena,
     partitions: Box<[Partition; PARTITION_COUNT]>,
-    index: KeyIndex,
+    index: IndexState,
+    /// Whether the table is past its first replay, so that it keeps its index.
+    has_caught_up: bool,
+    /// Whether writes go to `replay_queue`, which they do only while `index` is deferred.
+    is_queuing: bool,
+    replay_queue: ReplayQueue,
     /// The length of all keys and values.
     byte_count: usize,
-}
-
-/// Uses bits that a [`Partition`] does not.
-fn get_partition_index(hash: u64) -> usize {
-    hash as usize % PARTITION_COUNT
 }
 
 impl KeyTable {
     /// Returns the entry of `key`, which may be an absent one.
     pub fn get_entry<'a>(&'a self, key: &'a [u8]) -> Entry<'a> {
-        self.find_entry(key).unwrap_or(Entry::create_absent(key))
+        (self.find_slot(key)).map_or(Entry::create_absent(key), |handle| {
+            self.arena.get_entry(handle)
+        })
     }
 
-    fn find_entry(&self, key: &[u8]) -> Option<Entry<'_>> {
-        let (_, handle) = self.find_handle(xxh3_64(key), key)?;
-        Some(self.arena.get_entry(handle))
+    #[inline]
+    fn find_slot(&self, key: &[u8]) -> Option<Handle> {
+        let hash = xxh3_64(key);
+        (self.replay_queue.find_write(&self.arena, hash, key))
+            .unwrap_or_else(|| Some(self.find_handle(hash, key)?.1))
     }
 
     /// Returns the index of the bucket of `key` in its partition, and its handle.
@@ -54,6 +72,9 @@ impl KeyTable {
     /// An access takes three dependent cache misses: the bucket, the address of the page, and the slot.
     /// Each loop here starts one of them for a group of keys, so a group waits about as long as one key.
     pub fn prefetch_entries<'a>(&self, entries: impl Iterator<Item = Entry<'a>>) {
+        if self.is_queuing {
+            return;
+        }
         let mut group = SmallVec::<[(u64, Entry); PREFETCH_KEY_COUNT]>::new();
         for entry in entries {
             let hash = xxh3_64(entry.key);
@@ -86,17 +107,34 @@ impl KeyTable {
     }
 
     /// Stores `entry`, or removes its key if it is an absent one. `observe` sees the previous entry
-    /// and phase. `phase` selects the checkpoint passes that write it.
+    /// and phase, except in a replay. `phase` selects the checkpoint passes that write it.
     pub fn set_entry(&mut self, entry: Entry, phase: u8, observe: impl FnOnce(Entry, u8)) {
         let hash = xxh3_64(entry.key);
+        if self.is_queuing {
+            self.byte_count += entry.count_bytes();
+            return self
+                .replay_queue
+                .push_write(&mut self.arena, hash, entry, phase);
+        } else if !self.replay_queue.is_empty() {
+            self.flush_queue(WorkerPool::default());
+        }
         let found = self.find_handle(hash, entry.key);
         let partition = &mut self.partitions[get_partition_index(hash)];
+        let index = match &mut self.index {
+            IndexState::Current(index) => Some(index),
+            IndexState::Deferred(builder) => {
+                *builder = None;
+                None
+            }
+        };
         self.byte_count += entry.get_version().map_or(0, |_| entry.count_bytes());
         let Some((bucket_index, previous)) = found else {
             observe(Entry::create_absent(entry.key), 0);
             if entry.get_version().is_some() {
                 partition.insert_handle(hash, self.arena.store_entry(entry, phase, None));
-                self.index.insert(entry.key);
+                if let Some(index) = index {
+                    index.insert(entry.key);
+                }
             }
             return;
         };
@@ -111,13 +149,16 @@ impl KeyTable {
             partition.set_handle(bucket_index, handle);
         } else {
             partition.remove_handle(bucket_index);
-            self.index.remove(entry.key);
+            if let Some(index) = index {
+                index.remove(entry.key);
+            }
         }
-        self.free_slot(previous);
+        self.arena.free_slot(previous);
+        self.compact_class(previous);
     }
 
-    fn free_slot(&mut self, handle: Handle) {
-        if let Some((old_handle, new_handle)) = self.arena.free_slot(handle) {
+    fn compact_class(&mut self, freed_handle: Handle) {
+        if let Some((old_handle, new_handle)) = self.arena.compact_class(freed_handle) {
             let hash = xxh3_64(self.arena.get_entry(new_handle).key);
             let partition = &mut self.partitions[get_partition_index(hash)];
             let found = partition.find_handle(hash, |handle| handle == old_handle);
@@ -128,6 +169,82 @@ impl KeyTable {
         }
     }
 
+    /// Precedes logged changes. A large table that has not caught up yet drops its index, and queues them.
+    pub fn begin_replay(&mut self) {
+        self.is_queuing = self.is_index_deferred()
+            || !self.has_caught_up && self.count_keys() >= MIN_DEFERRED_KEY_COUNT;
+        if self.is_queuing {
+            self.index = IndexState::Deferred(None);
+        }
+    }
+
+    pub fn end_replay(&mut self) {
+        self.is_queuing = false;
+        if self.replay_queue.count_batches() > MAX_QUEUED_BATCH_COUNT {
+            self.flush_queue(WorkerPool::default());
+        }
+    }
+
+    pub fn is_index_deferred(&self) -> bool {
+        matches!(self.index, IndexState::Deferred(_))
+    }
+
+    fn flush_queue(&mut self, pool: WorkerPool) {
+        let queue = std::mem::take(&mut self.replay_queue);
+        let unused_handles = queue.apply_writes(&mut self.partitions[..], &self.arena, pool);
+        for group in unused_handles.chunks(PREFETCH_KEY_COUNT) {
+            group
+                .iter()
+                .for_each(|&handle| self.arena.prefetch_page_address(handle));
+            group
+                .iter()
+                .for_each(|&handle| self.arena.prefetch_key(handle));
+            for &handle in group {
+                self.byte_count -= self.arena.get_entry(handle).count_bytes();
+                self.arena.free_slot(handle);
+            }
+        }
+        // Only now does each entry that compaction can move have a bucket.
+        unused_handles
+            .into_iter()
+            .for_each(|handle| self.compact_class(handle));
+    }
+
+    /// See [`pavane::Durable::run_deferred_work`].
+    pub fn run_deferred_work(&mut self, pool: WorkerPool, has_caught_up: bool) {
+        self.has_caught_up |= has_caught_up;
+        if self.replay_queue.count_batches() > 0 || has_caught_up && !self.replay_queue.is_empty() {
+            return self.flush_queue(pool);
+        }
+        match &mut self.index {
+            IndexState::Deferred(None) if has_caught_up => {
+                let handles = self.partitions.iter().flat_map(Partition::iter_handles);
+                let builder = IndexBuilder::new(&self.arena, self.count_keys(), handles, pool);
+                self.index = IndexState::Deferred(Some(builder.into()));
+            }
+            IndexState::Deferred(Some(builder)) => {
+                if builder.run_step(&self.arena, pool) {
+                    self.index = IndexState::Current(std::mem::take(&mut builder.index));
+                }
+            }
+            IndexState::Deferred(None) | IndexState::Current(_) => {}
+        }
+    }
+
+    /// A role starts only with a current index. Any earlier reader sorts the keys.
+    fn visit_keys(&self, start: &[u8], mut visit: impl FnMut(&[u8]) -> bool) {
+        if let IndexState::Current(index) = &self.index {
+            return index.visit_keys(start, visit);
+        }
+        let ranges = self.arena.list_slot_ranges(u16::MAX.into()).into_iter();
+        let keys =
+            (ranges.flat_map(|range| self.arena.iter_entries(range))).map(|(_, entry)| entry.key);
+        let keys =
+            BTreeSet::from_iter(keys.filter(|&key| key >= start && self.find_slot(key).is_some()));
+        keys.into_iter().all(&mut visit);
+    }
+
+    /// It omits the effect of queued writes.
     pub fn count_keys(&self) -> usize {
         self.partitions
             .iter()
@@ -145,13 +262,14 @@ impl KeyTable {
         let mut visit_group = |keys: &mut Vec<Key>| {
             self.prefetch_entries(keys.iter().map(|key| Entry::create_absent(key)));
             keys.drain(..).all(|key| {
-                let found = self.find_handle(xxh3_64(&key), &key);
-                let (_, handle) = found.expect("the index holds only stored keys");
+                let handle = self
+                    .find_slot(&key)
+                    .expect("the index holds only stored keys");
                 visit(self.arena.get_entry(handle), self.arena.get_phase(handle))
             })
         };
         let (mut keys, mut should_continue) = (Vec::with_capacity(VISIT_KEY_COUNT), true);
-        self.index.visit_keys(start, |key| {
+        self.visit_keys(start, |key| {
             keys.push(key.into());
             should_continue = keys.len() < VISIT_KEY_COUNT || visit_group(&mut keys);
             should_continue
@@ -164,11 +282,16 @@ impl KeyTable {
 
 impl Default for KeyTable {
     fn default() -> Self {
-        let partitions = Box::new(std::array::from_fn(|_| Partition::default()));
+        let partitions = Box::new(std::array::from_fn(|index| {
+            Partition::new(index, PARTITION_COUNT)
+        }));
         Self {
             arena: Arena::default(),
             partitions,
-            index: KeyIndex::default(),
+            index: IndexState::Current(KeyIndex::default()),
+            has_caught_up: false,
+            is_queuing: false,
+            replay_queue: ReplayQueue::default(),
             byte_count: 0,
         }
     }
@@ -216,6 +339,50 @@ mod tests {
                 true
             });
             prop_assert!(values.into_iter().eq(expected.into_values().flatten()));
+        }
+    }
+
+    fn list_keys(table: &KeyTable, start: &[u8]) -> Vec<Vec<u8>> {
+        let mut keys = Vec::new();
+        table.visit_entries(start, |entry, _| {
+            keys.push(entry.key.to_vec());
+            true
+        });
+        keys
+    }
+
+    proptest! {
+        /// A quarter of the writes are deletions. The prefixes of the keys exceed a head, and they end in zeros.
+        #[test]
+        fn an_index_that_is_built_late_matches_a_set(
+            steps in vec((vec((0..3usize, vec(0..3u8, 0..7), 0..4usize), 0..400), 0..30usize), 1..4),
+            thread_count in 1..4usize,
+        ) {
+            let pool = WorkerPool::new(thread_count, |tasks| tasks.into_iter().rev().for_each(|task| task()));
+            let (mut table, mut expected) = (KeyTable::default(), BTreeSet::new());
+            for (writes, step_count) in steps {
+                for (prefix_index, suffix, size_index) in writes {
+                    let key = [vec![1; [2, 12, 300][prefix_index]], suffix].concat();
+                    expected.remove(&key);
+                    let version = u64::from(size_index < 3 && expected.insert(key.clone()));
+                    let value = vec![0; 1100 * size_index * version as usize];
+                    if key.len() != 12 { table.begin_replay(); }
+                    table.set_entry(Entry { version, key: &key, value: &value }, 0, |_, _| {});
+                    table.end_replay();
+                    table.run_deferred_work(pool, false);
+                    prop_assert_eq!(table.get_entry(&key).version, version);
+                }
+                prop_assert!(list_keys(&table, &[]).iter().eq(&expected));
+                (0..step_count).for_each(|_| table.run_deferred_work(pool, true));
+            }
+            while table.is_index_deferred() {
+                table.run_deferred_work(pool, true);
+            }
+            for start in expected.iter().step_by(50).cloned().chain([Vec::new()]) {
+                prop_assert!(list_keys(&table, &start).iter().eq(expected.range(start..)));
+            }
+            let byte_count = expected.iter().map(|key| table.get_entry(key).count_bytes()).sum();
+            prop_assert_eq!((table.count_keys(), table.get_byte_count()), (expected.len(), byte_count));
         }
     }
 

@@ -14,6 +14,8 @@ mod content_hash;
 mod entry;
 mod forgotten;
 mod history;
+mod index_builder;
+mod index_page;
 pub mod json_integer;
 mod key_index;
 mod key_table;
@@ -24,6 +26,7 @@ mod partition;
 mod parts;
 mod record;
 mod renumbering;
+mod replay_queue;
 mod retries;
 mod shard_map;
 #[cfg(test)]
@@ -51,7 +54,7 @@ use global_order::{Decision, Run, TransactionId};
 use key_table::KeyTable;
 use legacy_outcomes::LegacyOutcomes;
 use outcomes::{Outcomes, RequestKey};
-use pavane::{Durable, UndoMethod, encode_into};
+use pavane::{Durable, UndoMethod, WorkerPool, encode_into};
 use record::{Change, Record, read_change, write_commit, write_decision, write_payload};
 use std::{collections::BTreeMap, io, ops::Range};
 use undo::UndoBuffer;
@@ -293,6 +296,16 @@ impl Store {
         self.log_record(Record::TrimHistory { index, position });
     }
 
+    fn run_replay(
+        &mut self,
+        apply: impl FnOnce(&mut Contents) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.contents.table.begin_replay();
+        let result = apply(&mut self.contents);
+        self.contents.table.end_replay();
+        result
+    }
+
     fn log_record(&mut self, record: Record) {
         encode_into(&record, &mut self.changes);
         match &mut self.undo {
@@ -320,7 +333,7 @@ impl Durable for Store {
     }
 
     fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
-        self.contents.apply_changes(changes)
+        self.run_replay(|contents| contents.apply_changes(changes))
     }
 
     fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
@@ -328,11 +341,19 @@ impl Durable for Store {
     }
 
     fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.contents.apply_chunk(chunk)
+        self.run_replay(|contents| contents.apply_chunk(chunk))
     }
 
     fn begin_rebuild(&mut self) {
         self.contents.is_restoring_parts = true;
+    }
+
+    fn has_deferred_work(&self) -> bool {
+        self.contents.table.is_index_deferred()
+    }
+
+    fn run_deferred_work(&mut self, pool: WorkerPool, has_caught_up: bool) {
+        self.contents.table.run_deferred_work(pool, has_caught_up);
     }
 
     fn get_undo_method(&self) -> UndoMethod {

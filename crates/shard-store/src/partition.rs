@@ -9,11 +9,21 @@ use pavane::prefetch_range;
 const TAG_BITS: u32 = u64::BITS - Handle::BITS;
 const MIN_BUCKET_COUNT: usize = 4;
 
+/// Partitions grow one at a time, so that no step rehashes the whole table.
+pub const PARTITION_COUNT: usize = 64;
+
+/// Uses bits that a [`Partition`] does not.
+pub fn get_partition_index(hash: u64) -> usize {
+    hash as usize % PARTITION_COUNT
+}
+
 /// Each bucket is 0, or a tag above the bits of a handle. At most four fifths are in use.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Partition {
     buckets: Box<[u64]>,
     pub handle_count: usize,
+    /// Its sizes are this times a power of 4/3, once they exceed it.
+    base_bucket_count: usize,
 }
 
 /// Returns the highest bits of `hash` or of a bucket, but never 0.
@@ -22,6 +32,21 @@ fn get_tag(hash: u64) -> u64 {
 }
 
 impl Partition {
+    /// Partitions fill at the same rate. Each gets other sizes, so that no step resizes many of them.
+    pub fn new(index: usize, partition_count: usize) -> Self {
+        Self {
+            buckets: Box::default(),
+            handle_count: 0,
+            base_bucket_count: 3 * partition_count + index,
+        }
+    }
+
+    /// Iterates over the handles, in the order of their hashes.
+    pub fn iter_handles(&self) -> impl Iterator<Item = Handle> {
+        let buckets = self.buckets.iter().filter(|&&bucket| bucket != 0);
+        buckets.map(|&bucket| Handle::from_bits(bucket))
+    }
+
     /// Returns the index at which the search for `hash` starts.
     fn get_first_index(&self, hash: u64) -> usize {
         ((get_tag(hash) * self.buckets.len() as u64) >> TAG_BITS) as usize
@@ -40,7 +65,7 @@ impl Partition {
             .buckets
             .as_ptr()
             .wrapping_add(self.get_first_index(hash));
-        prefetch_range(bucket, 4 * size_of::<u64>());
+        prefetch_range(bucket, 8 * size_of::<u64>());
     }
 
     /// Returns the first handle under `hash` that matches, with the index of its bucket.
@@ -81,9 +106,14 @@ impl Partition {
         self.buckets[index] = bucket;
     }
 
-    /// Leaves three fifths of the buckets in use.
+    /// Leaves about three fifths of the buckets in use.
     fn resize_buckets(&mut self) {
-        let buckets = vec![0; MIN_BUCKET_COUNT.max(self.handle_count * 5 / 3)];
+        let mut bucket_count =
+            (self.handle_count * 5 / 3).clamp(MIN_BUCKET_COUNT, self.base_bucket_count);
+        while bucket_count * 3 < self.handle_count * 4 {
+            bucket_count += bucket_count / 3;
+        }
+        let buckets = vec![0; bucket_count];
         for bucket in std::mem::replace(&mut self.buckets, buckets.into()) {
             if bucket != 0 {
                 self.insert_bucket(bucket);
@@ -126,7 +156,7 @@ mod tests {
                 let found = partition.find_handle(hash_number(number), |handle| handle.to_bits() == number);
                 found.map(|pair| pair.0)
             };
-            let (mut partition, mut expected) = (Partition::default(), BTreeSet::new());
+            let (mut partition, mut expected) = (Partition::new(0, 4), BTreeSet::new());
             for number in numbers {
                 match find_index(&partition, number) {
                     Some(index) => partition.remove_handle(index),
@@ -141,7 +171,7 @@ mod tests {
 
     #[test]
     fn the_first_handle_under_the_hash_zero_is_no_empty_bucket() {
-        let mut partition = Partition::default();
+        let mut partition = Partition::new(0, 4);
         partition.insert_handle(0, Handle::from_bits(0));
         assert!(partition.find_handle(0, |_| true).is_some());
     }

@@ -228,6 +228,7 @@ impl Leader {
             !state.has_started_role
                 && state.window.is_empty()
                 && context.get_port().get_applied_index() == state.last.index
+                && !context.get_port().has_deferred_work()
         })
     }
 

@@ -19,6 +19,8 @@ use metastore_client::StoreClient;
 const MAX_BATCH_KEY_COUNT: usize = 500;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const BATCHES_IN_FLIGHT_PER_SHARD: usize = 4;
+/// Further ones, without which a few groups would be idle during each round trip.
+const EXTRA_BATCHES_IN_FLIGHT: usize = 12;
 
 fn compute_batch_key_count(run: &Run) -> usize {
     let item_bytes = run.keys.get_key_length() + run.workload.values.max_bytes as usize;
@@ -44,7 +46,8 @@ fn process_batches<
             async { task.await? }
         });
     // Processes that share the keys also share the batches in flight.
-    let limit = (run.shard_count * BATCHES_IN_FLIGHT_PER_SHARD * key_count)
+    let limit = ((run.shard_count * BATCHES_IN_FLIGHT_PER_SHARD + EXTRA_BATCHES_IN_FLIGHT)
+        * key_count)
         .div_ceil(run.keys.get_total_count() as usize);
     stream::iter(tasks).buffer_unordered(limit.max(1))
 }

@@ -129,6 +129,15 @@ impl Context<'_> {
         self.environment.hints.notice = Some(text);
     }
 
+    /// Returns for how long this turn of the event loop has run, so that a long task can continue in a later one.
+    pub fn get_turn_duration(&self) -> Duration {
+        let environment = &self.environment;
+        match environment.read_timing_sample(Hint::TurnDuration) {
+            Some(sample) => sample.select_duration(Duration::ZERO, Duration::from_secs(1)),
+            None => environment.read_clock() - environment.now,
+        }
+    }
+
     /// Returns the highest shortage among the running replicas of this node's group. A role that
     /// stops growing at [`ShortageLevel::Low`](crate::ShortageLevel::Low) exhausts none of them.
     #[inline]

@@ -92,6 +92,16 @@ pub trait Durable: Value {
     /// Announces that this default value is about to be rebuilt from a checkpoint pass.
     fn begin_rebuild(&mut self) {}
 
+    /// Whether `apply_changes` or `apply_chunk` has left derived state, such as an index, to
+    /// `run_deferred_work`. The encoding of the value must not depend on it.
+    fn has_deferred_work(&self) -> bool {
+        false
+    }
+
+    /// May do a few milliseconds of that work. A replica calls it after each slice of its log. With `has_caught_up`,
+    /// the calls continue until `has_deferred_work` is false, and nothing may be deferred afterwards.
+    fn run_deferred_work(&mut self, _pool: crate::WorkerPool, _has_caught_up: bool) {}
+
     /// Returns how uncommitted changes are reverted. All values of a type give the same result.
     fn get_undo_method(&self) -> UndoMethod {
         UndoMethod::Rebuild

@@ -35,6 +35,12 @@ impl RoleExecutor {
 
     /// Calls [`crate::Durable::open_value`] on each field, and on those that migrations will consume.
     pub(super) fn open_values(&mut self, step_context: &StepContext) -> io::Result<()> {
+        self.role.state.visit_durable(&mut |_, field| {
+            field.run_deferred_work(crate::WorkerPool::default(), true);
+            while field.has_deferred_work() {
+                field.run_deferred_work(crate::WorkerPool::default(), true);
+            }
+        });
         // `open_fields` reports a schema error.
         if self.storage.get_schema_error().is_some() || self.role.state.schema.is_none() {
             return Ok(());

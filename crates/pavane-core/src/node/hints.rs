@@ -39,6 +39,20 @@ impl Node {
         self.environment.hints.pressure = pressure;
     }
 
+    /// Sets the threads that do the deferred work of the replicated role.
+    pub fn set_worker_pool(&mut self, pool: crate::WorkerPool) {
+        if let Some(port) = &mut self.port {
+            port.worker_pool = pool;
+        }
+    }
+
+    /// Sets the result of [`ReplicatedStateMachine::count_local_groups`].
+    pub fn set_local_group_count(&mut self, group_count: usize) {
+        if let Some(port) = &mut self.port {
+            port.local_group_count = group_count.max(1);
+        }
+    }
+
     /// Sets the result of `Context::get_shortage`.
     pub fn set_shortage(&mut self, shortage: Shortage) {
         self.environment.hints.shortage = shortage;

@@ -59,7 +59,12 @@ impl Node {
             .collect();
         let group = Member::from_group(environment.group_index);
         let port = replicated.map(|program| {
-            ReplicatedStateMachine::new(RoleExecutor::new(program.clone(), group, &environment))
+            let groups = environment.config.membership.list_groups().iter();
+            let group_count = groups.filter(|group| group.kind.is_replicated()).count();
+            ReplicatedStateMachine::new(
+                RoleExecutor::new(program.clone(), group, &environment),
+                group_count,
+            )
         });
         let (mut parts, mut requests) = (HashMap::default(), Vec::new());
         for (host_index, host) in hosts

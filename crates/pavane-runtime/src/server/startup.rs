@@ -78,10 +78,19 @@ impl Server {
         let sharing_count = (manifest.nodes.iter())
             .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())
             .count();
+        let local_nodes = manifest
+            .nodes
+            .iter()
+            .filter(|other| other.get_host() == entry.get_host());
+        let local_groups = std::collections::BTreeSet::from_iter(
+            local_nodes.filter_map(|other| other.group.as_ref()),
+        );
         let rank = manifest.rank_replicas()[node_index] as u32;
         let create_node = || {
             let mut node = Node::new(kind, config.clone());
             node.set_rank(rank);
+            node.set_local_group_count(local_groups.len());
+            node.set_worker_pool(crate::workers::create_worker_pool());
             if settings.disk_limit_bytes < u64::MAX {
                 node.set_disk_limit(settings.disk_limit_bytes);
             }

@@ -26,6 +26,15 @@ pub fn assert_reversible(store: &mut Store, change: impl FnOnce(&mut Store)) {
 /// Also compares what the encoding omits: the index of the outcomes, and the counters.
 fn assert_equal_stores(actual: &Store, expected: &Store, requests: &[RequestKey]) {
     assert!(encode(actual) == encode(expected));
+    // The counts of a table omit the writes that a replay has queued.
+    let [actual, expected] = &[actual, expected].map(|store| {
+        let mut store = store.clone();
+        while store.has_deferred_work() {
+            store.run_deferred_work(Default::default(), true);
+        }
+        store
+    });
+    assert!(encode(actual) == encode(expected));
     let [actual, expected] = [actual, expected].map(|store| {
         let queue = &store.contents.outcomes.queue;
         (

@@ -34,11 +34,6 @@ const PACED_CATCH_UP_INTERVAL: Duration = Duration::from_millis(50);
 /// A follower copies this many bytes for each byte that its leader appends meanwhile.
 const CATCH_UP_RATE_FACTOR: usize = 2;
 
-/// Estimates the number of the cluster's logs, all of which may catch up at once.
-pub(super) fn count_groups(context: &Context) -> usize {
-    context.count_members::<Replica>() / context.get_group_size()
-}
-
 /// The progress of a replica's catch-up in the current term.
 #[pavane::data]
 #[derive(Copy, Default)]
@@ -204,13 +199,13 @@ impl Replica {
         }
     }
 
-    /// The replicas of all groups may return at once and share a disk, so together they copy one
+    /// The replicas of a machine may return at once and share a disk, so together they copy one
     /// `chunk_bytes` in an interval, and each a multiple of its own group's writes.
     fn get_pull_bytes(&self, context: &Context) -> usize {
         let group_count = if self.is_elected {
             1
         } else {
-            count_groups(context)
+            context.get_port().count_local_groups()
         };
         (self.chunk_bytes)
             .min((self.chunk_bytes / group_count).saturating_add(self.backlog.credit_bytes))

@@ -3,7 +3,7 @@
 //! A rebuild advances by one slice in a turn. An append only raises its pace, so the length of a turn
 //! does not depend on how many appends are queued.
 
-use super::catch_up::{Backlog, count_groups};
+use super::catch_up::{Backlog, CatchUp};
 use crate::Replica;
 use crate::messages::Append;
 use pavane::prelude::*;
@@ -17,12 +17,14 @@ const FOLLOWER_SLICE_DIVISOR: usize = 4;
 
 /// An append advances a rebuild by this multiple of its own size, so that the rebuild ends.
 const REBUILD_RATE_FACTOR: usize = 4;
+/// After each pause, the paced replicas of one machine together apply this multiple of `apply_bytes`.
+const MACHINE_CREDIT_FACTOR: usize = 8;
 /// A group is idle after so many appends without an entry. A batch of reads has none either.
 const IDLE_APPEND_COUNT: u8 = 4;
 /// In an idle group, each append allows this multiple of `apply_bytes` without a pause.
 const IDLE_CREDIT_FACTOR: usize = 4;
 
-/// The progress of a rebuild. It lasts until all committed entries are applied.
+/// The progress of a rebuild. It lasts until all committed entries are applied, and the role has no deferred work.
 #[pavane::data]
 #[derive(Default)]
 pub struct Rebuild {
@@ -32,6 +34,8 @@ pub struct Rebuild {
     credit_bytes: usize,
     /// The consecutive appends without an entry, up to `IDLE_APPEND_COUNT`.
     empty_append_count: u8,
+    /// Whether the role does the work that it has deferred, during which no entry is applied.
+    is_completing: bool,
 }
 
 impl Replica {
@@ -78,7 +82,21 @@ impl Replica {
 
     /// A follower leaves the disk and the processors to others, unless its group may wait for it.
     fn is_apply_paced(&self) -> bool {
-        !self.may_lead_soon() && self.get_rebuild_credit() <= self.get_max_slice_bytes()
+        !self.may_lead_soon()
+            && !self.is_completing()
+            && self.get_rebuild_credit() <= self.get_max_slice_bytes()
+    }
+
+    fn is_completing(&self) -> bool {
+        self.rebuild
+            .as_ref()
+            .is_some_and(|rebuild| rebuild.is_completing)
+    }
+
+    /// Whether few further entries are expected before the role must be able to start.
+    fn has_caught_up(&self, context: &Context) -> bool {
+        !self.has_unapplied_entries(context)
+            && (self.catch_up == CatchUp::Idle || self.may_lead_soon())
     }
 
     pub(crate) fn get_apply_interval(&self, context: &Context) -> Duration {
@@ -94,17 +112,26 @@ impl Replica {
             (self.get_rebuild_credit(), self.get_max_slice_bytes());
         if self.is_apply_paced() {
             // The replicas of many groups may rebuild at once, on processors that leaders need.
-            credit_bytes =
-                credit_bytes.saturating_add(self.apply_bytes / count_groups(context).isqrt());
+            let machine_bytes = self.apply_bytes.saturating_mul(MACHINE_CREDIT_FACTOR);
+            credit_bytes = credit_bytes
+                .saturating_add(machine_bytes / context.get_port().count_local_groups());
             byte_limit = byte_limit.min(credit_bytes);
         }
-        let applied_bytes = self.apply_entry_bytes(byte_limit, context);
+        let applied_bytes = match self.is_completing() {
+            true => 0,
+            false => self.apply_entry_bytes(byte_limit, context),
+        };
+        let is_completing = self.is_completing() || self.has_caught_up(context);
+        context.get_port_mut().run_deferred_work(is_completing);
+        let has_deferred_work = context.get_port().has_deferred_work();
 
         let was_rebuilding = self.rebuild.is_some();
-        let is_rebuilding = self.has_unapplied_entries(context) && self.is_rebuilding(context);
+        let is_rebuilding =
+            has_deferred_work || self.has_unapplied_entries(context) && self.is_rebuilding(context);
         self.rebuild = is_rebuilding.then(|| Rebuild {
             applied_index: context.get_port().get_applied_index(),
             credit_bytes: credit_bytes.saturating_sub(applied_bytes),
+            is_completing: is_completing && has_deferred_work,
             ..self.rebuild.take().unwrap_or_default()
         });
         if is_rebuilding != was_rebuilding {

@@ -13,6 +13,10 @@ const MAX_DEFERRED_BYTES: usize = 512 << 10;
 /// Any positive delay ends after the turn that acknowledges the append, or starts its sync.
 const APPLY_DELAY: Duration = Duration::from_micros(1);
 
+/// A step stops applying entries once its turn has lasted this long, and it has applied so many bytes.
+const MAX_APPLY_DURATION: Duration = Duration::from_millis(10);
+const MIN_SLICE_BYTES: usize = 32 << 10;
+
 /// The old entries that one step passes to the replicated role.
 const SUPPLY_BYTES: usize = 256 << 10;
 
@@ -115,6 +119,7 @@ impl Replica {
         while self.has_unapplied_entries(context)
             && byte_count <= byte_limit
             && entry_count < MAX_READ_ENTRY_COUNT
+            && (byte_count < MIN_SLICE_BYTES || context.get_turn_duration() < MAX_APPLY_DURATION)
         {
             entry_count += 1;
             // A running role has applied all that its own leader committed, so this entry is a

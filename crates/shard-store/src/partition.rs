@@ -65,7 +65,7 @@ impl Partition {
             .buckets
             .as_ptr()
             .wrapping_add(self.get_first_index(hash));
-        prefetch_range(bucket, 8 * size_of::<u64>());
+        prefetch_range(bucket, size_of::<[u64; 8]>());
     }
 
     /// Returns the first handle under `hash` that matches, with the index of its bucket.

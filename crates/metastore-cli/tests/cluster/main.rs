@@ -18,6 +18,7 @@ mod executables;
 mod failed_starts;
 mod full_groups;
 mod http;
+mod large_groups;
 mod leadership;
 mod leases;
 mod log_reader;

@@ -12,6 +12,7 @@ use pavane_core::Disk;
 use pavane_wal::{Error, Reader};
 
 use super::background_reader::BackgroundReader;
+use super::read_ahead::ReadAhead;
 use super::scrubber::Scrubber;
 
 /// The free space that counts for no node, up to a quarter of the file system.
@@ -25,6 +26,7 @@ pub(crate) struct LogDisk {
     /// The nodes with a log on this host, which are presumed to share the file system.
     sharing_count: u64,
     scrubber: Scrubber,
+    read_ahead: RefCell<ReadAhead>,
     free_space: Cell<Option<(Instant, Option<u64>)>>,
     background_reader: RefCell<BackgroundReader>,
 }
@@ -41,6 +43,7 @@ impl LogDisk {
         Ok(Self {
             scrubber: Scrubber::spawn(reader.clone(), sharing_count, damaged_ranges)?,
             background_reader: RefCell::new(BackgroundReader::new(reader.clone())),
+            read_ahead: RefCell::default(),
             reader,
             path,
             sharing_count,
@@ -56,6 +59,10 @@ impl LogDisk {
 
 impl Disk for LogDisk {
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        if let Some(bytes) = (self.read_ahead.borrow_mut()).read_range(&self.reader, offset, length)
+        {
+            return Ok(bytes);
+        }
         (self.reader.read_range(offset, length))
             .map_err(|error| self.report_failure(offset..offset + length as u64, error))
     }

@@ -2,6 +2,7 @@
 
 mod background_reader;
 mod log_disk;
+mod read_ahead;
 mod recovery;
 mod salvage;
 mod scrubber;

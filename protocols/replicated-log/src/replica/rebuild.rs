@@ -102,6 +102,8 @@ impl Replica {
     pub(crate) fn get_apply_interval(&self, context: &Context) -> Duration {
         match self.is_apply_paced() {
             true => Duration::from_millis(16).max(self.get_catch_up_interval(context)),
+            // The node's time stands still during a turn, so this allows one slice in each.
+            false if self.rebuild.is_some() && self.may_lead_soon() => Duration::from_micros(1),
             false => Duration::from_millis(1),
         }
     }

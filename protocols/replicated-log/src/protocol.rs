@@ -16,6 +16,7 @@ use crate::replica::{
     VotingStatus,
 };
 use crate::replica::{Damage, EntryDiscarded, EntryQuery, EntryReport, RepairReply, RepairRequest};
+use crate::replica::{OperatorRecord, Quorum, Resumption, VoterRecord};
 use pavane::{ScenarioFlag, prelude::*};
 use std::collections::BTreeMap;
 
@@ -56,7 +57,7 @@ choreography! {
         /// It is `None` until the first append or restore.
         durable last_restore: Cell<Option<Restore>>,
         /// What `restore` and `accept-loss` have done to the group.
-        durable operator_record: Cell<crate::replica::OperatorRecord>,
+        durable operator_record: Cell<OperatorRecord>,
         /// The latest recoveries that precede an entry of `log`.
         durable epoch_starts: Cell<EpochStarts>,
         /// The last commit that each other member has announced.
@@ -70,11 +71,11 @@ choreography! {
         /// The latest epoch of an append.
         epoch: Epoch,
         /// Lets the next process vote without a rejoin.
-        durable voter_record: Cell<Option<crate::replica::VoterRecord>>,
+        durable voter_record: Cell<Option<VoterRecord>>,
         /// [`Recovery::continuity_id`] of this node.
         continuity_id: Option<RecoveryId>,
         /// Present while `resume` is due.
-        resumption: Option<crate::replica::Resumption>,
+        resumption: Option<Resumption>,
         /// [`Recovery::id`] of this node.
         boot_id: RecoveryId,
         /// [`Recovery::restore_time_ms`] of this node.
@@ -158,6 +159,10 @@ choreography! {
         /// Whether `elect` begins with a pre-vote. Without it, more elections can start.
         /// After a term without an entry, it always does.
         parameter use_pre_vote: bool = true,
+        /// Lets a group of five or more recover from a power loss although one machine stays down. Off by default,
+        /// because two silently old disks can then lose a commit. Turn it on if no disk can return to a snapshot or
+        /// lose synced writes (journal/recovery-quorum.md).
+        parameter recover_without_one_replica: bool = false,
     }
 
     /// Runs the replicated role and multicasts its batches. It stores nothing, so it never waits
@@ -519,6 +524,45 @@ choreography! {
         candidate.(ballot.last.get_next(ballot.term)) -> voters.first_entry: EntryId;
         voters.{ self.admit(first_entry, context); }
         call become_leader(ballot) at candidate;
+    }
+
+    /// Like `recover`, which first gets time to succeed. The omitted replica may still be voting, and hold votes that an
+    /// old disk has forgotten. So nobody is admitted until the whole quorum has the first entry, and refuses those candidates.
+    #[allow(partial_gather)]
+    on timer recover_partially at candidate: Replica every (self.heartbeat_interval) when (self.can_omit_replica(context)) {
+        sleep candidate.(self.quorum_timeout + self.draw_retry_delay(context));
+        if candidate.(!self.can_omit_replica(context)) {
+            return;
+        }
+        let ballot: Ballot = candidate.(self.create_ballot());
+        let members: [Replica] = candidate.(context.list_group());
+        candidate.(self.create_proposal(ballot)) -> members.proposal: RecoveryProposal;
+        members.(self.grant_partial_recovery(proposal, candidate, context))? -> candidate.pre_votes: join (DiskReport, Quorum)
+            until count(context.get_group_size() - 1) or timeout (self.quorum_timeout);
+        let campaign: Option<(Ballot, Quorum)> = candidate.(self.begin_partial_epoch(ballot, pre_votes.into_value(), context));
+        if candidate.(campaign.is_none()) {
+            return;
+        }
+
+        // Only the processes whose pre-votes were counted take part in the later rounds.
+        let campaign: (Ballot, Quorum) = candidate.(campaign.expect("the campaign has begun"));
+        let ballot: Ballot = candidate.(campaign.0);
+        candidate.((self.create_vote_request(ballot), campaign.1)) -> members.request: (VoteRequest, Quorum)
+            when (request.1.contains(context.get_member()));
+        members.(self.grant_vote(request.0, candidate, context))? -> candidate.votes: join ()
+            until count(context.get_group_size() - 1) or timeout (self.quorum_timeout);
+        if candidate.(!votes.is_met() || *self.term != ballot.term) {
+            return;
+        }
+
+        candidate.(ballot.last.get_next(ballot.term)) -> members.awaited_entry: EntryId;
+        spawn become_leader(ballot) at candidate;
+        wait members.(self.get_last() >= awaited_entry) timeout (self.quorum_timeout) else {}
+        members.((self.get_last() >= awaited_entry).then_some(()))? -> candidate.confirmations: join ()
+            until count(context.get_group_size() - 1) or timeout (self.quorum_timeout);
+        if candidate.(confirmations.is_met()) {
+            members.{ self.admit(awaited_entry, context); }
+        }
     }
 
     // Backups. `pavane cluster backup` pins the entries of all groups, holds all leaders, confirms all holds, and

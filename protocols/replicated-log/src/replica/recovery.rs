@@ -49,7 +49,7 @@ impl Replica {
     }
 
     /// Whether the log may lack entries that this member has acknowledged, here or before a move.
-    pub(super) fn is_log_incomplete(&self, context: &Context) -> bool {
+    pub(crate) fn is_log_incomplete(&self, context: &Context) -> bool {
         self.is_log_lost()
             || self.get_last().index == 0
                 && self.generations.get_generation(context.get_member()) > 0

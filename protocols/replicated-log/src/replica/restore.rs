@@ -62,7 +62,7 @@ impl Replica {
         });
     }
 
-    pub(super) fn get_restore_stage(&self) -> RestoreStage {
+    pub(crate) fn get_restore_stage(&self) -> RestoreStage {
         (self.last_restore).map_or(RestoreStage::Ended, |restore| restore.stage)
     }
 

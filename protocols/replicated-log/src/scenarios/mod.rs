@@ -10,6 +10,7 @@ mod holds;
 mod lost_disks;
 mod nightly;
 mod operator;
+mod partial_recovery;
 mod pipeline;
 mod properties;
 mod quick;
@@ -49,6 +50,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         nightly::list_scenarios(),
         operator::list_scenarios(),
         pipeline::list_scenarios(),
+        partial_recovery::list_scenarios(),
         rebuilds::list_scenarios(),
         resumption::list_scenarios(),
         stored_history::list_scenarios(),

@@ -11,6 +11,7 @@ mod faults;
 mod leader_change;
 mod migration;
 mod old_disks;
+mod partial_recovery;
 mod pipeline;
 mod rebuilds;
 mod recovery;

@@ -2,11 +2,11 @@
 //!
 //! Such a source is *absent*: it has no session, and the sequencer keeps what it needs to compare their histories later.
 
-use crate::{CLAIM_TIMEOUT, HistorySummary, Sequencer, SessionId, Source};
+use crate::{CLAIM_INTERVAL, CLAIM_TIMEOUT, HistorySummary, Sequencer, SessionId, Source};
 use pavane::prelude::*;
 
-/// The time between two reports of a replica, and for which the sequencer then still waits for leaders.
-const ABSENCE_INTERVAL: Duration = Duration::from_secs(2);
+/// The time for which a replica waits for a leader before each report, and the sequencer after the reports.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 choreography! {
     protocol SourceAbsence;
@@ -14,9 +14,13 @@ choreography! {
     use role replicated_log::Replica;
 
     /// As in `open_session`, evidence that reaches the sequencer's frame was read after its recovery.
-    on timer report_evidence at replica: Replica every (ABSENCE_INTERVAL)
+    on timer report_evidence at replica: Replica every (CLAIM_INTERVAL)
         when (self.get_leaderless_summary(context).is_some())
     {
+        sleep replica.(ABSENCE_TIMEOUT);
+        if replica.(self.get_leaderless_summary(context).is_none()) {
+            return;
+        }
         let sequencer: Sequencer = replica.(context.get_single_member::<Sequencer>());
         replica.(context.get_group_size()) -> sequencer.group_size: usize when (!self.has_recovered());
 
@@ -27,9 +31,12 @@ choreography! {
         sequencer.{ self.add_evidence(reporter, group_size, evidence); }
     }
 
-    on timer omit_absent_sources at sequencer: Sequencer every (ABSENCE_INTERVAL) when (self.can_omit_sources(context)) {
-        sequencer.{ self.omit_sources(context); }
-        emit sequencer.(SourcesOmitted { cut_number: self.ledger.cut_number });
+    on timer omit_absent_sources at sequencer: Sequencer every (CLAIM_INTERVAL) when (self.can_omit_sources(context)) {
+        sleep sequencer.(ABSENCE_TIMEOUT);
+        if sequencer.(self.can_omit_sources(context)) {
+            sequencer.{ self.omit_sources(context); }
+            emit sequencer.(SourcesOmitted { cut_number: self.ledger.cut_number });
+        }
     }
 }
 

@@ -148,6 +148,9 @@ impl Changeable for SequencerState {
     /// The store's tests open the data of its releases.
     const IS_COMPATIBLE_WITH_UNKNOWN_BUILD: bool = true;
 
+    /// `follower_rebuilds_the_ledger_from_its_records` pins the results.
+    const HAS_STABLE_CHANGES: bool = true;
+
     fn apply_change(&mut self, cut: Cut) {
         self.cut_number = cut.number;
         self.end = cut.end;
@@ -169,7 +172,7 @@ impl Changeable for SequencerState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Run;
+    use crate::{Decision, Run};
     use std::time::Instant;
 
     /// Returns a cut with a slice for a pseudorandom `active_percent` of the sources, which apply it `lag` cuts later.
@@ -182,8 +185,8 @@ mod tests {
         let mut cut = Cut {
             number: ledger.cut_number + 1,
             end: ledger.end,
-            is_trim_point: false,
-            first_position: 1,
+            is_trim_point: ledger.cut_number.is_multiple_of(16),
+            first_position: ledger.trim_points[ledger.trim_points.len() / 4].position,
             slices: MemberMap::new(),
             applied_cuts: MemberMap::new(),
         };
@@ -208,7 +211,11 @@ mod tests {
                 previous_cut: record.last_cut,
                 run,
                 byte_count: record.byte_count + 150 * run.length,
-                decisions: Vec::new(),
+                decisions: Vec::from_iter(hash.is_multiple_of(4).then_some(Decision {
+                    id: Default::default(),
+                    position: run.get_end_position(),
+                    version: hash,
+                })),
                 abort_floor: 0,
                 first_position: 1,
             };
@@ -225,6 +232,7 @@ mod tests {
     fn follower_rebuilds_the_ledger_from_its_records() {
         const CUT_COUNT: u32 = 600;
 
+        let mut ledgers = Vec::new();
         for (source_count, active_percent, lag) in [
             (4, 100, 3),
             (32, 100, 3),
@@ -258,6 +266,12 @@ mod tests {
                 leader_time / CUT_COUNT,
                 follower_time / CUT_COUNT
             );
+            ledgers.push((*leader).clone());
         }
+        assert_eq!(
+            pavane::Recovery::derive_id(&ledgers),
+            6_643_320_929_025_000_821,
+            "stored cuts need the earlier `apply_change`"
+        );
     }
 }

@@ -18,11 +18,12 @@ const MAX_DELTA_COUNT: usize = 256;
 /// A delta at most doubles its base, which bounds what a damaged one allocates.
 const MAX_GROWTH_FACTOR: usize = 2;
 
-/// The byte before each item of a record. Only version 0.5.0 and earlier ones wrote changes and checksums.
+/// The byte before each item of a record. Only version 0.5.0 and earlier ones wrote `CHANGE_TAG` and checksums.
 const CHANGE_TAG: u8 = 0;
 const VALUE_TAG: u8 = 1;
 const CHECKSUM_TAG: u8 = 2;
 const DELTA_TAG: u8 = 3;
+const STABLE_CHANGE_TAG: u8 = 4;
 
 /// A value with deterministic changes.
 pub trait Changeable: Data {
@@ -33,7 +34,11 @@ pub trait Changeable: Data {
     /// whose records hold changes. It is for a library that tests this on stored data.
     const IS_COMPATIBLE_WITH_UNKNOWN_BUILD: bool = false;
 
-    /// Applies `change`. Only the resulting value is stored, so a later build may compute another.
+    /// Declares that no later build edits `apply_change`, so that records can hold the changes. A record then costs
+    /// time for its changes, and not for the whole value. Pin the function's results with a test.
+    const HAS_STABLE_CHANGES: bool = false;
+
+    /// Applies `change`. By default only the resulting value is stored, so a later build may compute another.
     fn apply_change(&mut self, change: Self::Change);
 }
 
@@ -49,6 +54,8 @@ pub struct Logged<T> {
     encoding: Vec<u8>,
     /// The deltas that may precede the next whole value. It is 0 unless this value has logged `encoding`.
     remaining_delta_count: usize,
+    /// The items for the next record, if it will hold stable changes.
+    pending_changes: Vec<u8>,
     legacy_changes: LegacyChanges,
     binding: Binding,
 }
@@ -61,6 +68,7 @@ impl<T> Logged<T> {
             is_changed: false,
             encoding: Vec::new(),
             remaining_delta_count: 0,
+            pending_changes: Vec::new(),
             legacy_changes: LegacyChanges::default(),
             binding: Binding::default(),
         }
@@ -71,8 +79,29 @@ impl<T: Changeable> Logged<T> {
     /// Applies `change`, and logs the result.
     pub fn apply_change(&mut self, change: T::Change) {
         self.decode_pending_value().expect(DECODING_MESSAGE);
-        (self.value.get_mut().expect("the value is decoded")).apply_change(change);
+        if T::HAS_STABLE_CHANGES && self.remaining_delta_count > 0 {
+            encode_into(&(STABLE_CHANGE_TAG, &change), &mut self.pending_changes);
+        }
+        self.get_decoded_value().apply_change(change);
         self.is_changed = true;
+    }
+
+    fn get_decoded_value(&mut self) -> &mut T {
+        self.value.get_mut().expect("the value is decoded")
+    }
+
+    fn read_stable_change(&mut self, input: &mut &[u8], conversion: &Conversion) -> io::Result<()> {
+        if !T::HAS_STABLE_CHANGES {
+            let type_name = std::any::type_name::<T>();
+            return Err(create_error(format!(
+                "the record holds a change, but `{type_name}` does not declare `HAS_STABLE_CHANGES`"
+            )));
+        }
+        let change = conversion.read_value(1, input)?;
+        self.decode_pending_value()?;
+        self.get_decoded_value().apply_change(change);
+        (self.encoding, self.remaining_delta_count) = (Vec::new(), 0);
+        Ok(())
     }
 
     fn decode_pending_value(&mut self) -> io::Result<()> {
@@ -187,9 +216,16 @@ impl<T: Changeable> Durable for Logged<T> {
         if !self.has_changes() {
             return;
         }
+        let changes = self.pending_changes.drain(..);
+        if changes.len() > 0 && !self.binding.is_replaced {
+            output.extend_from_slice(changes.as_slice());
+            (self.remaining_delta_count, self.is_changed) = (self.remaining_delta_count - 1, false);
+            return;
+        }
+        drop(changes);
         let mut encoding = Vec::with_capacity(self.encoding.len());
         encode_into::<T>(self, &mut encoding);
-        if self.try_write_delta(&encoding, output) {
+        if !T::HAS_STABLE_CHANGES && self.try_write_delta(&encoding, output) {
             self.remaining_delta_count -= 1;
         } else {
             output.push(VALUE_TAG);
@@ -214,6 +250,7 @@ impl<T: Changeable> Durable for Logged<T> {
                     self.restore_value(Some(value), encoding, conversion);
                 }
                 DELTA_TAG => self.read_delta(input, conversion)?,
+                STABLE_CHANGE_TAG => self.read_stable_change(input, conversion)?,
                 CHANGE_TAG => self.legacy_changes.read_change::<T>(input, conversion)?,
                 CHECKSUM_TAG => self.legacy_changes.set_checksum(u64::deserialize(input)?),
                 tag => {

@@ -5,8 +5,10 @@ use pavane::prelude::*;
 
 /// A subscriber with a problem probes this many times as often.
 const RETRY_FACTOR: u32 = 10;
-/// A healthy subscriber probes this many sources in each `probe_interval`, on average.
-const SOURCES_PER_INTERVAL: u32 = 8;
+/// A probe includes this many unsuspected sources on average, or more if `MAX_SWEEP_PERIOD` requires that.
+const SOURCES_PER_PROBE: u32 = 8;
+/// At least one in this many probes includes all sources.
+const MAX_SWEEP_PERIOD: u32 = 16;
 pub(crate) const CONTACT_PROBLEM: &str = "this node cannot reach the cluster";
 const MAX_LISTED_COUNT: usize = 8;
 const PROBED: Signal = Signal::new("subscriber.probed");
@@ -87,8 +89,33 @@ impl Subscriber {
         }
     }
 
+    /// Includes `source` in the next probe, because it has not answered a request.
+    pub fn suspect_source(&mut self, source: Member) {
+        if self.remaining_probe_count > 0 {
+            self.suspected_sources.insert(source);
+        }
+    }
+
+    /// Selects all sources, or those that are suspected or did not serve at the last probe.
+    pub(crate) fn select_probed_sources(&mut self, context: &Context) -> MemberSet {
+        let sources = context.list_members::<Source>();
+        let suspected = std::mem::take(&mut self.suspected_sources);
+        if self.remaining_probe_count == 0 {
+            let period = (sources.len() as u32).div_ceil(SOURCES_PER_PROBE);
+            self.remaining_probe_count = period.clamp(1, MAX_SWEEP_PERIOD) - 1;
+            return sources;
+        }
+        self.remaining_probe_count -= 1;
+        sources.select_members(|source| {
+            suspected.contains(source)
+                || self.contact.absent_members.contains(source)
+                || self.mismatches.get(source).is_some()
+        })
+    }
+
     pub(crate) fn handle_probe(
         &mut self,
+        mut members: MemberSet,
         mut replies: MemberMap<Health>,
         sequencer_health: Option<Health>,
         context: &mut Context,
@@ -97,7 +124,6 @@ impl Subscriber {
         if let Some(health) = sequencer_health {
             replies.insert(sequencer, health);
         }
-        let mut members = context.list_members::<Source>();
         members.insert(sequencer);
         let silent = members.select_members(|member| replies.get(member).is_none());
         let waiting = replies.select_members(|_, health| matches!(health, Health::Waiting(_)));
@@ -128,10 +154,7 @@ impl Subscriber {
         };
         let delay = match problem {
             Some(_) => self.probe_interval / RETRY_FACTOR,
-            None => {
-                self.probe_interval
-                    * (context.count_members::<Source>() as u32).div_ceil(SOURCES_PER_INTERVAL)
-            }
+            None => self.probe_interval,
         };
         self.probe_timer.set(delay, context);
         self.contact.is_due |= silent == members;

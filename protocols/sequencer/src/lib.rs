@@ -100,7 +100,7 @@ choreography! {
         /// The votes of undecided transactions. If they are lost, the sources ask for an abort.
         partial_votes: PartialVotes,
         /// A transaction that lacks a vote this many cuts after its base cut is refused.
-        parameter vote_cut_limit: u64 = 1024,
+        parameter vote_cut_limit: u64 = 1 << 14,
         /// The number of such transactions beyond which a cut refuses the oldest.
         parameter partial_vote_limit: usize = 1 << 16,
         /// The least time between two cuts.
@@ -206,9 +206,13 @@ choreography! {
         parameter contact_interval: Duration = Duration::from_millis(100),
         /// The number of unanswered pings after which it refuses requests.
         parameter contact_limit: u64 = 3,
+        /// The sources whose answer to a request has timed out since the last probe began.
+        suspected_sources: MemberSet,
+        /// The probes before the next one of all sources.
+        remaining_probe_count: u32,
         /// Starts `probe`.
         probe_timer: Timer,
-        /// The time between two probes for each 8 sources, and half the wait for their answers.
+        /// The time between two probes, and half the wait for their answers.
         parameter probe_interval: Duration = Duration::from_millis(500),
         /// The longest wait for a cut.
         parameter cut_timeout: Duration = Duration::from_millis(500),
@@ -398,14 +402,15 @@ choreography! {
 
     /// Reports a problem at a subscriber unless every source and the sequencer serve it.
     on timer probe at subscriber: Subscriber from self.probe_timer {
+        let probed_sources: MemberSet = subscriber.(self.select_probed_sources(context));
         par {
-            let sources: [Source] = subscriber.(context.list_members::<Source>());
+            let sources: [Source] = subscriber.(probed_sources.clone());
             sources.(self.get_health()) -> subscriber.replies: Health
                 until all or timeout (2 * self.probe_interval);
         } and {
             let sequencer_health: Option<Health> = call probe_sequencer() at subscriber;
         }
-        subscriber.{ self.handle_probe(replies.into_map(), sequencer_health, context); }
+        subscriber.{ self.handle_probe(probed_sources, replies.into_map(), sequencer_health, context); }
     }
 
     /// Pings the sequencer, and everyone if the last ping has no answer. The including role calls it

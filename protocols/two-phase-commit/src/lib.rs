@@ -208,6 +208,7 @@ choreography! {
         participant.(reply) -> coordinator.mut reply: BatchReply
             timeout (self.get_reply_timeout(Failures::count_before(batch.is_retry))) else {
                 coordinator.{ self.add_part_replies(&mut batch, &mut BatchReply::default(), context); }
+                coordinator.{ self.subscriber.suspect_source(participant); }
                 return coordinator.((batch, None));
             }
         coordinator.{ context.raise_watermark(reply.watermark); self.add_part_replies(&mut batch, &mut reply, context); }

@@ -97,7 +97,7 @@ choreography! {
     on timer advance_probe at gateway: Gateway every (self.coordinator.subscriber.probe_interval)
         when (!self.large_commits.by_ticket.is_empty() && self.coordinator.subscriber.probe_timer.is_set())
     {
-        gateway.{ self.coordinator.subscriber.probe_timer.set(Duration::ZERO, context); }
+        gateway.{ self.coordinator.subscriber.probe_all_sources(context); }
     }
 
     on condition dequeue_commits at gateway: Gateway when (self.is_dequeue_due()) {

@@ -555,7 +555,8 @@ choreography! {
             return;
         }
 
-        candidate.(ballot.last.get_next(ballot.term)) -> members.awaited_entry: EntryId;
+        candidate.(ballot) -> members.ballot: Ballot;
+        let awaited_entry: EntryId = members.(ballot.last.get_next(ballot.term));
         spawn become_leader(ballot) at candidate;
         wait members.(self.get_last() >= awaited_entry) timeout (self.quorum_timeout) else {}
         members.((self.get_last() >= awaited_entry).then_some(()))? -> candidate.confirmations: join ()

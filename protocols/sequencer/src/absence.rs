@@ -5,7 +5,7 @@
 use crate::{CLAIM_INTERVAL, CLAIM_TIMEOUT, HistorySummary, Sequencer, SessionId, Source};
 use pavane::prelude::*;
 
-/// The time for which a replica waits for a leader before each report, and the sequencer after the reports.
+/// The time between two reports of a replica, and for which the sequencer then still waits for leaders.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 choreography! {
@@ -14,10 +14,8 @@ choreography! {
     use role replicated_log::Replica;
 
     /// As in `open_session`, evidence that reaches the sequencer's frame was read after its recovery.
-    on timer report_evidence at replica: Replica every (CLAIM_INTERVAL)
-        when (self.get_leaderless_summary(context).is_some())
-    {
-        sleep replica.(ABSENCE_TIMEOUT);
+    on timer report_evidence at replica: Replica every (ABSENCE_TIMEOUT) {
+        // With this as its guard, the timer would be overdue at each failover.
         if replica.(self.get_leaderless_summary(context).is_none()) {
             return;
         }

@@ -96,6 +96,12 @@ impl Subscriber {
         }
     }
 
+    /// Starts the next probe at once, and includes every source in it.
+    pub fn probe_all_sources(&mut self, context: &Context) {
+        self.remaining_probe_count = 0;
+        self.probe_timer.set(Duration::ZERO, context);
+    }
+
     /// Selects all sources, or those that are suspected or did not serve at the last probe.
     pub(crate) fn select_probed_sources(&mut self, context: &Context) -> MemberSet {
         let sources = context.list_members::<Source>();

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use pavane_core::{NodeKind, RoleProgram};
+use pavane_core::{NodeKind, PartInfo, RoleProgram};
 
 use super::plan::{Plan, get_procedure_key};
+use crate::scenario::Scenario;
 
 fn list_omitted_programs(kind: &NodeKind) -> Vec<&RoleProgram> {
     let programs = kind.programs.iter();
@@ -12,43 +13,70 @@ fn list_omitted_programs(kind: &NodeKind) -> Vec<&RoleProgram> {
     (programs.filter(|program| has_log && !program.role.is_replicated)).collect()
 }
 
-fn share_procedure(left: &RoleProgram, right: &RoleProgram) -> bool {
-    let [left, right] = [left, right].map(|program| {
-        BTreeSet::from_iter(program.parts.iter().map(|part| get_procedure_key(part)))
-    });
-    !left.is_disjoint(&right)
-}
-
 fn format_role_names(programs: &[&RoleProgram]) -> String {
     let names = programs.iter().map(|program| program.role.info.name);
     format!("`{}`", Vec::from_iter(names).join("`, `"))
 }
 
-/// Returns whether one protocol starts the procedures of `programs`, and those connect all of them.
-fn is_one_protocol(programs: &[&RoleProgram]) -> bool {
-    let mut remaining = programs.to_vec();
-    let mut connected = Vec::from_iter(remaining.pop());
-    while let Some(program) = connected.pop() {
-        connected.extend(remaining.extract_if(.., |other| share_procedure(program, other)));
+/// The procedures that can run in a scenario: all but those whose starts it limits to 0.
+struct EnabledProcedures<'a> {
+    plan: &'a Plan,
+    scenario: &'a Scenario,
+}
+
+impl EnabledProcedures<'_> {
+    fn list_parts(&self, program: &RoleProgram) -> Vec<&'static PartInfo> {
+        let limits = self.scenario.limits.starts.iter();
+        let disabled_keys = Vec::from_iter(
+            limits
+                .filter(|(_, limit)| *limit == 0)
+                .flat_map(|(name, _)| self.plan.find_procedure(name)),
+        );
+        let parts = program.parts.iter().copied();
+        (parts.filter(|part| !disabled_keys.contains(&get_procedure_key(part)))).collect()
     }
-    let parts = programs.iter().flat_map(|program| &program.parts);
-    let protocols = parts.filter_map(|part| part.trigger.map(|_| part.procedure.protocol));
-    remaining.is_empty() && BTreeSet::from_iter(protocols).len() <= 1
+
+    fn share_procedure(&self, left: &RoleProgram, right: &RoleProgram) -> bool {
+        let [left, right] = [left, right].map(|program| {
+            BTreeSet::from_iter(self.list_parts(program).into_iter().map(get_procedure_key))
+        });
+        !left.is_disjoint(&right)
+    }
+
+    /// Returns whether one protocol starts the procedures of `programs`, and those connect all of them.
+    fn is_one_protocol(&self, programs: &[&RoleProgram]) -> bool {
+        let mut remaining = programs.to_vec();
+        let mut connected = Vec::from_iter(remaining.pop());
+        while let Some(program) = connected.pop() {
+            connected
+                .extend(remaining.extract_if(.., |other| self.share_procedure(program, other)));
+        }
+        let parts = programs.iter().flat_map(|program| self.list_parts(program));
+        let protocols = parts.filter_map(|part| part.trigger.map(|_| part.procedure.protocol));
+        remaining.is_empty() && BTreeSet::from_iter(protocols).len() <= 1
+    }
 }
 
 impl Plan {
     /// Fails if an omitted role can have a purpose other than the log. A log is one protocol, and
     /// affects the roles that run only through its port.
-    pub(super) fn verify_omitted_roles(&self) -> Result<(), String> {
+    pub(super) fn verify_omitted_roles(&self, scenario: &Scenario) -> Result<(), String> {
+        let enabled = EnabledProcedures {
+            plan: self,
+            scenario,
+        };
         let running = Vec::from_iter(self.groups.iter().flat_map(|(kind, _)| {
             let omits_roles = !list_omitted_programs(kind).is_empty();
             (kind.programs.iter()).filter(move |program| program.role.is_replicated || !omits_roles)
         }));
         for (kind, _) in &self.groups {
             let omitted = list_omitted_programs(kind);
-            let is_involved =
-                |program: &&_| running.iter().any(|other| share_procedure(program, other));
-            if omitted.iter().any(is_involved) || !is_one_protocol(&omitted) {
+            let is_involved = |program: &&_| {
+                running
+                    .iter()
+                    .any(|other| enabled.share_procedure(program, other))
+            };
+            if omitted.iter().any(is_involved) || !enabled.is_one_protocol(&omitted) {
                 return Err(format!(
                     "`run_unreplicated` would omit the roles {} of `{}`, which are not only its log; \
                      run that kind with its log, or host its other roles on a kind of their own",

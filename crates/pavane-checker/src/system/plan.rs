@@ -320,7 +320,7 @@ impl Plan {
             }
         }
         if !self.membership.is_replication_enabled() {
-            self.verify_omitted_roles()?;
+            self.verify_omitted_roles(scenario)?;
         }
         for client in &scenario.clients {
             let mut previous_name = None;

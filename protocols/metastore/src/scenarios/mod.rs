@@ -412,6 +412,7 @@ fn add_plain_nodes(scenario: Scenario, gateway_count: usize) -> Scenario {
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::gateway(), gateway_count)
         .run_unreplicated("shard")
+        .limit_starts("report_evidence", 0)
         .run_unreplicated("sequencer")
         // A failover multiplies the states by hundreds, so only some scenarios allow one.
         .allow_restarts("shard", 0, INTACT)

@@ -551,7 +551,7 @@ choreography! {
             when (request.1.contains(context.get_member()));
         members.(self.grant_vote(request.0, candidate, context))? -> candidate.votes: join ()
             until count(context.get_group_size() - 1) or timeout (self.quorum_timeout);
-        if candidate.(!votes.is_met() || *self.term != ballot.term) {
+        if candidate.(*self.term != ballot.term || !votes.is_met()) {
             return;
         }
 

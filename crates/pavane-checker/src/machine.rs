@@ -42,6 +42,8 @@ pub struct Layout {
     pub checks_quiescence: bool,
     /// Whether requests must be answered even if a budget cut a procedure off.
     pub requires_progress: bool,
+    /// The virtual time without progress that is a violation although the run does not repeat itself.
+    pub progress_deadline: Option<Duration>,
     /// The budgets of the timer procedures that the scenario does not limit itself.
     pub default_start_budgets: BudgetMask,
 }
@@ -143,7 +145,7 @@ pub enum ActionKind {
     Abandon,
     /// The start of a sweep for unreachable durable frames.
     Collect,
-    /// A crash and restart with an intact or empty disk.
+    /// A crash and restart with an intact or empty disk, or a permanent failure.
     Restart,
     /// Leaves the roles unchanged and outputs one [`MessageKind::Restore`] with the current disk.
     /// Its change of the state can only disable further backups.
@@ -199,6 +201,9 @@ impl TimerInfo {
     /// Is set in the key of a timer that is cancelled in each state without its action.
     pub const FRAME_BIT: u64 = 1 << 63;
 }
+
+/// The key and the range of durations of each timer that a step arms.
+pub type ArmedTimers = Vec<(u64, [Duration; 2])>;
 
 /// The timers of one state of one node.
 #[derive(Clone, Debug, Default)]
@@ -488,8 +493,20 @@ pub trait Machine: Send + Sync {
         _input: NodeInput<'_>,
         _next_state: &[u8],
         _placement: PlacementMask,
-    ) -> Vec<(u64, [Duration; 2])> {
+    ) -> ArmedTimers {
         Vec::new()
+    }
+
+    /// Returns those results of [`Machine::run_input`] that an idle node has under `placement`, each with
+    /// its [`Machine::list_armed_timers`], if the machine can omit the others.
+    fn run_idle_input(
+        &self,
+        _node: usize,
+        _state: &[u8],
+        _input: NodeInput<'_>,
+        _placement: PlacementMask,
+    ) -> Option<Vec<(Outcome, ArmedTimers)>> {
+        None
     }
 
     /// Hashes a state or a message without the ids of instances, which never repeat.

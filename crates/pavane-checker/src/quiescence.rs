@@ -14,18 +14,51 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::run::Run;
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step, StepList};
-use crate::transitions::{MessageId, Transitions};
+use crate::transitions::{MessageId, StateId, Transition, Transitions};
 use crate::violation::Violation;
 
 /// The latest run from a state.
 #[derive(Default)]
-pub struct Continuation {
+pub struct Continuation<'a> {
     /// Its steps, without the repetitions that the clock has skipped.
-    pub steps: Vec<Step>,
+    pub steps: Vec<TakenStep<'a>>,
     /// The requests that clients repeat between those.
     pub retries: Vec<Retry>,
     /// The start and the end of the steps that can repeat for ever.
     pub cycle: Option<[usize; 2]>,
+}
+
+/// A step of a continuation.
+#[derive(Clone, Copy)]
+pub struct TakenStep<'a> {
+    /// Its node and input.
+    step: Step,
+    source: StateId,
+    transition: &'a Transition,
+    /// The index of its event on the clock.
+    event_index: usize,
+}
+
+impl TakenStep<'_> {
+    /// Returns the step with the index that its outcome has in a search, unless it is nondeterministic.
+    pub(crate) fn find_search_step(&self, transitions: &Transitions) -> Option<Step> {
+        let Transition {
+            state,
+            messages,
+            events,
+            violation,
+            ..
+        } = self.transition;
+        let is_equal = |next: &Transition| {
+            (&next.state, &next.messages, &next.events, &next.violation)
+                == (state, messages, events, violation)
+        };
+        let outcomes = transitions.list_transitions(self.source, self.step.input.get_cause()?);
+        Some(Step {
+            outcome: outcomes.iter().position(is_equal)? as u32,
+            ..self.step
+        })
+    }
 }
 
 /// A client repeats a request.
@@ -52,10 +85,10 @@ pub fn check_state(transitions: &Transitions, state: &GlobalState) -> Result<(),
 }
 
 /// Like [`check_state`], and stores the run in `continuation`.
-pub fn run_continuation(
-    transitions: &Transitions,
+pub fn run_continuation<'a>(
+    transitions: &'a Transitions,
     state: &GlobalState,
-    continuation: &mut Continuation,
+    continuation: &mut Continuation<'a>,
 ) -> Result<(), Violation> {
     if !transitions.get_layout().checks_quiescence {
         return Ok(());
@@ -80,12 +113,12 @@ pub fn run_continuation(
     Ok(())
 }
 
-fn judge_run(run: &mut Run<'_>, continuation: &mut Continuation) -> Result<(), Violation> {
-    let mut result = completion::complete_run(run);
-    if result.is_ok() && run.semantics.transitions.get_layout().requires_progress {
-        result = retries::retry_requests(run);
-    }
-    continuation.steps = run.steps.iter().map(|entry| entry.0).collect();
+fn judge_run<'a>(run: &mut Run<'a>, continuation: &mut Continuation<'a>) -> Result<(), Violation> {
+    let result = crate::symmetry::omit_symmetry_samples(|| {
+        completion::complete_run(run)?;
+        retries::retry_requests(run)
+    });
+    continuation.steps = std::mem::take(&mut run.steps);
     continuation.cycle = run.cycle;
     continuation.retries = std::mem::take(&mut run.retries);
     result

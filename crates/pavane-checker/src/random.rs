@@ -93,7 +93,7 @@ fn run_schedule(transitions: &Transitions, options: &SearchOptions, index: u64) 
 }
 
 /// Like [`list_schedule_steps`], without the continuation of the last state, which adds no step to the
-/// schedule. Its search for renewed timers has one budget for each `transitions`.
+/// schedule.
 pub(crate) fn list_steps_without_continuation(
     transitions: &Transitions,
     options: &SearchOptions,

@@ -171,13 +171,7 @@ pub(super) fn complete_run(run: &mut Run<'_>) -> Result<(), Violation> {
     let Some(mut end) = goal.advance_run(run)? else {
         return Ok(());
     };
-    let mut is_endless = false;
-    (run.semantics).visit_inputs(
-        &run.state,
-        |_| true,
-        |enabled| is_endless |= enabled.is_mandatory,
-    );
-    is_endless &= !run.has_all_starts();
+    let is_endless = run.is_endless() && !run.has_all_starts();
     let has_timers =
         (run.state.nodes.iter()).any(|&id| !transitions.get_timers(id).timers.is_empty());
     let mut frames = Vec::from_iter(list_frames(run));

@@ -49,17 +49,17 @@ impl Goal for IdleClients {
 /// Describes the latest step that has recorded `refusal`.
 fn describe_refusal(run: &Run<'_>, refusal: MessageId) -> Option<String> {
     let transitions = run.semantics.transitions;
-    run.steps.iter().rev().find_map(|&(step, source, _)| {
-        let (cause, index) = (step.input.get_cause()?, step.outcome as usize);
-        transitions.list_transitions(source, cause)[index]
-            .messages
-            .contains(&refusal)
-            .then(|| {
-                transitions.run_encoded(transitions.get_state(source).into(), cause, false)[index]
-                    .notes
-                    .join(", ")
-            })
-    })
+    let taken = run
+        .steps
+        .iter()
+        .rfind(|taken| taken.transition.messages.contains(&refusal))?;
+    let step = taken.find_search_step(transitions)?;
+    let outcomes = transitions.run_encoded(
+        transitions.get_state(taken.source).into(),
+        step.input.get_cause()?,
+        false,
+    );
+    Some(outcomes.get(step.outcome as usize)?.notes.join(", "))
 }
 
 /// Retries the requests that were refused before the state of `run`, until each has succeeded.

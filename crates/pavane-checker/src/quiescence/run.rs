@@ -5,12 +5,12 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use super::clock::{Clock, Cycle, Deadline};
-use super::{Retry, rank_step};
+use super::{Retry, TakenStep, rank_step};
 use crate::machine::{
     ALL_PLACEMENTS, ActionKind, IDLE_CLUSTER, PlacementMask, TimerInfo, TimerKind,
 };
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
-use crate::transitions::{StateId, Transition, Transitions};
+use crate::transitions::{Cause, StateId, Transition, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
 /// The most steps toward one goal, and the further ones for each node.
@@ -61,8 +61,7 @@ fn create_step(node: u32, timer: &TimerInfo) -> Step {
 pub(super) struct Run<'a> {
     pub semantics: Semantics<'a>,
     pub state: GlobalState,
-    /// Each step, with the state of its node before it and the index of its event on the clock.
-    pub steps: Vec<(Step, StateId, usize)>,
+    pub steps: Vec<TakenStep<'a>>,
     /// The search varies a node's hints from step to step, which only adds behaviours to a safety
     /// property, but could add a way to make progress that no cluster has.
     placement: PlacementMask,
@@ -91,6 +90,8 @@ pub(super) struct Run<'a> {
     pub cycle: Option<[usize; 2]>,
     pub retries: Vec<Retry>,
     clock: Clock,
+    /// Whether a step could still be taken at once when time last passed.
+    is_busy: bool,
     /// The number of steps up to the latest one that had an alternative.
     choice_index: usize,
 }
@@ -101,12 +102,19 @@ impl<'a> Run<'a> {
         state: &GlobalState,
         placement: PlacementMask,
     ) -> Self {
+        let semantics = Semantics {
+            ignores_budgets: true,
+            ..Semantics::new(transitions)
+        };
+        let mut state = state.clone();
+        // An unreduced search keeps the requests to failed nodes.
+        state.network.retain(|&message| {
+            !transitions.get_message(message).info.kind.is_request()
+                || !semantics.is_dead(&state.nodes, message)
+        });
         Self {
-            semantics: Semantics {
-                ignores_budgets: true,
-                ..Semantics::new(transitions)
-            },
-            state: state.clone(),
+            semantics,
+            state,
             steps: Vec::new(),
             placement,
             depends_on_placement: false,
@@ -123,6 +131,7 @@ impl<'a> Run<'a> {
             cycle: None,
             retries: Vec::new(),
             clock: Clock::default(),
+            is_busy: false,
             choice_index: 0,
         }
     }
@@ -136,14 +145,23 @@ impl<'a> Run<'a> {
     }
 
     /// Returns `violation` if `end` proves it, and otherwise reports it as undecided.
-    pub fn judge_end(&mut self, end: End, violation: Violation) -> Violation {
+    pub fn judge_end(&mut self, end: End, mut violation: Violation) -> Violation {
+        let deadline = self.semantics.transitions.get_layout().progress_deadline;
+        let seconds = self.clock.now as f64 / 1e9;
         match end {
             End::Stuck => {}
             End::Cycle(cycle) => self.cycle = Some(cycle.first_traversal),
+            End::StepLimit(_)
+                if violation.kind != ViolationKind::LeakedFrame
+                    && deadline.is_some_and(|deadline| self.clock.now >= deadline.as_nanos()) =>
+            {
+                violation.message += &format!(
+                    "; {seconds:.0} s have passed, more than `set_progress_deadline` allows"
+                );
+            }
             End::StepLimit(step_count) => {
                 let message = format!(
-                    "the continuation still reaches new states at its limit of {step_count} steps, so it cannot tell a long wait from this: {violation}; the steps cover {:.3} s",
-                    self.clock.now as f64 / 1e9
+                    "the continuation still reaches new states at its limit of {step_count} steps, so it cannot tell a long wait from this: {violation}; the steps cover {seconds:.3} s"
                 );
                 return Violation::new(ViolationKind::Undecided, message);
             }
@@ -180,6 +198,7 @@ impl<'a> Run<'a> {
                 self.take_step(step)?;
                 continue;
             }
+            self.is_busy = instant_step.is_some();
             if goal.is_reached(self) {
                 return Ok(None);
             }
@@ -319,6 +338,17 @@ impl<'a> Run<'a> {
         self.find_earliest_timer(false)
     }
 
+    /// Whether the nodes keep taking steps that no budget limits.
+    pub fn is_endless(&self) -> bool {
+        let transitions = self.semantics.transitions;
+        let is_sleeping = |&id: &StateId| {
+            let actions = &transitions.get_details(id).actions;
+            (transitions.get_timers(id).timers.iter())
+                .any(|timer| actions[timer.action].kind == ActionKind::Internal)
+        };
+        self.is_busy || self.state.nodes.iter().any(is_sleeping)
+    }
+
     pub fn has_loop(&self) -> bool {
         (self.state.nodes.iter()).any(|&id| self.semantics.transitions.get_timers(id).has_loop)
     }
@@ -329,8 +359,8 @@ impl<'a> Run<'a> {
             .steps
             .iter()
             .rev()
-            .take_while(|entry| entry.2 > event_index);
-        let recent = HashSet::<_>::from_iter(recent.map(|&(step, source, _)| (source, step.input)));
+            .take_while(|entry| entry.event_index > event_index);
+        let recent = HashSet::<_>::from_iter(recent.map(|taken| (taken.source, taken.step.input)));
         (self
             .semantics
             .transitions
@@ -390,7 +420,47 @@ impl<'a> Run<'a> {
             .any(|&id| self.semantics.transitions.get_timers(id).has_unbounded_wait)
     }
 
-    /// Takes the input of `step`, with a pseudorandom outcome, or with one that fails a check.
+    /// Picks a pseudorandom outcome of `step`, or one that fails a check, and returns it with the timers that it arms.
+    fn select_outcome(
+        &mut self,
+        step: Step,
+        source: StateId,
+        cause: Cause,
+    ) -> (&'a Transition, &'a [(u64, [Duration; 2])]) {
+        let transitions = self.semantics.transitions;
+        // The runs that decide progress are long, and few of their steps are those of the search.
+        let idle = match self.is_checked && !transitions.get_layout().requires_progress {
+            true => &[],
+            false => transitions.list_idle_transitions(source, cause, self.placement),
+        };
+        let reads_rank =
+            |next: &Transition| (next.excluded_placements & ALL_PLACEMENTS).is_power_of_two();
+        if !idle.is_empty() {
+            let (transition, armed) = &idle[self.choose_index(step, idle.len())];
+            self.depends_on_placement |= reads_rank(transition);
+            return (transition, armed);
+        }
+        let mut outcomes = Vec::from_iter(transitions.list_transitions(source, cause));
+        self.depends_on_placement |= outcomes.iter().copied().any(reads_rank);
+        outcomes.retain(|next| next.excluded_placements & self.placement == 0);
+        let rank_outcome = |next: &&Transition| {
+            (
+                !(self.is_checked && next.violation.is_some()),
+                next.excluded_placements & IDLE_CLUSTER,
+            )
+        };
+        let best_rank = outcomes.iter().map(rank_outcome).min();
+        outcomes.retain(|outcome| Some(rank_outcome(outcome)) == best_rank);
+        let transition = outcomes[self.choose_index(step, outcomes.len())];
+        match transition.violation.is_some() && transition.state == source {
+            true => (transition, &[]),
+            false => (
+                transition,
+                transitions.list_armed_timers(source, cause, transition.state, self.placement),
+            ),
+        }
+    }
+
     fn take_step(&mut self, step: Step) -> Result<(), Violation> {
         let (transitions, source) = (
             self.semantics.transitions,
@@ -410,22 +480,7 @@ impl<'a> Run<'a> {
             self.is_checked &= action.kind != ActionKind::Start { is_fair: false }
                 || action.budgets & !transitions.get_layout().default_start_budgets == 0;
         }
-        let mut outcomes =
-            Vec::from_iter(transitions.list_transitions(source, cause).iter().zip(0..));
-        self.depends_on_placement |= outcomes
-            .iter()
-            .any(|(next, _)| (next.excluded_placements & ALL_PLACEMENTS).is_power_of_two());
-        outcomes.retain(|(next, _)| next.excluded_placements & self.placement == 0);
-        let rank_outcome = |(next, _): &(&Transition, _)| {
-            (
-                !(self.is_checked && next.violation.is_some()),
-                next.excluded_placements & IDLE_CLUSTER,
-            )
-        };
-        let best_rank = outcomes.iter().map(rank_outcome).min();
-        outcomes.retain(|outcome| Some(rank_outcome(outcome)) == best_rank);
-        let (transition, outcome) = outcomes[self.choose_index(step, outcomes.len())];
-        let step = Step { outcome, ..step };
+        let (transition, armed) = self.select_outcome(step, source, cause);
         let enabled = EnabledStep {
             step,
             transition: Some(transition),
@@ -439,10 +494,6 @@ impl<'a> Run<'a> {
             self.failed_inputs.insert((source, step.input));
             return Ok(());
         }
-        let armed = match failure {
-            Some(_) => &[],
-            None => transitions.list_armed_timers(source, cause, transition.state, self.placement),
-        };
         let has_jitter = armed
             .iter()
             .any(|(_, [shortest, longest])| shortest < longest);
@@ -460,8 +511,13 @@ impl<'a> Run<'a> {
                 shortest + (longest - shortest) / JITTER_INTERVAL_COUNT * level,
             )
         }));
-        self.steps
-            .push((step, source, self.clock.arm_timers(step.node, &armed)));
+        let event_index = self.clock.arm_timers(step.node, &armed);
+        self.steps.push(TakenStep {
+            step,
+            source,
+            transition,
+            event_index,
+        });
         if self.is_checked {
             return self
                 .semantics

@@ -99,7 +99,17 @@ pub(super) fn list_properties(
     );
     if has_checked_quiescence {
         properties.push(("deadlock freedom", None));
-        properties.extend(scenario.fair_procedures.iter().map(|_| ("progress", None)));
+        let has_failures = scenario
+            .limits
+            .permanent_failures
+            .values()
+            .any(|&count| count > 0);
+        let kind = if has_failures {
+            "progress with failed nodes"
+        } else {
+            "progress"
+        };
+        properties.extend(scenario.fair_procedures.iter().map(|_| (kind, None)));
         let goals = list_views(|kind| kind == ViewPropertyKind::Progress);
         properties.extend(goals.map(|name| ("progress goal", Some(name))));
     }

@@ -153,6 +153,8 @@ pub(crate) struct Limits {
     pub collections: Option<usize>,
     pub restarts: Vec<Restarts>,
     pub total_restarts: Option<usize>,
+    /// By the name of the kind.
+    pub permanent_failures: BTreeMap<String, usize>,
     pub duplicates: Option<usize>,
     pub losses: Option<usize>,
 }
@@ -216,6 +218,8 @@ pub struct Scenario {
     pub(crate) is_collector_probe: bool,
     /// The procedures that the fault-free continuation starts, if progress is required.
     pub(crate) fair_procedures: Option<Vec<String>>,
+    pub(crate) are_all_procedures_fair: bool,
+    pub(crate) progress_deadline: Option<std::time::Duration>,
 }
 
 impl Scenario {
@@ -481,6 +485,28 @@ impl Scenario {
     pub fn require_progress(mut self, procedures: &[&str]) -> Self {
         let names = procedures.iter().map(|&name| name.to_owned());
         self.fair_procedures.get_or_insert_default().extend(names);
+        self
+    }
+
+    /// Like [`Self::require_progress`] with every timer and condition procedure, as on a cluster.
+    pub fn require_progress_with_all_procedures(mut self) -> Self {
+        self.are_all_procedures_fair = true;
+        self.require_progress(&[])
+    }
+
+    /// Lets any `count` nodes of the kind die or be cut off for good, at any step, and requires progress
+    /// from the others. A client retries at the remaining nodes of its target.
+    pub fn allow_permanent_failures(mut self, kind_name: &str, count: usize) -> Self {
+        self.limits
+            .permanent_failures
+            .insert(kind_name.to_owned(), count);
+        self.require_progress(&[])
+    }
+
+    /// Sets the virtual time without progress that is a violation in a run whose states never repeat,
+    /// as with growing terms. The default is 10 minutes.
+    pub fn set_progress_deadline(mut self, deadline: std::time::Duration) -> Self {
+        self.progress_deadline = Some(deadline);
         self
     }
 

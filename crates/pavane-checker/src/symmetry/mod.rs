@@ -13,7 +13,7 @@ mod verification;
 use smallvec::SmallVec;
 
 pub(crate) use self::shape::Shape;
-pub(crate) use self::verification::{CompletedCall, SymmetryVerifier};
+pub(crate) use self::verification::{CompletedCall, SymmetryVerifier, omit_symmetry_samples};
 use crate::machine::{Item, Layout};
 use crate::semantics::{GlobalState, hash_spent_budgets};
 use crate::transitions::{MessageId, ObserverId, StateId, Transitions};

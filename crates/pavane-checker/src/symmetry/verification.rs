@@ -35,6 +35,18 @@ const PATH_COUNTER_COUNT: usize = 1 << 16;
 /// Decoupled search calls user code far more often than the other engines, which memoise each call.
 const DECOUPLED_SYMMETRY_SAMPLE_INTERVAL: u64 = 64;
 
+thread_local! {
+    static OMITS_SAMPLES: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Runs `run`, of whose calls only those that expose members are verified.
+pub(crate) fn omit_symmetry_samples<R>(run: impl FnOnce() -> R) -> R {
+    let previous = OMITS_SAMPLES.replace(true);
+    let result = run();
+    OMITS_SAMPLES.set(previous);
+    result
+}
+
 /// The arguments and the result of a method of a [`Machine`].
 pub(crate) enum CompletedCall<'a> {
     Inspection(EncodedState<'a>, &'a StateInfo),
@@ -190,6 +202,9 @@ impl SymmetryVerifier {
         };
         if exposed_ids != 0 {
             return Some(self.test_assignments(exposed_ids, test_permutation));
+        }
+        if OMITS_SAMPLES.get() {
+            return None;
         }
         let count = &self.path_counts[call.hash_path() as usize % PATH_COUNTER_COUNT];
         let increment = |count| (count < FULL_VERIFICATION_COUNT).then(|| count + 1);

@@ -153,6 +153,7 @@ impl SystemMachine {
     pub(super) fn describe_node_action(action: &NodeAction) -> String {
         let action = match action {
             NodeAction::Core(action) | NodeAction::RepeatedStart(action) => action,
+            NodeAction::Fail(_) => return "fails permanently".to_owned(),
             NodeAction::Stop => return "stops".to_owned(),
             NodeAction::Restart(Disk::Intact) => return "crashes and restarts".to_owned(),
             NodeAction::Restart(Disk::Empty) => {

@@ -12,11 +12,14 @@ use pavane_core::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::encoding::StateHeader;
+use super::failover::Leadership;
 use super::steps::NodeAction;
-use super::timing::{enumerate_outcomes, visit_timings};
+use super::timing::{StepResult, enumerate_choices, enumerate_outcomes, visit_timings};
 use super::waits::encode_frame_content;
 use super::{SystemMachine, get_gather_key};
-use crate::machine::{NodeInput, NodeTimers, PlacementMask, TimerInfo, TimerKind};
+use crate::machine::{
+    ArmedTimers, NodeInput, NodeTimers, Outcome, PlacementMask, TimerInfo, TimerKind,
+};
 
 /// The shortest and the longest duration of each statement or field that has armed a timer.
 pub(crate) type DurationRanges = BTreeMap<u64, [u64; 2]>;
@@ -130,7 +133,8 @@ impl SystemMachine {
     pub(super) fn record_durations(&self, observations: &Observations, timing: Timing) {
         // In the first variant, the combination also selects samples.
         let has_other_samples = self.scenario.variant_index == 1 && timing.combination > 0;
-        if timing.sample == TimingSample::Minimum && !has_other_samples {
+        if timing.sample == TimingSample::Minimum && !has_other_samples && !timing.has_longest_draws
+        {
             for (site, _, duration) in list_started_timers(observations) {
                 let nanoseconds = duration.as_nanos().try_into().unwrap_or(u64::MAX);
                 self.scenario.durations.add_duration(site, nanoseconds);
@@ -218,6 +222,84 @@ impl SystemMachine {
         result
     }
 
+    /// Runs `input` once, in one process of node `index`.
+    fn run_timed_step(
+        &self,
+        index: usize,
+        (process_index, state): (usize, &[u8]),
+        input: NodeInput<'_>,
+        choices: &[usize],
+        timing: Timing,
+    ) -> (StepResult, StepTimers) {
+        self.modify_node(index, state, |header, node| {
+            node.set_choices(choices);
+            node.set_timing(timing);
+            let mut armed = StepTimers::new();
+            let result = self.finish_step(index, header, node, |step, node| {
+                node.set_tracing(true);
+                step.run_input(node, input);
+                step.handle_outputs(node);
+                armed = collect_armed_timers(node, process_index);
+            });
+            (result, armed)
+        })
+    }
+
+    /// See [`Machine::run_idle_input`](crate::machine::Machine::run_idle_input).
+    pub(super) fn run_idle_step(
+        &self,
+        index: usize,
+        state: &[u8],
+        input: NodeInput<'_>,
+        placement: PlacementMask,
+    ) -> Option<Vec<(Outcome, ArmedTimers)>> {
+        let header = StateHeader::split_state(state).0;
+        if header.leadership != Leadership::Exclusive
+            || !header.old_processes.is_empty()
+            || self.find_losable_request(input).is_some()
+        {
+            return None;
+        }
+        let (timing, mut results) = (self.create_idle_timing(index, placement), Vec::new());
+        enumerate_choices(|choices| {
+            let run_step = |has_longest_draws| {
+                self.run_timed_step(
+                    index,
+                    (0, state),
+                    input,
+                    choices,
+                    Timing {
+                        has_longest_draws,
+                        ..timing
+                    },
+                )
+            };
+            let combine_timers = |shortest: &StepTimers, longest: &StepTimers| {
+                let get_longest = |key| longest.get(key).map_or(Duration::ZERO, |entry| entry.0);
+                Vec::from_iter(
+                    shortest
+                        .iter()
+                        .map(|(key, entry)| (*key, [entry.0, entry.0.max(get_longest(key))])),
+                )
+            };
+            let ((outcome, option_counts, reads, _), armed) = run_step(false);
+            let may_draw = reads.has_sample || armed.values().any(|&(_, is_constant)| !is_constant);
+            match may_draw.then(|| run_step(true)) {
+                Some(((other, ..), longest)) if other == outcome => {
+                    results.push((outcome, combine_timers(&armed, &longest)))
+                }
+                other => {
+                    results.push((outcome, combine_timers(&armed, &armed)));
+                    results.extend(
+                        other.map(|(result, armed)| (result.0, combine_timers(&armed, &armed))),
+                    );
+                }
+            }
+            (None, option_counts)
+        });
+        Some(results)
+    }
+
     /// See [`Machine::list_armed_timers`](crate::machine::Machine::list_armed_timers).
     pub(super) fn measure_armed_timers(
         &self,
@@ -226,7 +308,7 @@ impl SystemMachine {
         mut input: NodeInput<'_>,
         next_state: &[u8],
         placement: PlacementMask,
-    ) -> Vec<(u64, [Duration; 2])> {
+    ) -> ArmedTimers {
         let [sources, targets] = [state, next_state].map(list_processes);
         let mut process_index = (1..sources.len())
             .find(|&i| sources[i] != targets[i])
@@ -246,22 +328,12 @@ impl SystemMachine {
             return Vec::new();
         }
         let run_step = |choices: &[usize], timing| {
-            self.modify_node(index, source, |header, node| {
-                node.set_choices(choices);
-                node.set_timing(timing);
-                let mut armed = BTreeMap::new();
-                let (outcome, option_counts, reads, _) =
-                    self.finish_step(index, header, node, |step, node| {
-                        node.set_tracing(true);
-                        step.run_input(node, input);
-                        armed = collect_armed_timers(node, process_index);
-                    });
-                let is_match = outcome.violation.is_none()
-                    && outcome.excluded_placements & placement == 0
-                    && StateHeader::split_state(&outcome.state).1
-                        == StateHeader::split_state(target).1;
-                (is_match.then_some(armed), option_counts, reads)
-            })
+            let ((outcome, option_counts, reads, _), armed) =
+                self.run_timed_step(index, (process_index, source), input, choices, timing);
+            let is_match = outcome.violation.is_none()
+                && outcome.excluded_placements & placement == 0
+                && StateHeader::split_state(&outcome.state).1 == StateHeader::split_state(target).1;
+            (is_match.then_some(armed), option_counts, reads)
         };
         let (mut ranges, mut matching_sample) = (BTreeMap::<_, [Duration; 2]>::new(), None);
         enumerate_outcomes(|choices, timing| {
@@ -298,9 +370,10 @@ impl SystemMachine {
     }
 }
 
-/// Maps the key of each timer that the current step of `node` has armed to its duration, and whether that is a constant.
-fn collect_armed_timers(node: &mut Node, process_index: usize) -> BTreeMap<u64, (Duration, bool)> {
-    while node.poll_output().is_some() {}
+/// Maps the key of each timer that a step has armed to its duration, and whether that is a constant.
+type StepTimers = BTreeMap<u64, (Duration, bool)>;
+
+fn collect_armed_timers(node: &Node, process_index: usize) -> StepTimers {
     let (timeout, observations) = (node.get_abandon_timeout(), node.get_observations());
     let timers =
         list_started_timers(observations).map(|(_, key, duration)| (key, (duration, false)));

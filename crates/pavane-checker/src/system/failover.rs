@@ -20,6 +20,8 @@ pub(super) enum Leadership {
     Deposed,
     /// A deposed leader that has learned of its successor.
     Stopped,
+    /// The node has failed for good.
+    Failed,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

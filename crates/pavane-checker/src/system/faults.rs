@@ -32,6 +32,7 @@ impl Plan {
             self.resolve_failovers(scenario, budgets)?;
         }
         self.resolve_total_restarts(scenario, budgets)?;
+        self.resolve_permanent_failures(scenario, budgets)?;
         self.resolve_early_timeouts(scenario, budgets)?;
         self.resolve_losses(scenario, budgets)?;
         self.resolve_channels(scenario, budgets)
@@ -207,7 +208,12 @@ impl Plan {
         } else if !stable_kinds.is_empty() {
             budgets.add_budget(format!("restarts of {}", stable_kinds.join(" and ")), 0)?;
         }
-        let has_cause = has_restarts || has_node_parameter(scenario, "backlog_bytes");
+        let has_failures = self
+            .groups
+            .iter()
+            .any(|group| group.1.failure_budgets.is_some());
+        let has_cause =
+            has_restarts || has_failures || has_node_parameter(scenario, "backlog_bytes");
         let default_limit = if has_cause { DEFAULT_LOSS_LIMIT } else { 0 };
         let limit = scenario.limits.losses.unwrap_or(default_limit);
         self.has_losses = limit > 0;

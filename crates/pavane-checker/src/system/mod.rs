@@ -7,6 +7,7 @@ mod describe;
 mod durations;
 mod encoding;
 mod failover;
+mod failures;
 mod faults;
 mod join_laws;
 mod old_disks;
@@ -311,6 +312,7 @@ impl SystemMachine {
                 return create(ActionKind::Restart, restarts.budgets);
             }
             NodeAction::RepeatedStart(_) => return create(ActionKind::Hinted, 0),
+            NodeAction::Fail(budgets) => return create(ActionKind::Restart, *budgets),
             NodeAction::Stop => return create(ActionKind::Internal, 0),
             NodeAction::Core(action) if action.kind == Core::Collect => {
                 return create(ActionKind::Collect, self.plan.collection_budgets);
@@ -361,7 +363,10 @@ impl Machine for SystemMachine {
     }
 
     fn inspect_state(&self, index: usize, state: &[u8]) -> StateInfo {
-        self.inspect_processes(index, state)
+        match failures::has_failed(state) {
+            true => self.inspect_failed_node(index, state),
+            false => self.inspect_processes(index, state),
+        }
     }
 
     fn inspect_message(&self, bytes: &[u8]) -> MessageInfo {
@@ -437,7 +442,10 @@ impl Machine for SystemMachine {
     }
 
     fn classify_message(&self, node: usize, state: &[u8], message: &[u8]) -> Readiness {
-        self.classify_at_processes(node, state, message)
+        match failures::has_failed(state) {
+            true => Readiness::Never,
+            false => self.classify_at_processes(node, state, message),
+        }
     }
 
     fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome> {
@@ -559,7 +567,10 @@ impl Machine for SystemMachine {
     }
 
     fn list_timers(&self, node: usize, state: &[u8]) -> NodeTimers {
-        self.inspect_timers(node, state)
+        match failures::has_failed(state) {
+            true => NodeTimers::default(),
+            false => self.inspect_timers(node, state),
+        }
     }
 
     fn list_armed_timers(
@@ -569,8 +580,18 @@ impl Machine for SystemMachine {
         input: NodeInput<'_>,
         next_state: &[u8],
         placement: PlacementMask,
-    ) -> Vec<(u64, [std::time::Duration; 2])> {
+    ) -> ArmedTimers {
         self.measure_armed_timers(node, state, input, next_state, placement)
+    }
+
+    fn run_idle_input(
+        &self,
+        node: usize,
+        state: &[u8],
+        input: NodeInput<'_>,
+        placement: PlacementMask,
+    ) -> Option<Vec<(Outcome, ArmedTimers)>> {
+        self.run_idle_step(node, state, input, placement)
     }
 
     fn hash_content(&self, item: Item<'_>) -> u128 {

@@ -11,6 +11,8 @@ use super::repetition::Repetition;
 use crate::machine::{Budget, BudgetMask, COUNTED_BUDGET_LIMIT, Layout, NodeLayout, ViewProperty};
 use crate::scenario::{Disk, EncodedRequest, Scenario, SetupStep, Target};
 
+const DEFAULT_PROGRESS_DEADLINE: std::time::Duration = std::time::Duration::from_mins(10);
+
 /// The protocol and the name of a procedure.
 pub(super) type ProcedureKey = (&'static str, &'static str);
 
@@ -41,6 +43,8 @@ pub(super) struct RestartRule {
     pub limit: usize,
     /// Whether the node runs a replicated role without its log, so that a restart deposes a leader.
     pub has_failovers: bool,
+    /// The budgets of a permanent failure, if the node can have one.
+    pub failure_budgets: Option<BudgetMask>,
 }
 
 /// A scenario with every name resolved.
@@ -165,6 +169,7 @@ impl Plan {
         let create_rule = |part: &&PartInfo| {
             let rule = ProcedureRule {
                 can_be_durable: durable_names.contains(&part.procedure.format_name()),
+                is_fair: scenario.are_all_procedures_fair,
                 ..ProcedureRule::default()
             };
             (get_procedure_key(part), rule)
@@ -189,6 +194,11 @@ impl Plan {
             view_properties: scenario.view_checks.iter().map(create_property).collect(),
             checks_quiescence: !scenario.allows_deadlock || scenario.fair_procedures.is_some(),
             requires_progress: scenario.fair_procedures.is_some(),
+            progress_deadline: scenario.fair_procedures.as_ref().map(|_| {
+                scenario
+                    .progress_deadline
+                    .unwrap_or(DEFAULT_PROGRESS_DEADLINE)
+            }),
             default_start_budgets: plan.layout.default_start_budgets,
         };
         Ok(plan)

@@ -31,6 +31,8 @@ pub(super) enum NodeAction {
     RestartFromSetup(usize),
     /// A deposed leader learns of its successor.
     Stop,
+    /// A permanent failure, which spends these budgets.
+    Fail(crate::machine::BudgetMask),
 }
 
 /// When the connection of a client breaks.
@@ -63,6 +65,9 @@ impl SystemMachine {
         header: &StateHeader,
         node: &mut Node,
     ) -> Vec<NodeAction> {
+        if header.leadership == Leadership::Failed {
+            return Vec::new();
+        }
         let rule = &self.plan.get_group(index).1;
         // A backup reserves one of the remaining restarts.
         let count_used = |disk| {
@@ -103,7 +108,11 @@ impl SystemMachine {
         let collections = node.list_collections().map(NodeAction::Core);
         let rollbacks = (0..header.setup_disks.len()).map(NodeAction::RestartFromSetup);
         let actions = actions.chain(restarts).chain(collections);
-        actions.chain(rollbacks).collect()
+        let failure = rule.failure_budgets.filter(|_| !header.is_replaced);
+        actions
+            .chain(rollbacks)
+            .chain(failure.map(NodeAction::Fail))
+            .collect()
     }
 
     pub(super) fn get_request(&self, request: &ClientRequest) -> &EncodedRequest {
@@ -230,9 +239,7 @@ impl SystemMachine {
         node.set_tracing(self.is_tracing);
         let result = catch_panic(|| {
             input(&mut step, node);
-            while let Some(output) = node.poll_output() {
-                step.handle_output(output);
-            }
+            step.handle_outputs(node);
             step.outcome.state = step.header.encode_state(node);
         });
         let (observations, mut outcome) = (node.take_observations(), step.outcome);
@@ -397,6 +404,10 @@ impl StepBuilder<'_> {
                 }
                 node.run_action(action);
             }
+            NodeAction::Fail(_) => {
+                self.end_pending_requests();
+                self.header = self.machine.fail_node(node);
+            }
             NodeAction::Stop => self.header.leadership = Leadership::Stopped,
             NodeAction::Restart(Disk::Empty) => self.restart_node(node, Disk::Empty, None),
             NodeAction::RestartFromSetup(disk_index) => {
@@ -529,6 +540,15 @@ impl StepBuilder<'_> {
         self.restart_node(node, Disk::Replaced, Some(&disk));
     }
 
+    fn end_pending_requests(&mut self) {
+        for request in std::mem::take(&mut self.header.pending_requests) {
+            self.end_request(
+                &request,
+                Err(Refusal::new(RefusalKind::Unknown, "the node crashed")),
+            );
+        }
+    }
+
     fn restart_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
         let blocked = node
             .list_frames()
@@ -536,12 +556,7 @@ impl StepBuilder<'_> {
         let crash_points =
             blocked.map(|(part, site)| super::describe::get_crash_point_id(part.procedure, site));
         self.outcome.sites.extend(crash_points);
-        for request in std::mem::take(&mut self.header.pending_requests) {
-            self.end_request(
-                &request,
-                Err(Refusal::new(RefusalKind::Unknown, "the node crashed")),
-            );
-        }
+        self.end_pending_requests();
         self.header.restart_count += 1;
         self.header.backup_count = 0;
         self.header.unlimited_messages.clear();
@@ -581,6 +596,12 @@ impl StepBuilder<'_> {
         // Otherwise the count would only distinguish equivalent states.
         if self.keeps_recovery && node.get_timing_reads().has_nonce {
             self.header.kept_recovery_count = kept_count;
+        }
+    }
+
+    pub(super) fn handle_outputs(&mut self, node: &mut Node) {
+        while let Some(output) = node.poll_output() {
+            self.handle_output(output);
         }
     }
 

@@ -57,7 +57,7 @@ pub(super) fn enumerate_outcomes(
 }
 
 /// Calls `run` with every sequence of choices. It returns the option counts that it met.
-fn enumerate_choices(
+pub(super) fn enumerate_choices(
     mut run: impl FnMut(&[usize]) -> (Option<Outcome>, Vec<usize>),
 ) -> Vec<Outcome> {
     let (mut outcomes, mut choices) = (Vec::new(), Vec::new());
@@ -145,6 +145,24 @@ impl SystemMachine {
                 .plan
                 .get_group_nodes(self.plan.layout.nodes[index].group)
                 .start) as u32
+    }
+
+    /// Returns the timing of node `index` under `placement`, without faults or load.
+    pub(super) fn create_idle_timing(&self, index: usize, placement: PlacementMask) -> Timing {
+        let group_size = self
+            .plan
+            .get_group_nodes(self.plan.layout.nodes[index].group)
+            .len();
+        let combination = if placement == RANKED_PLACEMENT {
+            self.get_own_rank(index).into()
+        } else {
+            group_size as u64
+        };
+        Timing {
+            combination,
+            is_fault_free: true,
+            ..Timing::default()
+        }
     }
 
     /// Returns whether node `index` has `action` without a fault, under [`RANKED_PLACEMENT`].

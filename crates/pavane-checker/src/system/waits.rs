@@ -68,7 +68,9 @@ impl SystemMachine {
                 .flatten()
                 .chain(member.get_node_index())
             {
-                if visited.insert((index, frame)) {
+                if !super::failures::has_failed(nodes[index].state)
+                    && visited.insert((index, frame))
+                {
                     frames[index].extend(self.read_node(index, nodes[index].state, |_, node| {
                         node.trace_keepalive(frame, &mut receivers)
                     }));

@@ -147,7 +147,10 @@ fn run_steps(
         ..semantics
     };
     recorder.execution.omitted_step_count = continuation.len();
-    for (index, &step) in continuation.iter().enumerate().take(step_limit) {
+    for (index, taken) in continuation.iter().enumerate().take(step_limit) {
+        let Some(step) = taken.find_search_step(transitions) else {
+            break;
+        };
         for retry in retries.iter().filter(|retry| retry.step_index == index) {
             retry.apply_to(&mut state);
             recorder.add_message(retry.request, (steps.len() + index).checked_sub(1));

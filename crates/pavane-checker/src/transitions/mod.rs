@@ -337,6 +337,20 @@ impl Transitions {
         outcomes.into_iter().map(intern).collect()
     }
 
+    fn convert_cause(&self, cause: Cause) -> NodeInput<'_> {
+        match cause {
+            Cause::Action(index) => NodeInput::Action(index),
+            Cause::Message(id) => NodeInput::Message(&self.get_message(id).bytes),
+        }
+    }
+
+    fn hash_cause(&self, cause: Cause) -> u128 {
+        match cause {
+            Cause::Action(index) => index as u128 + 1,
+            Cause::Message(id) => self.get_message(id).fingerprint,
+        }
+    }
+
     /// Runs a step of a state that need not be interned. With `is_repeated`, it tests that the
     /// step is deterministic.
     pub(crate) fn run_encoded(
@@ -345,13 +359,7 @@ impl Transitions {
         cause: Cause,
         is_repeated: bool,
     ) -> Vec<Outcome> {
-        let (input, input_key) = match cause {
-            Cause::Action(action) => (NodeInput::Action(action), action as u128 + 1),
-            Cause::Message(message) => {
-                let message = self.get_message(message);
-                (NodeInput::Message(&message.bytes), message.fingerprint)
-            }
-        };
+        let (input, input_key) = (self.convert_cause(cause), self.hash_cause(cause));
         let run = |machine: &dyn Machine| machine.run_input(record.node, record.bytes, input);
         let key = record.fingerprint.wrapping_add(input_key);
         let result = self.run_guarded(key, run).and_then(|mut outcomes| {

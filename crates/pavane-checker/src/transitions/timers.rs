@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use super::{Cause, Memo, MessageId, StateId, Transitions};
+use pavane_core::exposure::track_exposure;
+
+use super::{Cause, Memo, MessageId, StateId, Transition, Transitions};
 use crate::machine::{
-    ActionKind, Item, NodeInput, NodeTimers, PlacementMask, RecentSteps, TimerInfo, TimerKind,
+    ActionKind, ArmedTimers, Item, NodeTimers, PlacementMask, RecentSteps, TimerInfo, TimerKind,
 };
 use crate::semantics::{GlobalState, Input, Step};
 
@@ -14,7 +16,8 @@ type StepKey = (StateId, Cause, StateId, PlacementMask);
 pub(super) struct TimerTables {
     message_hashes: Memo<MessageId, u128>,
     timers: Memo<StateId, NodeTimers>,
-    armed_timers: Memo<StepKey, Vec<(u64, [Duration; 2])>>,
+    armed_timers: Memo<StepKey, ArmedTimers>,
+    idle_transitions: Memo<(StateId, Cause, PlacementMask), Vec<(Transition, ArmedTimers)>>,
     content_hashes: Memo<StateId, u128>,
 }
 
@@ -24,19 +27,13 @@ impl TimerTables {
             message_hashes: Memo::new(0),
             timers: Memo::new(0),
             armed_timers: Memo::new(0),
+            idle_transitions: Memo::new(0),
             content_hashes: Memo::new(0),
         }
     }
 }
 
 impl Transitions {
-    fn convert_cause(&self, cause: Cause) -> NodeInput<'_> {
-        match cause {
-            Cause::Action(index) => NodeInput::Action(index),
-            Cause::Message(id) => NodeInput::Message(&self.get_message(id).bytes),
-        }
-    }
-
     /// See [`Machine::list_postponed_actions`](crate::machine::Machine::list_postponed_actions).
     pub(crate) fn list_postponed_steps(
         &self,
@@ -128,6 +125,40 @@ impl Transitions {
         self.timer_tables
             .timers
             .get_or_insert(&state, list_timers)
+            .1
+    }
+
+    /// See [`Machine::run_idle_input`](crate::machine::Machine::run_idle_input). The list is empty for a step that
+    /// needs [`Self::list_transitions`], which verifies its symmetry and reports its failure.
+    pub(crate) fn list_idle_transitions(
+        &self,
+        state: StateId,
+        cause: Cause,
+        placement: PlacementMask,
+    ) -> &[(Transition, ArmedTimers)] {
+        let list_transitions = || {
+            let (source, input) = (self.get_state(state), self.convert_cause(cause));
+            let key = source.fingerprint.wrapping_add(self.hash_cause(cause));
+            let result = self.run_guarded(key, |machine| {
+                machine.run_idle_input(source.node, &source.bytes, input, placement)
+            });
+            let mut outcomes = result.ok().flatten().unwrap_or_default();
+            if track_exposure(0) != 0
+                || outcomes
+                    .iter()
+                    .any(|(outcome, _)| outcome.violation.is_some())
+            {
+                outcomes.clear();
+            }
+            Vec::from_iter(
+                outcomes
+                    .into_iter()
+                    .map(|(outcome, armed)| (self.intern_outcome(state, outcome), armed)),
+            )
+        };
+        self.timer_tables
+            .idle_transitions
+            .get_or_insert(&(state, cause, placement), list_transitions)
             .1
     }
 

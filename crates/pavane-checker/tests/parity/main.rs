@@ -18,6 +18,7 @@ mod local_roles;
 mod network;
 mod old_disks;
 mod own_messages;
+mod permanent_failures;
 mod renamings;
 mod renewed_waits;
 mod reports;

@@ -2,6 +2,7 @@
 
 mod assignments;
 mod congestion;
+mod failed_minority;
 mod fleet;
 mod generations;
 mod hot_keys;
@@ -35,6 +36,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         list_plain_scenarios(),
         assignments::list_scenarios(),
         congestion::list_scenarios(),
+        failed_minority::list_scenarios(),
         generations::list_scenarios(),
         hot_keys::list_scenarios(),
         large_commits::list_scenarios(),

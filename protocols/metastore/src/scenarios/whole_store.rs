@@ -70,7 +70,7 @@ fn add_requests(scenario: Scenario) -> Scenario {
 }
 
 /// Creates groups that each have a leader.
-fn create_groups(name: &str, shard_size: usize, timeout_limit: u64) -> Scenario {
+pub fn create_groups(name: &str, shard_size: usize, timeout_limit: u64) -> Scenario {
     let scenario = configure_log(create_store(name, timeout_limit))
         .add_groups(nodes::shard(), SHARD_COUNT, shard_size)
         .add_nodes(nodes::sequencer(), SEQUENCER_SIZE)

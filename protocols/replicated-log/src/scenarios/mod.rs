@@ -6,6 +6,7 @@ mod candidates;
 mod catch_up;
 mod damage;
 mod divergence;
+mod failed_minority;
 mod holds;
 mod lost_disks;
 mod nightly;
@@ -45,6 +46,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         catch_up::list_scenarios(),
         damage::list_scenarios(),
         divergence::list_scenarios(),
+        failed_minority::list_scenarios(),
         holds::list_scenarios(),
         lost_disks::list_scenarios(),
         nightly::list_scenarios(),

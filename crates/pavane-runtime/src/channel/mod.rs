@@ -3,6 +3,7 @@
 mod detached_read;
 mod detached_write;
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, Write};
 use std::sync::atomic::AtomicBool;
@@ -22,6 +23,10 @@ pub(crate) use detached_write::DetachedWrite;
 const READ_BYTES: usize = 256 << 10;
 /// A larger buffer is freed when it is empty, so that a burst does not hold memory.
 const MAX_RETAINED_BYTES: usize = 1 << 20;
+
+thread_local! {
+    static CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 /// What a read left in the socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,23 +51,30 @@ struct Transport {
 impl Transport {
     /// Appends the result of one read to `buffer`.
     fn receive_plaintext(&self, buffer: &mut Vec<u8>) -> io::Result<ReadState> {
-        let start = buffer.len();
+        if self.tls.is_none() {
+            return self.receive_bytes(buffer);
+        }
+        CIPHERTEXT.with_borrow_mut(|ciphertext| {
+            ciphertext.clear();
+            let state = self.receive_bytes(ciphertext)?;
+            let mut tls = self.lock_tls().expect("the transport has TLS");
+            buffer.reserve(ciphertext.len());
+            let has_ended = decrypt_bytes(&mut tls, ciphertext, buffer)?;
+            Ok(if has_ended { ReadState::Closed } else { state })
+        })
+    }
+
+    fn receive_bytes(&self, buffer: &mut Vec<u8>) -> io::Result<ReadState> {
         buffer.reserve(READ_BYTES);
         // Unlike `read`, this call passes no file system layer.
         let result = recv(&self.stream, spare_capacity(buffer), RecvFlags::empty());
-        let state = match result.map(|(length, _)| length) {
+        Ok(match result.map(|(length, _)| length) {
             Ok(0) => ReadState::Closed,
             Ok(_) if buffer.len() < buffer.capacity() => ReadState::Drained,
             Ok(_) | Err(rustix::io::Errno::INTR) => ReadState::Pending,
             Err(rustix::io::Errno::AGAIN) => ReadState::Drained,
             Err(error) => return Err(error.into()),
-        };
-        if let Some(mut tls) = self.lock_tls()
-            && decrypt_in_place(&mut tls, buffer, start)?
-        {
-            return Ok(ReadState::Closed);
-        }
-        Ok(state)
+        })
     }
 
     fn lock_tls(&self) -> Option<MutexGuard<'_, rustls::Connection>> {
@@ -260,15 +272,13 @@ impl Channel {
     }
 }
 
-/// Replaces the ciphertext in `buffer[start..]` with plaintext. Returns whether the other side has
+/// Appends the plaintext of the `remaining` ciphertext to `buffer`. Returns whether the other side has
 /// ended the TLS session.
-fn decrypt_in_place(
+fn decrypt_bytes(
     tls: &mut rustls::Connection,
+    mut remaining: &[u8],
     buffer: &mut Vec<u8>,
-    start: usize,
 ) -> io::Result<bool> {
-    let ciphertext = buffer.split_off(start);
-    let mut remaining = &ciphertext[..];
     while !remaining.is_empty() {
         tls.read_tls(&mut remaining)?;
         let state = tls

@@ -79,6 +79,7 @@ impl Server {
         } else {
             connection.channel.read_input(buffer)?
         };
+        connection.last_read_bytes = buffer.len();
         let consumed_bytes = self.handle_input(id, buffer)?;
 
         let Some(connection) = self.connections.find_connection(id) else {

@@ -9,9 +9,9 @@ use super::{ConnectionId, Connections, Protocol, find_slot};
 use crate::channel::DetachedWrite;
 use crate::wire::{Packet, encode_packet, encode_packet_start};
 
-/// Fewer operations do not pay for waking a thread, unless one writes this many bytes.
+/// Fewer operations do not pay for waking a thread, unless one has this many bytes.
 const MIN_OPERATION_COUNT: usize = 8;
-const MIN_WRITE_BYTES: usize = 32 << 10;
+const MIN_OPERATION_BYTES: usize = 32 << 10;
 /// A write to a client of this size is detached at any load.
 const LARGE_WRITE_BYTES: usize = 256 << 10;
 /// The reads that the event loop makes itself while the thread wakes.
@@ -41,9 +41,7 @@ impl Connections {
         let (detachment, threads) = (&mut self.detachment, &mut self.io_threads);
         detachment.read_countdown = detachment.read_countdown.saturating_sub(1);
         let readable_count = self.readable_peers.len() + self.readable_clients.len();
-        if detachment.read_countdown > 0
-            || !threads.should_detach(readable_count >= OWN_READ_COUNT + MIN_OPERATION_COUNT)
-        {
+        if detachment.read_countdown > 0 || !threads.should_detach(readable_count > 1) {
             return;
         }
         detachment.read_countdown = readable_count.min(READ_AHEAD_COUNT / 2);
@@ -53,17 +51,17 @@ impl Connections {
             .iter()
             .chain(clients)
             .take(READ_AHEAD_COUNT);
-        let own_count = if threads.should_detach(false) {
-            0
-        } else {
-            OWN_READ_COUNT
-        };
-        for &id in ids.skip(own_count) {
+        let has_many = readable_count >= OWN_READ_COUNT + MIN_OPERATION_COUNT;
+        for (index, &id) in ids.enumerate() {
             if Arc::strong_count(&detachment.read_permit) <= MAX_UNCONSUMED_READ_COUNT
                 && let Some(connection) = find_slot(&mut self.slots, id)
                 && matches!(
                     connection.protocol,
                     Protocol::Peer(_) | Protocol::Client | Protocol::Http
+                )
+                && threads.should_detach(
+                    (has_many && index >= OWN_READ_COUNT)
+                        || (index > 0 && connection.last_read_bytes >= MIN_OPERATION_BYTES),
                 )
                 && let Some(batch) = threads.find_batch(Lane::Reads, 0)
                 && let Some(read) = connection.channel.detach_read(&detachment.read_permit)
@@ -142,7 +140,9 @@ impl Connections {
             && (detachment.takes_small_writes
                 || is_large
                 || channel.has_detached_write()
-                || self.io_threads.should_detach(byte_count >= MIN_WRITE_BYTES))
+                || self
+                    .io_threads
+                    .should_detach(byte_count >= MIN_OPERATION_BYTES))
             && let Some(batch) = self.io_threads.find_batch(lane, byte_count)
             && let Some(write) =
                 channel.detach_output(payload, || detachment.buffers.pop().unwrap_or_default())

@@ -78,6 +78,8 @@ pub(crate) struct Connection {
     pub has_new_request: bool,
     /// Whether the last read has left complete requests in the channel, for lack of time.
     pub has_deferred_input: bool,
+    /// The input that the last read has handled, which predicts that of the next.
+    pub last_read_bytes: usize,
     usage: Usage,
     /// Its index in the admission's table, from its first request on.
     pub client_index: Option<usize>,
@@ -356,6 +358,7 @@ impl Connections {
             client_index: None,
             has_new_request: false,
             has_deferred_input: false,
+            last_read_bytes: 0,
             watermark: Watermark::default(),
             usage: Usage::default(),
             pending_count: 0,

@@ -10,7 +10,8 @@ use crate::channel::DetachedWrite;
 use crate::wire::{Packet, encode_packet, encode_packet_start};
 
 /// Fewer operations do not pay for waking a thread, unless one has this many bytes.
-const MIN_OPERATION_COUNT: usize = 8;
+const MIN_READ_COUNT: usize = 8;
+const MIN_WRITE_COUNT: usize = 4;
 const MIN_OPERATION_BYTES: usize = 32 << 10;
 /// A write to a client of this size is detached at any load.
 const LARGE_WRITE_BYTES: usize = 256 << 10;
@@ -51,7 +52,7 @@ impl Connections {
             .iter()
             .chain(clients)
             .take(READ_AHEAD_COUNT);
-        let has_many = readable_count >= OWN_READ_COUNT + MIN_OPERATION_COUNT;
+        let has_many = readable_count >= OWN_READ_COUNT + MIN_READ_COUNT;
         for (index, &id) in ids.enumerate() {
             if Arc::strong_count(&detachment.read_permit) <= MAX_UNCONSUMED_READ_COUNT
                 && let Some(connection) = find_slot(&mut self.slots, id)
@@ -89,13 +90,20 @@ impl Connections {
     }
 
     pub(super) fn begin_flush(&mut self) {
-        let threads = &self.io_threads;
-        self.detachment.takes_small_writes =
-            threads.should_detach(self.unflushed.len() >= MIN_OPERATION_COUNT);
-        if !threads.should_detach(true) {
+        if !self.io_threads.should_detach(true) {
             self.detachment.buffers.clear();
         }
         while self.complete_batch(false) {}
+    }
+
+    pub(super) fn flush_together(&mut self, ids: &[ConnectionId]) {
+        self.detachment.takes_small_writes =
+            self.io_threads.should_detach(ids.len() >= MIN_WRITE_COUNT);
+        for &id in ids {
+            self.flush_connection(id);
+        }
+        self.detachment.takes_small_writes = false;
+        self.io_threads.submit_batches();
     }
 
     /// Queues `packet` for the client `id`. A large `payload` goes to a thread without a copy.

@@ -33,7 +33,6 @@ impl Connections {
         if self.flush_paced_connections(true, due_time, ignore_pacing) {
             self.next_peer_flush = self.now + interval;
         }
-        self.io_threads.submit_batches();
         let due_time = match is_unpaced {
             true => self.now,
             false => self.response_timing.get_due_time(interval),
@@ -41,7 +40,6 @@ impl Connections {
         if self.flush_paced_connections(false, due_time, ignore_pacing) {
             self.response_timing.record_flush(self.now, interval);
         }
-        self.io_threads.submit_batches();
         while ignore_pacing && self.complete_batch(true) {}
         self.shed_output();
     }
@@ -57,6 +55,7 @@ impl Connections {
         let (is_due, mut has_flushed) = (self.now >= due_time, false);
         let (mut flushed_bytes, mut is_complete) = (0, true);
         let mut ids = std::mem::take(&mut self.unflushed);
+        let mut due_ids = SmallVec::<[_; 64]>::new();
         ids.retain(|&id| {
             let Some(connection) = find_slot(&mut self.slots, id)
                 .filter(|connection| connection.is_flush_queued && !connection.is_urgent)
@@ -72,7 +71,9 @@ impl Connections {
                 }
                 _ => (false, false),
             };
-            if (is_held || !(is_due || is_batch_due))
+            // No further response could share the write.
+            let is_answered = !is_peer && connection.pending_count == 0;
+            if (is_held || !(is_due || is_batch_due || is_answered))
                 && connection.channel.get_queued_bytes() < UNPACED_OUTPUT_BYTES
             {
                 if !is_held {
@@ -89,10 +90,11 @@ impl Connections {
                 (connection.channel.get_queued_bytes()).clamp(MIN_WRITE_BYTES, MAX_WRITE_BYTES);
             self.pacer.record_call();
             has_flushed |= is_due;
-            self.flush_connection(id);
+            due_ids.push(id);
             false
         });
         self.unflushed = ids;
+        self.flush_together(&due_ids);
         has_flushed && is_complete
     }
 

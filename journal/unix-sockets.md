@@ -21,3 +21,11 @@ TLS are the same as on TCP. A failed connect falls back to TCP, so a proxy at a 
   registered for writing only while it is full.
 - Its send buffer is not tuned by the kernel, and `net.core.wmem_max` limits it.
 - It has no write timeout. The connection to a paused peer stays open, and its queue fills up to `max_queue_bytes`.
+
+## Clients
+
+About 85% of a gateway's writes go to clients, and a write takes 5.9 µs over loopback TCP against 1.7 µs over a Unix socket ([io-threads.md](io-threads.md)).
+The Rust client therefore tries the node's Unix address first. That helps only a client on its gateway's machine, as in every measurement on one machine.
+
+Any user can take an abstract name, so the client uses it only if its own user or root listens there. rustix cannot represent the credentials of a peer in another PID
+namespace, whose process id is 0, so nix reads them.

@@ -18,6 +18,7 @@ mod executables;
 mod failed_starts;
 mod full_groups;
 mod http;
+mod hung_disks;
 mod large_groups;
 mod leadership;
 mod leases;

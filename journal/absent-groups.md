@@ -21,7 +21,10 @@ The shard publishes them as the summary of its role. Each append carries that, a
 | A second role on each node that stores the cuts | It needs messages and syncs of its own |
 | Recover the group without the replica | That weakens a promise, so it is [a setting](recovery-quorum.md) |
 
-**Cost.** 45 bytes in each append of a shard, and 61 in each of its replicas' records with an entry. No sync is added. The sequencer waits 2 s for the reports and 2 s more for leaders.
+**Cost.** 45 bytes in each append of a shard, and 61 in each of its replicas' records with an entry. No sync is added. A replica reports every 2 s, and the sequencer omits nobody in its first 4 s.
+
+**Wrong guesses.** A periodic timer with a guard starts at once if it is overdue, so the first version sent reports at each failover. And the checker refused every store scenario
+without the log, because `Replica` now talks to the sequencer; they declare that `report_evidence` does not start.
 
 **What remains.** A missing replica of the sequencer still stops everything, unless that setting is on.
 

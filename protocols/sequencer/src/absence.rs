@@ -2,11 +2,11 @@
 //!
 //! Such a source is *absent*: it has no session, and the sequencer keeps what it needs to compare their histories later.
 
-use crate::{CLAIM_INTERVAL, CLAIM_TIMEOUT, HistorySummary, Sequencer, SessionId, Source};
+use crate::{CLAIM_TIMEOUT, HistorySummary, Sequencer, SessionId, Source};
 use pavane::prelude::*;
 
-/// The time between two reports of a replica, and for which the sequencer then still waits for leaders.
-const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time before each report of a replica. A complete group elects its leader sooner.
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 choreography! {
     protocol SourceAbsence;
@@ -14,7 +14,7 @@ choreography! {
     use role replicated_log::Replica;
 
     /// As in `open_session`, evidence that reaches the sequencer's frame was read after its recovery.
-    on timer report_evidence at replica: Replica every (ABSENCE_TIMEOUT) {
+    on timer report_evidence at replica: Replica every (REPORT_INTERVAL) {
         // With this as its guard, the timer would be overdue at each failover.
         if replica.(self.get_leaderless_summary(context).is_none()) {
             return;
@@ -29,12 +29,9 @@ choreography! {
         sequencer.{ self.add_evidence(reporter, group_size, evidence); }
     }
 
-    on timer omit_absent_sources at sequencer: Sequencer every (CLAIM_INTERVAL) when (self.can_omit_sources(context)) {
-        sleep sequencer.(ABSENCE_TIMEOUT);
-        if sequencer.(self.can_omit_sources(context)) {
-            sequencer.{ self.omit_sources(context); }
-            emit sequencer.(SourcesOmitted { cut_number: self.ledger.cut_number });
-        }
+    on timer omit_absent_sources at sequencer: Sequencer every (2 * REPORT_INTERVAL) when (self.can_omit_sources(context)) {
+        sequencer.{ self.omit_sources(context); }
+        emit sequencer.(SourcesOmitted { cut_number: self.ledger.cut_number });
     }
 }
 

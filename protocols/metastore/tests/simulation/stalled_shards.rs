@@ -189,3 +189,31 @@ fn later_wide_transactions_do_not_starve_a_narrow_write() {
     }
     assert_commits(&mut cluster, token.unwrap());
 }
+
+/// A probe of all shards is due only every 8 s.
+#[test]
+fn gateway_of_many_shards_soon_reports_the_sequencer_or_a_shard_that_it_uses() {
+    const SHARD_COUNT: usize = 128;
+
+    for index in [
+        SHARD_COUNT,
+        metastore::compute_shard_index(b"key", SHARD_COUNT),
+    ] {
+        let mut cluster = Cluster::start_with_shards(0, &[], SHARD_COUNT);
+        cluster.isolated_nodes = vec![index];
+        cluster.send_request(&create_put(1, &[("key", "value")]));
+        cluster.run_for(Duration::from_secs(5));
+        let problem = (1..=2).find_map(|offset| {
+            cluster
+                .get_node(SHARD_COUNT + offset)
+                .get_problem()
+                .map(String::from)
+        });
+        assert!(
+            problem
+                .as_ref()
+                .is_some_and(|text| text.starts_with("no answer")),
+            "node {index}: {problem:?}"
+        );
+    }
+}

@@ -43,6 +43,7 @@ fn create_group(name: &str, size: usize) -> Scenario {
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::client(), 1)
         .add_setup(bootstrap_log(Target::node("replica", 0)))
+        .set_parameter("window_size", 1)
         .limit_starts("report_evidence", size - 1)
         .limit_starts("omit_absent_sources", 1)
         .limit_starts("catch_up", 0)

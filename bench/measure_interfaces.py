@@ -88,10 +88,11 @@ def measure_clients(programs: Path, directory: Path, value_bytes: int, count: in
     client, value = MetastoreClient.open_directory(directory), "x" * value_bytes
     writes = [{"key": "http/%d", "value": value}]
     commit = {"writes": writes, "client_id": f"wrk-{value_bytes}-{count}", "request_id": "%d"}
-    for operation, procedure, body, call in [
+    cases: list[tuple[str, str, dict, Callable[[], object]]] = [
         ("put", "commit", commit, partial(client.commit_writes, {"python": value})),
         ("read", "read", {"keys": ["http/%d"]}, partial(client.read_keys, ["python"])),
-    ]:
+    ]
+    for operation, procedure, body, call in cases:
         name = f"{operation} of {value_bytes} bytes, {count} at once"
         print_rate(f"HTTP {name}", measure_http(address, procedure, body, count))
         example = [programs / "examples/measure_client", directory, operation, value_bytes, count]

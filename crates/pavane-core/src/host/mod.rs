@@ -124,6 +124,8 @@ pub(crate) struct RoleExecutor {
     uptime: uptime::Uptime,
     collector: collector::Collector,
     triggers: Vec<triggers::Trigger>,
+    /// The indices of the triggers on conditions and timers.
+    automatic_indices: Vec<usize>,
     tasks: VecDeque<step::Task>,
     held: outputs::HeldOutputs,
     decoded: canonical::DecodedState,
@@ -180,9 +182,11 @@ impl DurableFields for AllFields<'_> {
 impl RoleExecutor {
     pub fn new(program: RoleProgram, member: Member, environment: &Environment) -> Self {
         let parameters = environment.config.parameters.clone();
+        let triggers = triggers::create_triggers(&program.parts);
         Self {
             services: Services::new(member, program.role.info.id),
-            triggers: triggers::create_triggers(&program.parts),
+            automatic_indices: triggers::list_automatic_indices(&triggers),
+            triggers,
             role: RoleFields {
                 state: RoleInstance::new((program.create)(&parameters), environment.is_checked()),
                 program,

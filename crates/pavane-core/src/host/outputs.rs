@@ -183,7 +183,8 @@ impl RoleExecutor {
         let (storage, mut fields) = self.split_storage();
         let markers =
             Some(storage.write_record(&mut fields, &settings, output, offset, foreign_bytes));
-        let retained_offset = storage::get_retained_offset(&mut fields);
+        // A replicated role has no offsets in the write-ahead log.
+        let retained_offset = offset.and_then(|_| storage::get_retained_offset(&mut fields));
         self.has_changes = false;
         self.note_stored_responders(&output[start..]);
         self.seal_batch(SealedBatch {

@@ -76,7 +76,9 @@ impl RoleExecutor {
         }
         self.note_changes();
         self.clear_idle_backlog();
-        self.apply_resolutions(step_context);
+        if self.suspended.has_paused_frames() {
+            self.apply_resolutions(step_context);
+        }
         self.services.waiters.round_count += 1;
         let hash = xxh3_64(&self.services.waiters.round_count.to_le_bytes());
         let rotation = hash
@@ -129,7 +131,9 @@ impl RoleExecutor {
         // A queue that takes several rounds would otherwise grow in each of them.
         let has_room = waiters.ready.len() <= waiters.polled.len().max(STEP_BATCH_SIZE);
         if has_room {
-            waiters.ready.extend(waiters.polled.values());
+            if !waiters.polled.is_empty() {
+                waiters.ready.extend(waiters.polled.values());
+            }
             waiters.is_poll_due = false;
         }
         self.run_woken_frames(step_context);
@@ -201,28 +205,65 @@ impl RoleExecutor {
     fn fire_due_triggers(&mut self, step_context: &mut StepContext, rotation: usize) -> Duration {
         // In a varied round, a guard precedes the waits too.
         let (mut next_deadline, mut follows_batch) = (Duration::MAX, rotation == 0);
-        let start = rotation.checked_rem(self.triggers.len()).unwrap_or(0);
-        for index in (start..self.triggers.len()).chain(0..start) {
+        let count = self.automatic_indices.len();
+        let start = rotation.checked_rem(count).unwrap_or(0);
+        for offset in start..start + count {
+            let index = self.automatic_indices[if offset < count {
+                offset
+            } else {
+                offset - count
+            }];
             if std::mem::take(&mut follows_batch) {
                 self.poll_after_steps(step_context);
             }
-            let is_timer = matches!(self.triggers[index].info.kind, TriggerKind::Timer(_));
-            for _ in 0..if is_timer { TIMER_BATCH_SIZE } else { 1 } {
-                // A trigger that cannot start before another one needs no evaluation of its guard.
-                let deadline = self
-                    .get_earliest_start(index)
-                    .filter(|&time| {
-                        time < next_deadline && self.is_trigger_enabled(step_context, index)
-                    })
-                    .unwrap_or(Duration::MAX);
-                if deadline > step_context.environment.now {
-                    next_deadline = next_deadline.min(deadline);
-                    break;
-                }
-                for key in self.list_trigger_keys(index, 1) {
-                    self.fire_trigger(step_context, index, &key);
-                    follows_batch = rotation == 0;
-                }
+            let Some(deadline) = self.find_earlier_start(step_context, index, next_deadline) else {
+                continue;
+            };
+            if deadline > step_context.environment.now {
+                next_deadline = deadline;
+            } else {
+                next_deadline = self.fire_due_trigger(step_context, index, next_deadline);
+                follows_batch = rotation == 0;
+            }
+        }
+        if follows_batch {
+            self.poll_after_steps(step_context);
+        }
+        next_deadline
+    }
+
+    /// Returns when the trigger at `index` starts, if that is before `next_deadline`. Only then is its guard evaluated.
+    #[inline(always)]
+    fn find_earlier_start(
+        &mut self,
+        step_context: &mut StepContext,
+        index: usize,
+        next_deadline: Duration,
+    ) -> Option<Duration> {
+        let time = self.get_earliest_start(index)?;
+        (time < next_deadline && self.is_trigger_enabled(step_context, index)).then_some(time)
+    }
+
+    /// Starts the due trigger at `index`, a timer for several keys. Returns `next_deadline`, or that timer's if it is earlier.
+    #[inline(never)]
+    fn fire_due_trigger(
+        &mut self,
+        step_context: &mut StepContext,
+        index: usize,
+        next_deadline: Duration,
+    ) -> Duration {
+        for _ in 0..TIMER_BATCH_SIZE {
+            if !matches!(self.triggers[index].info.kind, TriggerKind::Timer(_)) {
+                self.fire_trigger(step_context, index, &[]);
+                break;
+            }
+            for key in self.list_trigger_keys(index, 1) {
+                self.fire_trigger(step_context, index, &key);
+            }
+            match self.find_earlier_start(step_context, index, next_deadline) {
+                Some(deadline) if deadline > step_context.environment.now => return deadline,
+                Some(_) => {}
+                None => break,
             }
         }
         next_deadline

@@ -223,6 +223,12 @@ pub(crate) struct SuspendedFrames {
     slots: BTreeSet<usize>,
 }
 
+impl SuspendedFrames {
+    pub(super) fn has_paused_frames(&self) -> bool {
+        !self.slots.is_empty()
+    }
+}
+
 impl RoleExecutor {
     /// Notes that code of the frame at `slot` is about to run. Returns the argument of the
     /// [`Self::end_attribution`] that must follow.
@@ -314,21 +320,21 @@ impl RoleExecutor {
         is_suspended
     }
 
+    /// `part` starts a durable procedure.
     pub(super) fn is_trigger_suspended(&self, part: &PartInfo) -> bool {
-        part.procedure.is_durable
-            && self
-                .suspended
-                .shared
-                .by_frame
-                .borrow()
-                .values()
-                .any(|entry| {
-                    entry.suspends_trigger
-                        && entry.resolution.is_none()
-                        && entry.instance.procedure == part.procedure.format_name()
-                })
+        self.suspended
+            .shared
+            .by_frame
+            .borrow()
+            .values()
+            .any(|entry| {
+                entry.suspends_trigger
+                    && entry.resolution.is_none()
+                    && entry.instance.procedure == part.procedure.format_name()
+            })
     }
 
+    #[cold]
     pub(super) fn apply_resolutions(&mut self, step_context: &mut StepContext) {
         for slot in std::mem::take(&mut self.suspended.slots) {
             let Some(id) = self.entries.slots.get(slot).map(|entry| entry.id) else {

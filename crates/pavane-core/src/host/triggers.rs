@@ -34,6 +34,16 @@ pub(super) fn create_triggers(parts: &[&'static PartInfo]) -> Vec<Trigger> {
     parts.iter().filter_map(create).collect()
 }
 
+pub(super) fn list_automatic_indices(triggers: &[Trigger]) -> Vec<usize> {
+    let is_automatic = |&index: &usize| {
+        !matches!(
+            triggers[index].info.kind,
+            TriggerKind::Start | TriggerKind::Request(_)
+        )
+    };
+    (0..triggers.len()).filter(is_automatic).collect()
+}
+
 impl RoleExecutor {
     /// Lists the index and description of each `on request` trigger.
     pub fn list_request_triggers(&self) -> impl Iterator<Item = (usize, crate::RequestInfo)> {
@@ -101,6 +111,7 @@ impl RoleExecutor {
         }
     }
 
+    #[inline(always)]
     pub(super) fn is_trigger_enabled(
         &mut self,
         step_context: &mut StepContext,
@@ -114,7 +125,7 @@ impl RoleExecutor {
         } = self.triggers[index];
         let mut paused = step_context.environment.hints.paused_triggers.iter();
         !paused.any(|&procedure| std::ptr::eq(procedure, part.procedure))
-            && !self.is_trigger_suspended(part)
+            && (!part.procedure.is_durable || !self.is_trigger_suspended(part))
             && self.evaluate_header(step_context, index, |role, context| {
                 running_count < (info.limit)(role, context) && (info.guard)(role, context)
             })

@@ -65,14 +65,15 @@ impl Uptime {
     }
 
     /// Returns when the role needs a record only for its uptime.
+    #[inline]
     pub fn get_record_time(&mut self, is_stopping: bool) -> Duration {
+        if self.stored_time >= self.last_deadline {
+            return Duration::MAX;
+        }
         let interval =
             (self.stored_time - self.start_time) / INTERVAL_DIVISOR * u32::from(!is_stopping);
         match self.stored_time + interval.clamp(MIN_INTERVAL, MAX_INTERVAL) {
-            _ if is_stopping
-                && self.stored_time < self.last_deadline
-                && !std::mem::replace(&mut self.has_recorded_stop, true) =>
-            {
+            _ if is_stopping && !std::mem::replace(&mut self.has_recorded_stop, true) => {
                 Duration::ZERO
             }
             time if time < self.last_deadline => time,

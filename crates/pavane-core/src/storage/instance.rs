@@ -143,11 +143,7 @@ impl RoleInstance {
             let Some(verifier) = verifier else {
                 return visit(name, Field::Durable(field));
             };
-            visit(name, Field::Durable(&mut verifier.wrap_field(field)));
-            // The checker decodes values in place, which is no change.
-            if let Some(binding) = field.get_binding() {
-                binding.token = *token;
-            }
+            visit_verified((name, field), verifier, *token, &mut visit);
         });
     }
 
@@ -184,5 +180,19 @@ impl RoleInstance {
                     }
                 }
             });
+    }
+}
+
+#[inline(never)]
+fn visit_verified(
+    (name, field): (&'static str, &mut dyn Durable),
+    verifier: &mut Verifier,
+    token: u64,
+    visit: &mut dyn FnMut(&'static str, Field),
+) {
+    visit(name, Field::Durable(&mut verifier.wrap_field(field)));
+    // The checker decodes values in place, which is no change.
+    if let Some(binding) = field.get_binding() {
+        binding.token = token;
     }
 }

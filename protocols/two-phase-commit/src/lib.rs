@@ -448,6 +448,11 @@ choreography! {
         participant.{ self.request_abort(id); }
     }
 
+    /// Makes the puts on a key wait once, if they alone have kept each other prepared since the last run.
+    on timer age_hot_keys at participant: Participant every (locks::HOT_KEY_INTERVAL) when (self.locks.has_hot_keys()) {
+        participant.{ self.locks.age_hot_keys(); }
+    }
+
     /// Measures the age of outcomes. Later commits drop the expired ones.
     on timer age_outcomes at participant: Participant every (self.outcome_retention / OUTCOME_MARK_COUNT)
         when (self.store.count_outcomes() > self.min_outcome_count as usize / 2)

@@ -23,6 +23,13 @@ const UNRESERVED: Signal = Signal::new("locks.unreserved");
 /// key the first wait ends with the expected version applied, and the second with a conflict.
 const UNRESERVED_WAIT_COUNT: u32 = 2;
 
+/// The start cut of a prepared commit on one shard. It waits at no other, so every transaction may wait for it.
+pub(crate) const OWN_START_CUT: u64 = u64::MAX;
+/// The period of `age_hot_keys`.
+pub(crate) const HOT_KEY_INTERVAL: Duration = Duration::from_millis(250);
+/// The age, in that period, at which the puts on a hot key wait until its undecided writers have ended.
+const DRAINING_AGE: u8 = 2;
+
 #[pavane::data]
 #[derive(Copy, PartialOrd, Ord)]
 pub(crate) enum Mode {
@@ -166,11 +173,65 @@ pub struct Locks {
     committed_mark: PrepareSequenceNumber,
     /// The hashes of the keys whose writers may have a waiter, each with the highest such mark.
     awaited_keys: BTreeMap<u64, PrepareSequenceNumber>,
+    /// The hashes of the keys with prepared puts, each with the time since a transaction or a drain. A put among
+    /// undecided writers is one itself, so overlapping puts would be prepared for ever (journal/hot-keys.md).
+    hot_key_ages: BTreeMap<u64, u8>,
 }
 
 impl Locks {
     pub(crate) fn acquire_locks(&mut self, id: TransactionId, attempt: &Attempt) {
         self.add_holder(id, attempt, self.next_mark);
+        let is_put = attempt
+            .get_part()
+            .is_some_and(|part| part.header.start_cut == OWN_START_CUT);
+        if is_put || self.has_hot_keys() {
+            for hash in attempt
+                .commit
+                .writes
+                .iter()
+                .map(|write| xxh3_64(&write.key))
+            {
+                let age = self
+                    .hot_key_ages
+                    .remove(&hash)
+                    .filter(|&age| age < DRAINING_AGE);
+                self.hot_key_ages
+                    .extend(is_put.then_some((hash, age.unwrap_or(0))));
+            }
+        }
+    }
+
+    pub(crate) fn has_hot_keys(&self) -> bool {
+        !self.hot_key_ages.is_empty()
+    }
+
+    pub(crate) fn age_hot_keys(&mut self) {
+        (self.hot_key_ages.values_mut()).for_each(|age| *age = DRAINING_AGE.min(*age + 1));
+    }
+
+    /// Returns the writers of a draining key of `attempt`, if that is a commit on this shard alone that has
+    /// not waited yet.
+    pub(crate) fn find_draining_writers(
+        &self,
+        attempt: &Attempt,
+        waiter: Waiter,
+    ) -> Option<Blocker> {
+        if !self.has_hot_keys() || attempt.get_part().is_some() || waiter.wait_count > 0 {
+            return None;
+        }
+        let mut hashes = attempt
+            .commit
+            .writes
+            .iter()
+            .map(|write| xxh3_64(&write.key));
+        let hash = hashes.find(|hash| self.hot_key_ages.get(hash) == Some(&DRAINING_AGE))?;
+        // The part of a transaction may wait for a stopped shard.
+        let mut writers = self.claims.iter_holders((hash, Mode::Write));
+        let are_puts = writers.all(|(_, id)| self.holders[&id].1.0[0] == OWN_START_CUT);
+        are_puts.then_some(Blocker {
+            cause: Cause::Writers(hash),
+            is_older: false,
+        })
     }
 
     /// Takes the locks of a part that an earlier leader prepared. A read may already have taken a mark.
@@ -210,6 +271,9 @@ impl Locks {
             self.claims.remove_claim((lock, mark, id));
             if lock.1 == Mode::Write {
                 self.notify_key(lock.0, context);
+                if self.has_hot_keys() && self.claims.iter_holders(lock).next().is_none() {
+                    self.hot_key_ages.remove(&lock.0);
+                }
             }
         }
         if is_committed {
@@ -389,6 +453,10 @@ impl Locks {
         waiter.first_mark = waiter.first_mark.min(waiter.last_mark);
         for condition in &attempt.commit.conditions {
             self.add_awaited_key(&condition.key, waiter.last_mark);
+        }
+        if self.has_hot_keys() {
+            (attempt.commit.writes.iter())
+                .for_each(|write| self.add_awaited_key(&write.key, waiter.last_mark));
         }
         let locks = iter_key_locks(&attempt.commit)
             .filter(|lock| lock.1 == Mode::Write || waiter.wait_count > UNRESERVED_WAIT_COUNT);

@@ -1,6 +1,6 @@
 //! The local code of a [`Participant`] for commits.
 
-use crate::locks::compute_weight;
+use crate::locks::{OWN_START_CUT, compute_weight};
 use crate::transaction::{Vote, VoteOutcome};
 use crate::{
     Action, Attempt, Blocker, Commit, CommitReply, Header, Outcome, Part, Participant,
@@ -137,7 +137,9 @@ impl Participant {
                 required_count,
             )));
         }
-        if let Some(blocker) = self.locks.find_blocker(attempt, waiter) {
+        let blocker = self.locks.find_blocker(attempt, waiter);
+        if let Some(blocker) = blocker.or_else(|| self.locks.find_draining_writers(attempt, waiter))
+        {
             return Some(BlockReason::Blocked(blocker));
         }
         if let Some(reason) = self.check_growth(&attempt.commit, context) {
@@ -174,8 +176,7 @@ impl Participant {
             },
             coordinator: context.get_member(),
             base_cut: self.source.get_base_cut(),
-            // It waits at no other shard, so every transaction may wait for it.
-            start_cut: u64::MAX,
+            start_cut: OWN_START_CUT,
         };
         prepared.push(Transaction {
             id: header.id,

@@ -46,6 +46,20 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 node.get_role::<Participant>()
                     .is_some_and(|shard| shard.own_part_count > 0)
             }),
+        // A put is prepared behind the transaction, and a later one waits for it instead of following it.
+        create_plain_store("drained-key", 1, 1)
+            .add_client(
+                Client::new()
+                    .send("gateway", create_transaction(1))
+                    .send("gateway", create_commit(3, &[], &[1]))
+                    .send("gateway", create_read(&[1])),
+            )
+            .add_request("gateway", create_commit(2, &[], &[1]))
+            .limit_starts("age_hot_keys", 2)
+            .expect_node("a put waits for a put", |node| {
+                node.get_role::<Participant>()
+                    .is_some_and(|shard| shard.locks.has_waiter())
+            }),
         // The sequencer commits a transaction whose batch has timed out at the gateway.
         create_plain_store("lost-part-reply", 1, 1)
             .add_request("gateway", create_transaction(1))

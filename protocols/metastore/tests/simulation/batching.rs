@@ -1,12 +1,13 @@
 //! When a gateway sends its batches, and answers their requests.
 
-use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::create_put;
-use metastore::{describe_system, nodes, read};
+use metastore::{compute_shard_index, describe_system, nodes, read};
 use pavane::{Call, encode};
-use pavane_core::{Membership, Message, Mode, Node, NodeConfig};
+use pavane_core::{Membership, Message, Mode, Node, NodeConfig, Output};
 use pavane_simulation::Simulation;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use two_phase_commit::Participant;
 
 /// Starts the gateway of a cluster whose only shard is the group at index 0.
 fn start_gateway() -> Node {
@@ -126,4 +127,49 @@ fn concurrent_queries_share_fetches_of_the_newest_cut() {
         let response = cluster.take_response::<read::Request>(token).unwrap();
         assert_eq!(response.unwrap().items[0].value, Some("1".into()));
     }
+}
+
+#[test]
+fn overlapping_puts_stop_being_prepared_after_the_last_transaction_on_their_key() {
+    let (mut cluster, mut request_id) = (Cluster::start(0, &[]), 0);
+    let mut send_puts = |cluster: &mut Cluster, tick_count: u32| {
+        for _ in 0..tick_count {
+            request_id += 1;
+            cluster.send_request(&create_put(request_id, &[("a", "1")]));
+            cluster.run_tick();
+        }
+        let roles = cluster
+            .get_node(compute_shard_index(b"a", SHARD_COUNT))
+            .list_roles();
+        let shard = roles
+            .iter()
+            .find_map(|role| role.downcast_ref::<Participant>());
+        shard.unwrap().own_part_count
+    };
+    let mut transaction = create_put(1, &[("a", "2"), ("b", "2"), ("c", "2"), ("d", "2")]);
+    transaction.client_id = "other".into();
+    cluster.send_request(&transaction);
+    let prepared_count = send_puts(&mut cluster, 1000);
+    assert!(prepared_count > 100, "{prepared_count}");
+    assert_eq!(send_puts(&mut cluster, 1000), prepared_count);
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(cluster.responses.values().flatten().count(), 2001);
+}
+
+#[test]
+fn a_lost_batch_is_repeated_in_one_message_for_its_reads_and_one_for_its_commits() {
+    let mut gateway = start_gateway();
+    (0..32).for_each(|request_id| send_put_and_read(&mut gateway, request_id));
+    let list_parts = |gateway: &mut Node| {
+        gateway.run_ready();
+        let outputs = std::iter::from_fn(|| gateway.poll_output());
+        Vec::from_iter(outputs.filter_map(|output| match output {
+            Output::Message(message) => Some(message.header.part),
+            _ => None,
+        }))
+    };
+    let batch_part = list_parts(&mut gateway)[0];
+    gateway.set_time(Duration::from_millis(2001));
+    let parts = list_parts(&mut gateway);
+    assert_eq!(parts.iter().filter(|&&part| part == batch_part).count(), 2);
 }

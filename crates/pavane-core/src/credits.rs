@@ -219,8 +219,8 @@ impl Credits {
     }
 
     #[inline]
-    fn is_full(&self, loads: &PoolLoads, load: Load, limit: CreditLimit) -> bool {
-        let free_count = limit.count.saturating_sub(loads.total.count);
+    fn is_full(&self, pool_load: Load, load: Load, limit: CreditLimit) -> bool {
+        let free_count = limit.count.saturating_sub(pool_load.count);
         let free_bytes = limit.byte_count.saturating_sub(self.total.byte_count);
         load.count >= free_count.saturating_mul(limit.count_factor)
             || load.byte_count.saturating_mul(limit.byte_weight)
@@ -239,7 +239,7 @@ impl Credits {
                 > limit.byte_count / RESERVE_DIVISOR
             && (members.iter()).all(|&member| loads.get_load(member).count < max_count)
             && (loads.by_member.iter().enumerate()).any(|(index, &load)| {
-                load.count > 0 && self.is_full(loads, load, limit) && is_avoided(index)
+                load.count > 0 && self.is_full(loads.total, load, limit) && is_avoided(index)
             })
     }
 
@@ -312,8 +312,13 @@ impl Context<'_> {
         members: &[Member],
     ) -> Option<Member> {
         let credits = &self.services.credits;
+        // No load exceeds the total.
+        if !credits.is_full(credits.total, credits.total, limit) {
+            return None;
+        }
         let loads = credits.get_pool(pool);
-        let is_full = |&member: &Member| credits.is_full(loads, loads.get_load(member), limit);
+        let is_full =
+            |&member: &Member| credits.is_full(loads.total, loads.get_load(member), limit);
         let member = members.iter().copied().find(is_full);
         member.filter(|_| !credits.can_use_reserve(loads, members, limit))
     }
@@ -321,7 +326,7 @@ impl Context<'_> {
     /// Returns whether the load of `member` is below its share of `limit`.
     pub fn has_credit(&self, pool: CreditPool, limit: CreditLimit, member: Member) -> bool {
         let loads = self.services.credits.get_pool(pool);
-        !(self.services.credits).is_full(loads, loads.get_load(member), limit)
+        !(self.services.credits).is_full(loads.total, loads.get_load(member), limit)
     }
 
     /// Returns the sum of this role's permits in `pool`.

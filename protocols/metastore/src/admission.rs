@@ -155,7 +155,7 @@ impl Gateway {
     }
 
     /// Refuses a request of `byte_count` bytes if one of its `shards` has its share of `pool`.
-    #[inline]
+    #[inline(always)]
     fn verify_shares(
         &self,
         (pool, mut limit): (CreditPool, CreditLimit),
@@ -298,7 +298,7 @@ impl Gateway {
     ) -> Result<Member, Refusal> {
         validate_key(key)?;
         self.verify_shards([key], context)?;
-        let (shard, pool) = (self.find_group(key, context), LEASE_REQUESTS[kind as usize]);
+        let (shard, pool) = (self.find_group(key), LEASE_REQUESTS[kind as usize]);
         let count = (self.get_instance_limit().count).div_ceil(LEASE_DIVISORS[kind as usize]);
         if !context.has_credit(pool, create_limit(count, READ_BYTE_WEIGHT), shard) {
             return Err(refuse_as_overloaded(pool, shard, context));

@@ -78,7 +78,7 @@ impl Requests {
 #[derive(Default)]
 struct BatchQueue {
     /// Each has an instance of `run_batch`.
-    unsent: VecDeque<Requests>,
+    unsent: VecDeque<Box<Requests>>,
     /// The [`Requests::window_bytes`] of those that were sent and have no reply.
     unanswered_bytes: usize,
 }
@@ -102,11 +102,12 @@ impl Batches {
     }
 
     /// Adds a batch unless the shard's last one takes more operations. Returns whether it did.
+    #[inline]
     pub(crate) fn open_batch(&mut self, shard: Member) -> bool {
         let queue = &mut self.get_queue(shard).unsent;
-        let is_needed = queue.back().is_none_or(Requests::is_full);
+        let is_needed = queue.back().is_none_or(|requests| requests.is_full());
         if is_needed {
-            queue.push_back(Requests::default());
+            queue.push_back(Box::default());
         }
         is_needed
     }
@@ -116,6 +117,7 @@ impl Batches {
         requests.expect("open_batch was called in this step")
     }
 
+    #[inline]
     pub(crate) fn queue_read(
         &mut self,
         shard: Member,
@@ -153,7 +155,7 @@ impl Batches {
     }
 
     /// Removes the shard's oldest batch.
-    pub(crate) fn take_batch(&mut self, shard: Member) -> Requests {
+    pub(crate) fn take_batch(&mut self, shard: Member) -> Box<Requests> {
         let queue = self.get_queue(shard);
         let requests = queue
             .unsent

@@ -94,6 +94,8 @@ choreography! {
         include relay: lease::Relay,
         /// The group of each key.
         shard_map: ShardMap,
+        /// The members of [`Shard`], by index.
+        groups: Vec<Member>,
         /// The single-key reads and single-shard commits in progress.
         batches: Batches,
         /// The commits on several shards in progress.
@@ -161,6 +163,7 @@ choreography! {
 
     on start load_shard_map at gateway: Gateway {
         gateway.{ self.shard_map = ShardMap::create_initial(context.count_members::<Shard>(), self.shards_per_group); }
+        gateway.{ self.groups = context.list_members::<Shard>().iter_ordered::<Shard>().collect(); }
         gateway.{ self.batches = Batches::new(&context.list_members::<Shard>()); }
     }
 
@@ -185,7 +188,7 @@ choreography! {
             Route::SeveralShards(members, commit) => {
                 let shards: Vec<Member> = gateway.(members);
                 let byte_count: usize = gateway.(count_request_bytes(&commit));
-                let mut plan: Plan = gateway.(self.plan_commit(commit, context));
+                let mut plan: Plan = gateway.(self.plan_commit(commit));
                 let ids: RequestIds = gateway.(plan.identify_request());
                 if gateway.(!self.transactions.begin_transaction(&ids)) {
                     // A retry shares the outcome of the running request with its ids and content.
@@ -230,7 +233,7 @@ choreography! {
             wait gateway.(context.is_batch_due(shard));
             wait gateway.(self.batches.can_send(shard, context) || self.has_stalled_shard(&[shard]));
         }
-        let mut requests: Box<Requests> = gateway.(retry.unwrap_or_else(|| Box::new(self.batches.take_batch(shard))));
+        let mut requests: Box<Requests> = gateway.(retry.unwrap_or_else(|| self.batches.take_batch(shard)));
         let batch: Batch = gateway.(Batch { map_epoch: self.shard_map.epoch, ..std::mem::take(&mut requests.batch) });
         let exchange: (Batch, Option<BatchReply>) = call two_phase_commit::exchange_batch(shard, batch) at gateway;
 

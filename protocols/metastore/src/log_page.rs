@@ -20,8 +20,8 @@ pub(crate) const PAGE_LIMIT: PageLimit = PageLimit {
     byte_count: 4 << 20,
 };
 
-/// Fits one shard's share of the pages of a reader that follows the log.
-const INITIAL_PAGE_BYTES: usize = 32 << 10;
+/// Sizes the buffer of a shard's share of a page, whose growth would copy it.
+const EXPECTED_ENTRY_BYTES: usize = 256;
 
 /// Describes the part of one entry that a shard holds.
 #[pavane::data]
@@ -52,7 +52,8 @@ impl LogPage {
         positions: Range<u64>,
         limit: PageLimit,
     ) -> Option<Self> {
-        let mut bytes = Vec::with_capacity(INITIAL_PAGE_BYTES);
+        let expected_bytes = (positions.end - positions.start) as usize * EXPECTED_ENTRY_BYTES;
+        let mut bytes = Vec::with_capacity(expected_bytes.min(2 * limit.byte_count));
         let mut write_indices = Vec::new();
         let page = participant.convert_log(positions, limit, |position, payload| {
             let start = bytes.len();

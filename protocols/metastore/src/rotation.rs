@@ -48,7 +48,7 @@ choreography! {
     procedure forward_policy(key: Key) at storage: Storage {
         let gateways: [Gateway] = storage.(self.holder.select_coordinators(0, context));
         storage.(key) -> gateways.key: Key;
-        let item: Option<Item> = call two_phase_commit::read_key(self.find_group(&key, context), key) at gateways;
+        let item: Option<Item> = call two_phase_commit::read_key(self.find_group(&key), key) at gateways;
         gateways.(item)? -> storage.items: Item until any or timeout (self.holder.coordinator_timeout);
         if let Some(holder) = storage.(self.find_other_holder(&key, items.into_map(), context)) {
             call pass_policy(key, holder, None) at storage;

@@ -36,33 +36,26 @@ pub(crate) enum ReadRoute {
 }
 
 impl Gateway {
-    pub(crate) fn find_group(&self, key: &[u8], context: &Context) -> Member {
-        find_group(&self.shard_map, key, context)
+    #[inline]
+    pub(crate) fn find_group(&self, key: &[u8]) -> Member {
+        self.groups[self.shard_map.find_group_index(key)]
     }
 
     /// Lists the distinct groups of `keys`.
-    fn list_groups<'a>(
-        &self,
-        keys: impl Iterator<Item = &'a Key>,
-        context: &Context,
-    ) -> Vec<Member> {
+    fn list_groups<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<Member> {
         let mut indices = Vec::from_iter(keys.map(|key| self.shard_map.find_group_index(key)));
         indices.sort_unstable();
         indices.dedup();
-        Vec::from_iter(
-            indices
-                .into_iter()
-                .map(|index| context.get_member_at::<Shard>(index)),
-        )
+        Vec::from_iter(indices.into_iter().map(|index| self.groups[index]))
     }
 
     /// The home, which records the outcome, is the group of the least written key, or else of the least
     /// key. It must not depend on the order of the writes or conditions.
-    pub(crate) fn plan_commit(&self, commit: Commit, context: &Context) -> Plan {
+    pub(crate) fn plan_commit(&self, commit: Commit) -> Plan {
         let written_key = commit.writes.iter().map(|write| &write.key).min();
         let home_key = written_key.or_else(|| commit.iter_keys().min());
-        let home = self.find_group(home_key.map_or(&[], |key| key), context);
-        Plan::new(commit, home, |key| self.find_group(key, context))
+        let home = self.find_group(home_key.map_or(&[], |key| key));
+        Plan::new(commit, home, |key| self.find_group(key))
     }
 
     /// Refuses a request for `keys` if the sequencer or one of their shards waits for an operator.
@@ -75,10 +68,7 @@ impl Gateway {
         if !subscriber.may_refuse() {
             return Ok(());
         }
-        let shards: MemberSet = keys
-            .into_iter()
-            .map(|key| self.find_group(key, context))
-            .collect();
+        let shards: MemberSet = keys.into_iter().map(|key| self.find_group(key)).collect();
         subscriber.verify_health(|shard| shards.contains(shard), context)
     }
 
@@ -91,16 +81,13 @@ impl Gateway {
         validate_commit(&commit)?;
         self.verify_shards(commit.iter_keys(), context)?;
         let first_key = commit.iter_keys().next().map_or(&[][..], |key| key);
-        let (home, byte_count) = (
-            self.find_group(first_key, context),
-            count_request_bytes(&commit),
-        );
-        let is_at_home = |key: &Key| **key == *first_key || self.find_group(key, context) == home;
+        let (home, byte_count) = (self.find_group(first_key), count_request_bytes(&commit));
+        let is_at_home = |key: &Key| **key == *first_key || self.find_group(key) == home;
         if commit.iter_keys().skip(1).all(is_at_home) {
             self.admit_request(RequestKind::Commit, &[home], byte_count, context)?;
             return Ok(Route::OneShard(home, commit));
         }
-        let shards = self.list_groups(commit.iter_keys(), context);
+        let shards = self.list_groups(commit.iter_keys());
         self.admit_request(RequestKind::Commit, &shards, byte_count, context)?;
         Ok(Route::SeveralShards(shards, commit))
     }
@@ -114,11 +101,11 @@ impl Gateway {
         validate_keys(&keys)?;
         self.verify_shards(&keys, context)?;
         if let [key] = &keys[..] {
-            let shard = self.find_group(key, context);
+            let shard = self.find_group(key);
             self.admit_request(RequestKind::KeyRead, &[shard], key.len(), context)?;
             return Ok(ReadRoute::OneKey(shard, keys.swap_remove(0)));
         }
-        let shards = self.list_groups(keys.iter(), context);
+        let shards = self.list_groups(keys.iter());
         self.admit_request(
             RequestKind::SnapshotRead,
             &shards,

@@ -112,8 +112,6 @@ pub struct BatchReply {
     pub watermark: pavane::Watermark,
     /// One for each key.
     pub reads: Vec<Option<ReadResult>>,
-    /// The values of `reads`, which therefore need no allocation of their own.
-    pub values: Vec<u8>,
     /// One for each commit.
     pub commits: Vec<Option<CommitReply>>,
     /// One for each commit with [`Reply::Prepared`], to be passed to `sequencer::decide`.
@@ -124,6 +122,9 @@ pub struct BatchReply {
     pub read_mark: Option<PrepareSequenceNumber>,
     /// Whether this attempt of a commit may have taken effect although it has timed out or expired.
     pub is_admitted: bool,
+    /// The values of `reads`, which therefore need no allocation of their own. A later field would make the
+    /// encoder's buffer grow again, which copies them.
+    pub values: Vec<u8>,
 }
 
 impl BatchReply {

@@ -6,7 +6,8 @@ use pavane::borsh::{BorshDeserialize, BorshSerialize};
 use sequencer::TransactionId;
 use std::{collections::BTreeSet, fmt, io};
 
-const BUCKET_COUNT: usize = 1024;
+/// A group with 100,000 commits a second holds about 1,000 locks.
+const BUCKET_COUNT: usize = 8192;
 
 /// A lock, the mark at the prepare of its holder, and that holder.
 type HeldLock = (Lock, PrepareSequenceNumber, TransactionId);

@@ -33,7 +33,20 @@ the shard does not know. These were compared on paper.
 | **It is prepared as a transaction on one shard** | One more hop through the gateway, but no further round. The store is unchanged |
 
 All such puts of a batch share one call of `decide`. Since each is an undecided writer itself, a key whose puts overlap stays in
-this mode until they pause. On the reference workload a transaction meets a given hot key about once in ten minutes, so no way back was built.
+this mode until they pause. On the reference workload a transaction meets a given hot key about once in ten minutes, so at first no way back was built.
+
+That estimate was per key, and misleading. Puts overlap on every key with about 400 a second: 27 keys with 22% of the puts at 200,000 commits a second, and 135 keys at
+a million. Each stays in the mode until its ranking changes, 15 s on average. That gives about 1% and 7% of all puts, by calculation, which is enough to set the p99.
+Their reads take a second round trip as well.
+
+| Way back | Against |
+|---|---|
+| A put waits whenever all undecided writers are puts | With a transaction every few rounds, most puts would wait |
+| It waits after a number of prepared puts, or of cuts | The share of delayed puts then depends on the rate, or on the sequencer's interval |
+| **It waits once the key has had no transaction for two periods of a 250 ms timer** | |
+
+A put waits only once, and never for the part of a transaction, whose other shard may have stopped. In the simulation, with a put each millisecond, none is prepared
+from one second after the transaction. The effect on a cluster's p99 was not measured.
 
 ## Reads
 

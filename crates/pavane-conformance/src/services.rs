@@ -50,7 +50,8 @@ choreography! {
         when (!self.responders.is_empty()) limit (2) interval (context.get_batch_interval())
     {
         let entry: (Responder<u32>, u32) = peer.(self.responders.remove(0));
-        if peer.(entry.1 % 2 == 1) {
+        let half: Result<u32, ()> = call halve(entry.1) at peer;
+        if peer.(half.is_err()) {
             peer.{ self.use_responder(context, entry); }
             return;
         }
@@ -58,6 +59,11 @@ choreography! {
         peer.(entry) -> relay.held: (Responder<u32>, u32);
         relay.(held) -> peer.returned: (Responder<u32>, u32);
         peer.{ self.use_responder(context, returned); }
+    }
+
+    procedure halve(number: u32) -> Result<u32, ()> at peer: Peer {
+        let half: u32 = peer.(number.is_multiple_of(2).then_some(number / 2).ok_or(()))?;
+        return peer.(Ok(half));
     }
 
     /// The target of calls with a key.

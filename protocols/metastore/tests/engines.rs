@@ -12,6 +12,16 @@ const STATE_LIMIT: usize = 3_000_000;
 
 #[test]
 fn put_races_with_a_failover() {
+    compare_engines(3, 1);
+}
+
+/// With three replicas, a second round in flight multiplies the unreduced states by more than 80.
+#[test]
+fn pipelined_put_races_with_a_failover() {
+    compare_engines(2, 16);
+}
+
+fn compare_engines(shard_size: usize, window_size: u64) {
     let put = commit::Request {
         client_id: "client".into(),
         request_id: 1,
@@ -22,10 +32,11 @@ fn put_races_with_a_failover() {
         }],
     };
     let scenario = configure_log(Scenario::new("store"))
-        .add_nodes(nodes::shard(), 3)
+        .add_nodes(nodes::shard(), shard_size)
         .add_nodes(nodes::sequencer(), 2)
         .add_nodes(nodes::gateway(), 1)
         .set_parameter("use_pre_vote", false)
+        .set_parameter("window_size", window_size)
         .limit_starts("catch_up", 0)
         .limit_starts("elect", 1)
         .limit_timeouts(0)

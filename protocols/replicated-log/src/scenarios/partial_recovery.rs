@@ -27,7 +27,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_scenario("partial-recovery-and-election", 5, Bounds { elections: 1, use_pre_vote: false, writes: 0, ..one_old })
             .set_suite(Suite::Nightly),
         create_scenario("partial-recovery-and-elections", 5, Bounds { elections: 2, use_pre_vote: false, writes: 0, ..one_old })
-            .set_suite(Suite::Extended),
+            .set_suite(Suite::Nightly),
     ]
     .map(allow_partial_recovery)
     .into()

@@ -59,6 +59,10 @@ pub struct Recovery {
     /// Rises each time the node is given another address, from 0. The process of an earlier
     /// generation may still run. It is 0 in a replicated role.
     pub generation: u64,
+    /// The `witnesses` of the node's group in the topology. It is 0 in a replicated role.
+    pub witness_count: usize,
+    /// Whether the node is one of them, and so must never run the replicated role. No start changes that.
+    pub is_witness: bool,
     /// The Unix time of the node's start, or 0 in the checker. In a replicated role, it is the latest
     /// time at or after which a majority of the group had started. After a restore it is at least that
     /// of each earlier start in the same data directory.

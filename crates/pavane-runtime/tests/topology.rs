@@ -386,3 +386,62 @@ fn added_and_moved_nodes_leave_the_others_unchanged() {
     assert_eq!(manifest.nodes[1..7], previous.nodes[1..]);
     assert_eq!(update_manifest(&manifest, &text).unwrap(), manifest);
 }
+
+#[test]
+fn full_replicas_are_spread_over_machines_and_domains() {
+    for (group_count, machine_count) in [(8, 5), (8, 10), (10, 15), (8, 40), (64, 25), (64, 100)] {
+        let mut text = format!(
+            "[[group]]\nkind = 'shard'\ncount = {group_count}\nreplicas = 5\nwitnesses = 2\n"
+        );
+        for index in 0..machine_count {
+            let (host, domain) = (index + 1, index * 5 / machine_count);
+            text += &format!("[[machine]]\nname = '10.0.0.{host}'\ndomain = 'zone-{domain}'\n");
+        }
+        let manifest = resolve_topology(&text);
+        assert!((manifest.nodes.iter()).all(|node| node.is_witness == (node.rank >= 3)));
+        for machine in &manifest.machines {
+            let list_full_replicas = || manifest.nodes.iter().filter(|node| !node.is_witness);
+            let on_machine =
+                list_full_replicas().filter(|node| node.machine.as_ref() == Some(&machine.name));
+            let in_domain = list_full_replicas().filter(|node| node.domain == machine.domain);
+            for (count, divisor) in [(on_machine.count(), machine_count), (in_domain.count(), 5)] {
+                let expected =
+                    3 * group_count / divisor..=usize::div_ceil(3 * group_count, divisor);
+                assert!(
+                    expected.contains(&count),
+                    "{group_count} groups on {machine_count} machines: {count} is not in {expected:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn witnesses_are_a_fixed_minority() {
+    for (keys, expected) in [
+        ("replicas = 4\nwitnesses = 2", "which is 4"),
+        ("witnesses = 1", "which is 1"),
+    ] {
+        let text = format!("[[group]]\nkind = 'shard'\n{keys}");
+        let error = Topology::parse(&text, Path::new("t.toml"))
+            .unwrap_err()
+            .to_string();
+        assert!(
+            error.contains("less than half of `replicas`") && error.contains(expected),
+            "{error}"
+        );
+    }
+    let topology = parse_topology(&SMALL.replace("replicas = 3", "replicas = 3\nwitnesses = 1"));
+    let manifest = Manifest::resolve_topology(&topology, None).unwrap();
+    assert_eq!(
+        Manifest::resolve_topology(&topology, Some(&manifest)).unwrap(),
+        manifest
+    );
+    let error = Manifest::resolve_topology(&parse_topology(SMALL), Some(&manifest)).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("the stored cluster has `witnesses = 1`"),
+        "{error}"
+    );
+}

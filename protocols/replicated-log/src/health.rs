@@ -185,6 +185,13 @@ impl Health {
         !self.round_trips.0.is_empty()
     }
 
+    /// Returns the usual time of a round trip to a majority and one sync.
+    pub(crate) fn estimate_round_time(&self) -> Duration {
+        Duration::from_micros(
+            u64::from(self.metrics.round_trip_us) + u64::from(self.metrics.sync_us),
+        )
+    }
+
     pub(crate) fn count_reports(&self, predicate: impl Fn(&HealthReport) -> bool) -> usize {
         self.reports.count_values(|(report, _)| predicate(report))
     }

@@ -4,6 +4,7 @@ use crate::Leader;
 use crate::messages::{
     Append, Ballot, Entry, EntryId, Epoch, Generations, LeaderMessage, Term, VoteRequest,
 };
+use crate::quorum::RoundQuorum;
 use crate::window::Window;
 use pavane::prelude::*;
 
@@ -133,6 +134,10 @@ impl Leader {
         self.get_term() == entry.term && self.get_committed_entry() >= Some(entry)
     }
 
+    pub(crate) fn get_last_entry(&mut self) -> EntryId {
+        self.get_state().last
+    }
+
     pub(crate) fn get_epoch(&self) -> Option<Epoch> {
         Some(self.state.as_ref()?.epoch)
     }
@@ -166,6 +171,8 @@ impl Leader {
         self.heartbeat_timer.cancel();
         self.quorum_timer.cancel();
         self.stall_timer.cancel();
+        self.late_round_timer.cancel();
+        self.full_replicas = Default::default();
         context.get_port_mut().stop_role();
     }
 
@@ -280,9 +287,15 @@ impl Leader {
         state.last.get_next(state.term)
     }
 
-    pub(crate) fn create_message(&mut self, append: Append) -> LeaderMessage {
+    pub(crate) fn create_message(
+        &mut self,
+        append: Append,
+        quorum: RoundQuorum,
+        context: &Context,
+    ) -> LeaderMessage {
+        let retention = self.create_retention(quorum, context);
         let state = self.get_state();
-        (append, state.generations.clone(), state.epoch)
+        (append, state.generations.clone(), state.epoch, retention)
     }
 
     pub(crate) fn begin_round(&mut self, context: &Context) -> Round {

@@ -20,6 +20,7 @@ mod hold;
 mod leader;
 mod messages;
 mod protocol;
+mod quorum;
 pub mod register;
 mod replica;
 mod scenarios;

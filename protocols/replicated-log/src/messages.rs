@@ -119,6 +119,8 @@ impl From<Epoch> for Recovery {
             is_disk_unverified: false,
             lost_log_end: None,
             generation: 0,
+            witness_count: 0,
+            is_witness: false,
             start_time_ms: epoch.start_time_ms,
             operator_time_ms: epoch.operator_time_ms,
             restore_time_ms: epoch.restore_time_ms,
@@ -156,6 +158,8 @@ pub struct DiskReport {
     pub has_rebuilding_voter: bool,
     /// Whether the replica of rank 0 is not the candidate, and could win a recovery too.
     pub has_preferred_replica: bool,
+    /// The end of the longest log of a witness, if that is longer than the candidate's.
+    pub witness_end: EntryId,
     /// The start times that are known.
     pub start_times_ms: MemberMap<u64>,
     pub operator_time_ms: u64,
@@ -187,6 +191,7 @@ impl Join for DiskReport {
             has_preferred_replica: self.has_preferred_replica || other.has_preferred_replica,
             has_restored_replica: self.has_restored_replica || other.has_restored_replica,
             has_unrestored_replica: self.has_unrestored_replica || other.has_unrestored_replica,
+            witness_end: self.witness_end.max(other.witness_end),
             has_lost_log: self.has_lost_log || other.has_lost_log,
             restore_time_ms: self.restore_time_ms.max(other.restore_time_ms),
             accepts_loss,
@@ -197,7 +202,19 @@ impl Join for DiskReport {
 }
 
 /// An [`Append`], with what its receivers must know of its leader.
-pub type LeaderMessage = (Append, Generations, Epoch);
+pub type LeaderMessage = (Append, Generations, Epoch, Option<Retention>);
+
+/// Tells the witnesses of a group which entries they must store.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Retention {
+    /// Whether they store and acknowledge the append.
+    pub needs_witnesses: bool,
+    /// A committed entry that every full replica has stored, or index 0.
+    pub stable: EntryId,
+    /// A checkpoint that is committed before the end of the append replaces the entries up to this index.
+    pub compacted_index: u64,
+}
 
 /// Raft's `AppendEntries`: a segment of the log of the leader of `term`.
 #[pavane::data]
@@ -265,5 +282,12 @@ pub struct Elected {
     /// The term that it leads.
     pub term: Term,
     /// The end of the log that it inherits.
+    pub last: EntryId,
+}
+
+/// The event that a candidate emits when it has copied the entries that only witnesses had.
+#[pavane::data]
+pub struct EntriesAdopted {
+    /// The new end of its log.
     pub last: EntryId,
 }

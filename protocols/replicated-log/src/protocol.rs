@@ -8,9 +8,11 @@ use crate::health::{Health, HealthReport};
 use crate::hold::Hold;
 use crate::leader::{LeaderState, Round};
 use crate::messages::{
-    Append, Ballot, Chunk, DiskReport, Elected, EntryId, Epoch, EpochStarts, Generations,
-    LeaderMessage, Pull, RecoveryProposal, Term, TermEnds, VoteRequest,
+    Append, Ballot, Chunk, DiskReport, Elected, EntriesAdopted, EntryId, Epoch, EpochStarts,
+    Generations, LeaderMessage, Pull, RecoveryProposal, Term, TermEnds, VoteRequest,
 };
+use crate::quorum::{FullReplicaProgress, RoundQuorum};
+use crate::replica::{Adoption, AdoptionReply};
 use crate::replica::{
     Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, Pin, PullBackoff, Rebuild, Restore,
     VotingStatus,
@@ -26,6 +28,7 @@ const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
 const HINT_INTERVAL: Duration = Duration::from_millis(10);
 /// The time for which a leader, which still serves, waits for the consent of a successor.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(750);
+const WITNESS_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 choreography! {
     protocol ReplicatedLog;
@@ -108,6 +111,14 @@ choreography! {
         backlog: Backlog,
         /// The effect of the pulls that have timed out.
         pull_backoff: PullBackoff,
+        /// [`Recovery::is_witness`] of this node.
+        is_witness: bool,
+        /// Whether this witness has dropped entries that no checkpoint in `log` replaces.
+        durable lacks_checkpoint: Cell<bool>,
+        /// Whether a recovery has found no full replica with those entries.
+        has_orphaned_log: bool,
+        /// Starts `pull_from_witness`.
+        adoption: Option<Adoption>,
         /// Armed while the leader of `term` is presumed alive.
         leader_timer: Timer,
         /// The sender of the append that armed `leader_timer`.
@@ -184,6 +195,16 @@ choreography! {
         hold: Option<Hold>,
         /// Starts `expire_hold`.
         hold_timer: Timer,
+        /// [`Recovery::witness_count`] of this node.
+        witness_count: usize,
+        /// As in `Replica`.
+        is_witness: bool,
+        /// The witnesses that have announced themselves.
+        known_witnesses: MemberSet,
+        /// Whether rounds need the witnesses, and what those lack.
+        full_replicas: FullReplicaProgress,
+        /// Starts `engage_witnesses`.
+        late_round_timer: Timer,
 
         /// The least time between two batches. Under load the runtime chooses a longer one.
         parameter batch_interval: Duration = Duration::ZERO,
@@ -195,6 +216,8 @@ choreography! {
         parameter quorum_timeout: Duration = QUORUM_TIMEOUT,
         /// The time between a leader's probes. All delays of the transfer policy are multiples of it.
         parameter health_interval: Duration = Duration::from_millis(125),
+        /// The time for which a round waits for a full replica, beyond twice a round trip and a sync.
+        parameter witness_delay: Duration = Duration::from_millis(10),
         /// As in `Replica`.
         parameter election_rank: u32 = PLACEMENT_RANK,
     }
@@ -235,9 +258,12 @@ choreography! {
         if candidate.(self.needs_pre_vote()) {
             let voters: [Replica] = candidate.(context.list_group());
             candidate.(self.create_vote_request(ballot)) -> voters.request: VoteRequest when (self.is_voting());
-            voters.(self.grant_pre_vote(request, context))? -> candidate.pre_votes: join ()
+            voters.(self.grant_pre_vote(request, context))? -> candidate.pre_votes: join Max<EntryId>
                 until majority or timeout (self.quorum_timeout);
             if candidate.(!pre_votes.is_met() || !self.can_campaign(ballot)) {
+                return;
+            }
+            if candidate.(pre_votes.into_value().is_some_and(|Max(witness_end)| self.request_adoption(witness_end, false))) {
                 return;
             }
         }
@@ -270,7 +296,7 @@ choreography! {
         if leader.(self.get_term() == ballot.term) {
             let own_replica: Replica = leader.(context.get_member());
             let heartbeat: Append = leader.(self.create_heartbeat(context));
-            leader.(self.create_message(heartbeat)) -> own_replica.heartbeat: LeaderMessage;
+            leader.(self.create_message(heartbeat, RoundQuorum::Majority, context)) -> own_replica.heartbeat: LeaderMessage;
             own_replica.{ self.accept_append(heartbeat, leader, context); }
         }
     }
@@ -292,7 +318,7 @@ choreography! {
 
     /// Measures the round trip to a majority, and tells the group how fast this node is. It runs on
     /// every node, in the role that waits for no disk.
-    on timer probe_group at prober: Leader every (self.health_interval) when (context.get_group_size() > 1) {
+    on timer probe_group at prober: Leader every (self.health_interval) when (context.get_group_size() > 1 && !self.is_witness) {
         if let Some(report) = prober.(self.begin_probe(context)) {
             let start_us: u64 = prober.(context.get_idle_time().as_micros() as u64);
             let peers: [Leader] = prober.(context.list_group().exclude(prober));
@@ -377,12 +403,14 @@ choreography! {
     /// One round, which returns whether a majority has answered. An acknowledgement leaves a replica only when its log is on disk.
     procedure replicate(append: Append) -> bool at leader: Leader {
         let round: Round = leader.(self.begin_round(context));
-        let replicas: [Replica] = leader.(context.list_group());
-        leader.(self.create_message(append)) -> replicas.append: LeaderMessage;
+        let quorum: RoundQuorum = leader.(self.select_quorum(&append, context));
+        let replicas: [Replica] = leader.(self.list_recipients(quorum, context));
+        leader.(self.create_message(append, quorum, context)) -> replicas.append: LeaderMessage;
         replicas.(self.accept_append(append, leader, context))? -> leader.acknowledgements: join ()
-            until majority or timeout (self.get_round_timeout(context));
+            until count(self.get_quorum_size(quorum, context)) or timeout (self.get_round_timeout(context));
         if leader.(acknowledgements.is_met()) {
             leader.{ self.commit_round(round, context); }
+            leader.{ self.record_quorum(quorum, context); }
         }
         return leader.(acknowledgements.is_met());
     }
@@ -404,6 +432,49 @@ choreography! {
         interval (Duration::from_micros(500))
     {
         replica.{ self.supply_entries(context); }
+    }
+
+    // Witnesses, which Raft lacks. A round that all full replicas acknowledge does not need them.
+
+    on start start_leader at leader: Leader {
+        leader.{ (self.witness_count, self.is_witness) = (context.get_recovery().witness_count, context.get_recovery().is_witness); }
+    }
+
+    /// Spares a leader the messages that a witness would discard.
+    on timer announce_witness at witness: Leader every (WITNESS_ANNOUNCEMENT_INTERVAL) when (self.is_witness) {
+        let peers: [Leader] = witness.(context.list_group().exclude(witness));
+        witness.(()) -> peers._: () when (!self.is_witness);
+        peers.{ self.known_witnesses.insert(witness); }
+    }
+
+    /// Completes the rounds for which a full replica is late.
+    on timer engage_witnesses at leader: Leader from self.late_round_timer limit (32) {
+        let withheld: Append = leader.(self.engage_witnesses(context));
+        call replicate(withheld) at leader;
+    }
+
+    /// Finds the entries that the witnesses may drop, and whether later rounds need the witnesses.
+    on timer probe_full_replicas at leader: Leader every (self.heartbeat_interval)
+        when (self.witness_count > 0 && self.get_committed_entry().is_some()) limit (256)
+    {
+        let entry: EntryId = leader.(self.get_committed_entry().expect("the guard requires a committed entry"));
+        let replicas: [Replica] = leader.(context.list_group());
+        leader.(self.create_probe(entry, context)) -> replicas.probe: LeaderMessage;
+        replicas.(self.accept_probe(probe, leader, context))? -> leader.confirmations: join ()
+            until count(self.count_full_replicas(context)) or timeout (self.get_lateness_timeout());
+        leader.{ self.record_probe(entry, confirmations.is_met(), context); }
+    }
+
+    /// Copies one chunk of the entries that a pre-vote has found only on witnesses.
+    on condition pull_from_witness at candidate: Replica when (self.adoption.is_some()) {
+        let request: (Adoption, Pull) = candidate.(self.begin_adoption_pull());
+        let witnesses: [Replica] = candidate.(context.list_group());
+        candidate.(request.clone()) -> witnesses.request: (Adoption, Pull) when (self.is_witness);
+        witnesses.(self.serve_adoption(request, context))? -> candidate.replies: AdoptionReply
+            until any or timeout (self.get_pull_timeout(context));
+        if candidate.(self.adopt_entries(request, replies.into_map(), context)) {
+            emit candidate.(EntriesAdopted { last: self.get_last() });
+        }
     }
 
     // Catch-up (5.3, 7). The leader keeps no state about followers: a follower pulls what it lacks.
@@ -489,9 +560,9 @@ choreography! {
 
     /// Lets a recovery recognize an old disk or backup of this replica.
     on timer announce_commit at replica: Replica from self.announcement_timer when (!self.is_resuming()) {
-        let witnesses: [Replica] = replica.(context.list_group().exclude(replica));
-        replica.(self.begin_announcement()) -> witnesses.commit: EntryId when (self.can_witness());
-        witnesses.{ self.record_announcement(replica, commit); }
+        let peers: [Replica] = replica.(context.list_group().exclude(replica));
+        replica.(self.begin_announcement()) -> peers.commit: EntryId when (self.can_record_announcement());
+        peers.{ self.record_announcement(replica, commit); }
     }
 
     /// Elects a leader when no majority is voting: at bootstrap, or after a majority restarted.
@@ -569,7 +640,7 @@ choreography! {
     // Backups. `pavane cluster backup` pins the entries of all groups, holds all leaders, confirms all holds, and
     // then exports the entries. The runtime offers these requests to no client.
 
-    on request pin_backup_entries(backup_id: u64) at replica: Replica when (self.is_voting()) {
+    on request pin_backup_entries(backup_id: u64) at replica: Replica when (self.is_voting() && !self.is_witness) {
         replica.{ self.pin_entries(backup_id, context); }
     }
 

@@ -37,3 +37,4 @@ mod slow_links;
 mod stale_manifests;
 mod support;
 mod upgrade;
+mod witnesses;

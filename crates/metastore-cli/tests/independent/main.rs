@@ -33,6 +33,14 @@ fn relayed_messages_preserve_the_guarantees() {
     });
 }
 
+#[test]
+fn witnesses_preserve_the_guarantees() {
+    require_guarantees(&Settings {
+        topology_path: settings::get_test_directory().join("topologies/witnesses.toml"),
+        ..Settings::read_environment()
+    });
+}
+
 fn require_guarantees(settings: &Settings) {
     if let Err(failure) = driver::run_check(settings) {
         panic!(

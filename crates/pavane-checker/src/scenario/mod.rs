@@ -188,6 +188,8 @@ pub struct Scenario {
     pub(crate) limits: Limits,
     /// The argument of [`Self::map_recoveries`] for each kind.
     pub(crate) recovery_mappings: BTreeMap<String, RecoveryMapping>,
+    /// The argument of [`Self::set_witnesses`] for each kind.
+    pub(crate) witness_counts: BTreeMap<String, usize>,
     pub(crate) node_invariants: Vec<NodeInvariant>,
     pub(crate) view_checks: Vec<ViewCheck>,
     pub(crate) monitors: Vec<Monitor>,
@@ -265,6 +267,12 @@ impl Scenario {
     /// Adds `group_count` groups of nodes, like `count` and `replicas` in a topology.
     pub fn add_groups(self, kind: NodeKind, group_count: usize, size: impl Into<Sizes>) -> Self {
         self.push_groups(kind, group_count, size.into(), true)
+    }
+
+    /// Makes the last `count` nodes of each group of the kind witnesses, like `witnesses` in a topology.
+    pub fn set_witnesses(mut self, kind_name: &str, count: usize) -> Self {
+        self.witness_counts.insert(kind_name.to_owned(), count);
+        self
     }
 
     fn push_groups(

@@ -43,13 +43,22 @@ pub(super) struct StateHeader {
     pub leadership: Leadership,
     /// The states of the replaced processes of the node, by generation.
     pub old_processes: Vec<Vec<u8>>,
-    /// Whether this is the state of such a process.
-    pub is_replaced: bool,
+    pub process_kind: ProcessKind,
     /// What it has sent with [`Transmission::Unlimited`] since its start; sorted by encoding.
     pub unlimited_messages: Vec<Message>,
     /// The disks from before the end of the setup, while the node can restart with an old one. They
     /// are in the state, so that only nodes with the same history count as symmetric.
     pub setup_disks: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum ProcessKind {
+    #[default]
+    Ordinary,
+    /// One of [`StateHeader::old_processes`]. It never restarts.
+    Replaced,
+    /// This is in the state, so that a witness and a full replica never count as symmetric.
+    Witness,
 }
 
 impl StateHeader {

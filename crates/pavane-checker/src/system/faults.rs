@@ -43,7 +43,7 @@ impl Plan {
         scenario: &Scenario,
         budgets: &mut BudgetTable,
     ) -> Result<(), String> {
-        for kind_name in scenario.recovery_mappings.keys() {
+        for kind_name in (scenario.recovery_mappings.keys()).chain(scenario.witness_counts.keys()) {
             self.list_target_nodes(&kind_name.as_str().into())?;
         }
         let limits = &scenario.limits;

@@ -3,7 +3,7 @@
 use pavane_core::{Node, Recovery, encode};
 
 use super::SystemMachine;
-use super::encoding::StateHeader;
+use super::encoding::{ProcessKind, StateHeader};
 use super::outcomes::OutcomeIndex;
 use crate::machine::Outcome;
 use crate::scenario::Disk;
@@ -42,6 +42,23 @@ pub(super) fn enumerate_recoveries(
 }
 
 impl SystemMachine {
+    fn get_witness_count(&self, index: usize) -> usize {
+        let kind_name = self.plan.get_group(index).0.name;
+        *self.scenario.witness_counts.get(kind_name).unwrap_or(&0)
+    }
+
+    /// Returns the header with which node `index` first starts.
+    pub(super) fn create_initial_header(&self, index: usize) -> StateHeader {
+        let nodes = (self.plan).get_group_nodes(self.plan.layout.nodes[index].group);
+        StateHeader {
+            process_kind: match index + self.get_witness_count(index) >= nodes.end {
+                true => ProcessKind::Witness,
+                false => ProcessKind::Ordinary,
+            },
+            ..StateHeader::default()
+        }
+    }
+
     /// Lists what node `index` can know at a start with `disk`. A node detects most old disks, but not
     /// one that was rolled back in place.
     pub(super) fn list_recoveries(
@@ -57,6 +74,8 @@ impl SystemMachine {
         };
         let recoveries = loss_flags.iter().map(|&has_lost_disk| Recovery {
             generation: header.old_processes.len() as u64,
+            witness_count: self.get_witness_count(index),
+            is_witness: header.process_kind == ProcessKind::Witness,
             has_lost_disk,
             ..Recovery::default()
         });

@@ -9,7 +9,7 @@ use pavane_core::{
 
 use super::SystemMachine;
 use super::describe::get_site_id;
-use super::encoding::{ClientRequest, Envelope, StateHeader, Transmission};
+use super::encoding::{ClientRequest, Envelope, ProcessKind, StateHeader, Transmission};
 use super::failover::{DeposedLeader, Leadership};
 use super::old_disks::{encode_blank_disk, encode_disk};
 use super::outcomes::OutcomeIndex;
@@ -74,7 +74,8 @@ impl SystemMachine {
             header.restart_count + u32::from(disk == Disk::Old) * u32::from(header.backup_count)
         };
         let disks = rule.disks.iter().filter(|&&disk| {
-            !header.is_replaced && (count_used(disk) as usize) < rule.per_node_limit
+            header.process_kind != ProcessKind::Replaced
+                && (count_used(disk) as usize) < rule.per_node_limit
         });
         let restarts = disks.map(|&disk| NodeAction::Restart(disk));
         let mut actions = node.list_actions();
@@ -108,7 +109,9 @@ impl SystemMachine {
         let collections = node.list_collections().map(NodeAction::Core);
         let rollbacks = (0..header.setup_disks.len()).map(NodeAction::RestartFromSetup);
         let actions = actions.chain(restarts).chain(collections);
-        let failure = rule.failure_budgets.filter(|_| !header.is_replaced);
+        let failure = rule
+            .failure_budgets
+            .filter(|_| header.process_kind != ProcessKind::Replaced);
         actions
             .chain(rollbacks)
             .chain(failure.map(NodeAction::Fail))
@@ -126,10 +129,12 @@ impl SystemMachine {
             self.visit_scratch_node(index, |node| {
                 node.set_choices(choices);
                 node.set_timing(timing);
-                let (outcome, option_counts, reads, _) =
-                    self.finish_step(index, StateHeader::default(), node, |step, node| {
-                        step.boot_node(node, Disk::Intact, None)
-                    });
+                let (outcome, option_counts, reads, _) = self.finish_step(
+                    index,
+                    self.create_initial_header(index),
+                    node,
+                    |step, node| step.boot_node(node, Disk::Intact, None),
+                );
                 (Some(outcome), option_counts, reads)
             })
         })
@@ -270,9 +275,10 @@ impl SystemMachine {
     pub(super) fn classify_envelope(&self, index: usize, state: &[u8], bytes: &[u8]) -> Readiness {
         let StateHeader {
             restart_count,
-            is_replaced,
+            process_kind,
             ..
         } = StateHeader::split_state(state).0;
+        let is_replaced = process_kind == ProcessKind::Replaced;
         match Envelope::decode_message(bytes) {
             Envelope::Message {
                 local_restart_count: Some(count),
@@ -531,7 +537,7 @@ impl StepBuilder<'_> {
         let header = StateHeader {
             restart_count: self.header.restart_count,
             pending_requests: std::mem::take(&mut self.header.pending_requests),
-            is_replaced: true,
+            process_kind: ProcessKind::Replaced,
             ..StateHeader::default()
         };
         self.header.old_processes.push(header.encode_state(node));

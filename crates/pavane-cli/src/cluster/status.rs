@@ -403,6 +403,7 @@ pub fn list_problems(reports: &[NodeReport]) -> Vec<String> {
 fn format_row(report: &NodeReport) -> [String; 6] {
     let replica_state = match (report.is_leader, report.is_voting) {
         (Some(true), _) => "leader",
+        (_, Some(true)) if report.gauges.contains_key("log_witness_entries") => "witness",
         (_, Some(true)) => "follower",
         (_, Some(false)) => "not voting",
         (_, None) => "-",

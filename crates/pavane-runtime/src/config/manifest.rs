@@ -60,6 +60,9 @@ pub struct NodeEntry {
     /// spread evenly over machines and failure domains, so leaders are too if low ranks are preferred.
     #[serde(default)]
     pub rank: u32,
+    /// Whether it is one of its group's `witnesses`, which have the highest ranks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_witness: bool,
     /// 0 for a node that is where the cluster's creation put it. Each later assignment of an address
     /// raises it, and a process of a lower generation no longer belongs to the cluster.
     #[serde(default)]
@@ -203,6 +206,12 @@ impl Manifest {
     /// Lists the nodes of `kind`.
     pub fn list_nodes<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = &'a NodeEntry> {
         self.nodes.iter().filter(move |node| node.kind == kind)
+    }
+
+    /// Returns the number of witnesses in the group of `node`.
+    pub fn count_witnesses(&self, node: &NodeEntry) -> usize {
+        let is_counted = |other: &&NodeEntry| other.is_witness && other.is_same_group(node);
+        self.nodes.iter().filter(is_counted).count()
     }
 
     /// Returns each node's [`NodeEntry::rank`].

@@ -48,6 +48,9 @@ pub struct GroupSpec {
     pub count: u32,
     /// The nodes in each replica group. Absent for nodes that belong to no group.
     pub replicas: Option<u32>,
+    /// Those of `replicas` that vote, but store only the entries that another replica may lack.
+    #[serde(default)]
+    pub witnesses: u32,
     /// Runtime settings for this kind, on top of `[runtime]`.
     #[serde(default)]
     pub runtime: SettingsOverrides,
@@ -237,6 +240,7 @@ fn validate_groups(
             kind,
             count,
             replicas,
+            witnesses,
             ..
         } = spanned.get_ref();
         let replica_count = replicas.unwrap_or(1);
@@ -251,6 +255,10 @@ fn validate_groups(
             format!("kind `{kind}` has more than one `[[group]]` table")
         } else if replica_count == 0 {
             format!("`replicas` of kind `{kind}` must be at least 1")
+        } else if *witnesses > (replica_count - 1) / 2 {
+            format!(
+                "`witnesses` of kind `{kind}` is {witnesses}, but must be less than half of `replicas`, which is {replica_count}"
+            )
         } else if node_count > MAX_NODE_COUNT as u64 {
             format!(
                 "kind `{kind}` raises the node count to {node_count}; the limit is {MAX_NODE_COUNT}"

@@ -56,8 +56,17 @@ impl Topology {
         for (index, group) in self.groups.iter().enumerate() {
             let size = (group.kind.as_str(), group.replicas.unwrap_or(1) as usize);
             sizes.extend(std::iter::repeat_n(size, group.count as usize));
-            Membership::new(system, &sizes)
+            let membership = Membership::new(system, &sizes)
                 .map_err(|message| (format!("group.{index}.kind"), message))?;
+            let is_unreplicated = (membership.list_groups().last())
+                .is_some_and(|last| last.kind.name == group.kind && !last.kind.is_replicated());
+            if group.witnesses > 0 && is_unreplicated {
+                let message = format!(
+                    "kind `{}` has no `replicated` role, so it cannot have `witnesses`",
+                    group.kind
+                );
+                return Err((format!("group.{index}.witnesses"), message));
+            }
             validate_parameters(&format!("group.{index}.parameters"), &group.parameters)?;
         }
         Membership::new(system, &sizes)

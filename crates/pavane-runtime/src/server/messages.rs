@@ -122,7 +122,8 @@ impl Server {
         let group_nodes = self.membership.list_groups()[self.group_index]
             .nodes
             .clone();
-        match leadership {
+        // With witnesses, a round needs every follower that it is sent to.
+        match leadership.filter(|_| self.deployment.manifest.count_witnesses(&self.entry) == 0) {
             Some(_) => self
                 .connections
                 .surplus

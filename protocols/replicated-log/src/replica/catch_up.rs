@@ -249,16 +249,27 @@ impl Replica {
         if exponent > 0 {
             self.pull_backoff.start_us = context.get_idle_time().as_micros() as u64;
         }
+        let term_ends = match series.chunks.last() {
+            Some(chunk) => vec![chunk.append.get_last()],
+            None => self.list_retained_term_ends(),
+        };
+        self.create_pull(term_ends, series.remaining_bytes, series.remaining_count)
+    }
+
+    pub(super) fn create_pull(
+        &self,
+        term_ends: Vec<EntryId>,
+        remaining_bytes: usize,
+        remaining_count: usize,
+    ) -> Pull {
+        let exponent = self.pull_backoff.exponent;
         Pull {
             term: *self.term,
-            term_ends: match series.chunks.last() {
-                Some(chunk) => vec![chunk.append.get_last()],
-                None => self.list_retained_term_ends(),
-            },
+            term_ends,
             is_elected: self.is_elected,
             is_retry: self.pull_backoff.is_retry,
-            chunk_bytes: series.remaining_bytes.min(self.chunk_bytes >> exponent),
-            entry_limit: (series.remaining_count.min(self.chunk_entry_count) >> exponent).max(1),
+            chunk_bytes: remaining_bytes.min(self.chunk_bytes >> exponent),
+            entry_limit: (remaining_count.min(self.chunk_entry_count) >> exponent).max(1),
         }
     }
 
@@ -268,7 +279,7 @@ impl Replica {
             .min(self.quorum_timeout * MAX_PULL_TIMEOUT_FACTOR)
     }
 
-    fn update_backoff(&mut self, chunk: Option<&Chunk>, context: &Context) {
+    pub(super) fn update_backoff(&mut self, chunk: Option<&Chunk>, context: &Context) {
         let backoff = &mut self.pull_backoff;
         let start = Duration::from_micros(std::mem::take(&mut backoff.start_us));
         match chunk {
@@ -295,10 +306,16 @@ impl Replica {
             && self.has_current_entry()
             && (pull.is_elected != self.is_elected || is_needed)
             && !self.is_repair_stalled(self.find_chunk_start(pull).index + 1)
+            && self.can_continue_log(pull)
+    }
+
+    /// Whether this log has all that the sender of `pull` needs before its entries.
+    pub(super) fn can_continue_log(&self, pull: &Pull) -> bool {
+        !*self.lacks_checkpoint || self.find_common_position(&pull.term_ends).is_some()
     }
 
     /// Returns the last position that this log shares with the one that `term_ends` describes.
-    fn find_common_position(&self, term_ends: &[EntryId]) -> Option<EntryId> {
+    pub(super) fn find_common_position(&self, term_ends: &[EntryId]) -> Option<EntryId> {
         term_ends.iter().find_map(|&other_end| {
             let own_end = self.find_term_end(other_end.term)?;
             let position = self.get_position(own_end.index.min(other_end.index))?;
@@ -337,7 +354,7 @@ impl Replica {
             byte_count += get_entry_bytes(&payload);
             entries.push(Entry { term, payload });
         }
-        let is_first = previous == self.get_base();
+        let is_first = previous == self.get_base() && !*self.lacks_checkpoint;
         let first_term = if is_first { 0 } else { previous.term + 1 };
         Chunk {
             is_first,
@@ -387,24 +404,33 @@ impl Replica {
         }
     }
 
+    /// Returns false if `chunk` belongs to another history.
+    pub(super) fn store_chunk(&mut self, chunk: Chunk, context: &mut Context) -> bool {
+        if !self.compare_chunk(&chunk, context) {
+            return false;
+        }
+        // The source's log begins with a checkpoint, so it replaces the entries that it dropped.
+        if chunk.is_first && !self.matches_leader(chunk.append.previous) {
+            self.reset_log(chunk.append.previous, chunk.term_ends);
+        }
+        if self.matches_leader(chunk.append.previous) {
+            for (term, previous) in chunk.epoch_starts {
+                self.record_epoch_start(term, previous);
+            }
+            self.store_append(chunk.append, context);
+        }
+        true
+    }
+
     fn store_chunks(&mut self, chunks: Vec<Chunk>, context: &mut Context) {
         let Some(is_last) = chunks.last().map(|chunk| chunk.is_last) else {
             return;
         };
-        for chunk in chunks {
-            if !self.compare_chunk(&chunk, context) {
-                return;
-            }
-            // The source's log begins with a checkpoint, so it replaces the entries that it dropped.
-            if chunk.is_first && !self.matches_leader(chunk.append.previous) {
-                self.reset_log(chunk.append.previous, chunk.term_ends);
-            }
-            if self.matches_leader(chunk.append.previous) {
-                for (term, previous) in chunk.epoch_starts {
-                    self.record_epoch_start(term, previous);
-                }
-                self.store_append(chunk.append, context);
-            }
+        if !chunks
+            .into_iter()
+            .all(|chunk| self.store_chunk(chunk, context))
+        {
+            return;
         }
         // Storing the whole backlog would be one burst of writes, so a paced follower pulls it.
         let is_unpaced = is_last || self.get_pull_bytes(context) == self.chunk_bytes;

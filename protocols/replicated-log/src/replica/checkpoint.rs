@@ -21,6 +21,12 @@ impl Replica {
         {
             return true;
         }
+        self.replay_checkpoint(context)
+    }
+
+    /// Returns whether the log holds a whole checkpoint, and discards it if it does not.
+    pub(super) fn replay_checkpoint(&mut self, context: &mut Context) -> bool {
+        let base_index = self.get_base().index;
         context.get_port_mut().reset_role();
         let mut is_damaged = false;
         for index in base_index.max(*self.rebuild_base) + 1..=self.get_last().index {

@@ -2,7 +2,7 @@
 
 use super::{Backlog, CatchUp, PullBackoff, RestoreStage};
 use crate::Replica;
-use crate::messages::{Ballot, DiskReport, RecoveryProposal, Term, VoteRequest};
+use crate::messages::{Ballot, DiskReport, EntryId, RecoveryProposal, Term, VoteRequest};
 use pavane::prelude::*;
 
 const MAX_BACKOFF_EXPONENT: u64 = 3;
@@ -29,6 +29,7 @@ impl Replica {
             self.term.set(term);
             (self.is_elected, self.is_needed_as_successor) = (false, false);
             self.leader = None;
+            self.adoption = None;
             self.catch_up = CatchUp::Idle;
             self.backlog = Backlog::default();
             self.pull_backoff = PullBackoff::default();
@@ -108,6 +109,7 @@ impl Replica {
             && is_role_current
             && self.can_read_log(context)
             && !context.is_stopping()
+            && !self.is_witness
     }
 
     /// Whether this replica could have sent `nomination` as its own request for votes. It may know
@@ -182,20 +184,23 @@ impl Replica {
 
     /// A replica that campaigned again and again without a majority would postpone every recovery.
     pub(crate) fn needs_pre_vote(&self) -> bool {
-        self.use_pre_vote || !self.always_suspect_leader.0 && !self.has_current_entry()
+        self.is_witness
+            || self.use_pre_vote
+            || !self.always_suspect_leader.0 && !self.has_current_entry()
     }
 
     fn can_vote(&self, ballot: Ballot) -> bool {
         ballot.term > *self.term && ballot.last >= self.get_last()
     }
 
-    /// Replies if this replica would grant `request`, and has no leader.
+    /// Replies if this replica would grant `request`, and has no leader. A witness also replies if its log is longer
+    /// than the candidate's, and then with the end of that log.
     pub(crate) fn grant_pre_vote(
         &mut self,
         request: VoteRequest,
         context: &mut Context,
-    ) -> Option<()> {
-        let ballot = self.accept_vote_request(request, context)?;
+    ) -> Option<Max<EntryId>> {
+        let mut ballot = self.accept_vote_request(request, context)?;
         if ballot.last.index > 0 {
             self.observe_bootstrap(context);
         }
@@ -208,7 +213,11 @@ impl Replica {
                 self.suspect_leader(context);
             }
         }
-        (self.can_vote(ballot) && !self.has_leader()).then_some(())
+        let mut witness_end = EntryId::default();
+        if self.is_witness && self.get_last() > ballot.last {
+            (witness_end, ballot.last) = (self.get_last(), self.get_last());
+        }
+        (self.can_vote(ballot) && !self.has_leader()).then_some(Max(witness_end))
     }
 
     /// Like [`Self::grant_pre_vote`]. A recovery needs every replica, so the one of rank 0 is running,
@@ -226,19 +235,23 @@ impl Replica {
             // In term 0 it could not win against a replica with a term.
             && !(self.is_awaiting_bootstrap(context) && proposal.request.ballot.term > 1)
             && proposal.request.ballot.last <= self.get_last();
-        self.grant_pre_vote(proposal.request.clone(), context)?;
+        let Max(witness_end) = self.grant_pre_vote(proposal.request.clone(), context)?;
         if self.is_outdated(&proposal, context)
             && self.get_restore_stage() != RestoreStage::Restored
         {
             self.record_lost_log(context);
         }
         self.pull_from_candidate(&proposal);
-        Some(self.create_disk_report(&proposal, is_preferred, context))
+        Some(self.create_disk_report(&proposal, is_preferred, witness_end, context))
     }
 
     /// Whether no term, leader or entry has appeared since the pre-vote for `ballot` began.
+    /// The pre-vote of a witness only announces its term.
     pub(crate) fn can_campaign(&self, ballot: Ballot) -> bool {
-        ballot.term > *self.term && !self.has_leader() && ballot.last == self.get_last()
+        ballot.term > *self.term
+            && !self.has_leader()
+            && ballot.last == self.get_last()
+            && !self.is_witness
     }
 
     /// Votes for this replica, and returns the ballot with the present end of its log.

@@ -16,6 +16,12 @@ impl Gauges for Replica {
                 self.repaired_payloads.get_range().end,
             ),
         ];
+        if self.is_witness {
+            gauges.push((
+                "log_witness_entries",
+                self.get_last().index - self.get_base().index,
+            ));
+        }
         if let Some(rebuild) = &self.rebuild {
             gauges.push(("log_rebuild_index", rebuild.applied_index));
         }

@@ -57,6 +57,7 @@ impl Replica {
         self.dropped_term_ends.set(term_ends.take_prefix(base));
         self.log_end.set(base);
         self.proven_index.set(Some(base.index));
+        self.lacks_checkpoint.set(false);
         self.prune_damage();
         self.has_verified_checkpoint = false;
     }
@@ -89,6 +90,7 @@ impl Replica {
             self.dropped_term_ends.set(term_ends);
         }
         self.log.drop_prefix(index);
+        self.lacks_checkpoint.set(false);
         self.prune_damage();
     }
 

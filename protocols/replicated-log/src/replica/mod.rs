@@ -1,5 +1,7 @@
 //! The local code of the [`Replica`](crate::Replica) role.
 
+mod adoption;
+mod announcement;
 mod backup;
 mod catch_up;
 mod checkpoint;
@@ -20,6 +22,7 @@ mod resumption;
 mod summary;
 mod witness;
 
+pub use adoption::{Adoption, AdoptionReply};
 pub use backup::Pin;
 pub use catch_up::{Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PullBackoff};
 pub use election::{PLACEMENT_RANK, find_rank};

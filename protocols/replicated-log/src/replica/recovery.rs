@@ -8,6 +8,7 @@ use pavane::prelude::*;
 impl Replica {
     pub(crate) fn inspect_disk(&mut self, recovery: Recovery) {
         self.boot_id = recovery.id;
+        self.is_witness = recovery.is_witness;
         self.restore_time_ms = recovery.restore_time_ms;
         self.operator_time_ms = recovery.operator_time_ms;
         self.start_time_ms = recovery.start_time_ms;
@@ -77,6 +78,7 @@ impl Replica {
         &self,
         proposal: &RecoveryProposal,
         is_preferred: bool,
+        witness_end: EntryId,
         context: &Context,
     ) -> DiskReport {
         let member = context.get_member();
@@ -99,6 +101,7 @@ impl Replica {
             voting_replicas: select_self(self.is_reported_as_voting()),
             has_rebuilding_voter: self.is_voting() && self.is_rebuilding(context),
             has_preferred_replica: is_preferred,
+            witness_end,
             start_times_ms: start_time.into_iter().collect(),
             operator_time_ms: self.get_effective_operator_time_ms(),
             has_restored_replica: is_restored,
@@ -126,6 +129,7 @@ impl Replica {
         self.can_campaign(ballot)
             && !self.drop_uncommitted_entry(disks, context)
             && !self.defer_recovery(disks, context)
+            && !self.request_adoption(disks.witness_end, true)
             && self.verify_checkpoint(disks, context)
     }
 
@@ -182,7 +186,7 @@ impl DiskReport {
     /// a majority, so the complete logs must intersect every majority. An empty log is that of a new
     /// group only if no replica has lost one.
     fn allows_recovery(&self, ballot: Ballot, context: &Context) -> bool {
-        let has_every_commit = match ballot.last.index {
+        let has_every_commit = match ballot.last.max(self.witness_end).index {
             0 => !self.has_lost_log,
             _ => self.incomplete_replicas.len() <= context.get_group_size() / 2,
         };

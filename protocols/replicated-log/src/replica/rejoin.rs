@@ -78,6 +78,10 @@ impl Replica {
             (true, false) => {
                 Some("rejoining: copying the log, until a majority without this replica admits it")
             }
+            (false, _) if self.has_orphaned_log => Some(
+                "all full replicas lack committed entries that this witness has dropped. Put their current directories \
+                 back, or run `pavane cluster restore` or `pavane cluster accept-loss` on every machine",
+            ),
             (false, true) => Some(
                 "no leader: an election needs a majority of voting replicas, or else all replicas",
             ),

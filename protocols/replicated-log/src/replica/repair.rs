@@ -251,6 +251,9 @@ impl Replica {
         if !payloads.is_empty() {
             return Some(RepairReply::Payloads(payloads));
         }
+        if *self.lacks_checkpoint {
+            return None;
+        }
         // The sender would also drop intact entries that clients may read, so a payload is preferred.
         let base = self.get_base();
         let is_compacted = (request.entries.iter()).any(|entry| entry.index <= base.index);
@@ -358,12 +361,15 @@ impl Replica {
         self.observe_term(ballot.last.term + 1);
         let has_entry = self.matches_leader(query.entry);
         let is_lacking = !has_entry && !self.is_log_incomplete(context);
+        let is_dropped = *self.lacks_checkpoint && !self.contains_entry(query.entry);
         Some(EntryReport {
             lacking_replicas: is_lacking
                 .then(|| (context.get_member(), ()))
                 .into_iter()
                 .collect(),
-            has_intact_copy: has_entry && !self.damage.entries.contains(&query.entry),
+            has_intact_copy: has_entry
+                && !self.damage.entries.contains(&query.entry)
+                && !is_dropped,
         })
     }
 

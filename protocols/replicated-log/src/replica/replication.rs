@@ -24,7 +24,7 @@ impl Replica {
     /// Handles a message of a leader, and replies if this replica counts toward its majority.
     pub(crate) fn accept_append(
         &mut self,
-        (append, generations, epoch): LeaderMessage,
+        (mut append, generations, epoch, retention): LeaderMessage,
         leader: Member,
         context: &mut Context,
     ) -> Option<()> {
@@ -46,6 +46,10 @@ impl Replica {
             self.role_problem.clone_from(&append.problem);
             self.report_status(context);
         }
+        let retention = retention.filter(|_| self.is_witness);
+        if let Some(retention) = retention {
+            append = self.skip_stable_entries(append, retention);
+        }
         if !self.matches_leader(append.previous) {
             self.defer_append(append);
             return None;
@@ -59,6 +63,9 @@ impl Replica {
             self.schedule_full_batch(context);
         } else if self.rebuild.is_none() {
             self.apply_entries(context);
+        }
+        if retention.is_some_and(|retention| !self.compact_witness_log(retention)) {
+            return None;
         }
         self.is_voting().then_some(())
     }
@@ -75,8 +82,12 @@ impl Replica {
         self.complete_admission(context);
     }
 
+    /// A witness applies nothing, so every committed entry counts as applied there.
     pub(super) fn get_next_unapplied_index(&self, context: &Context) -> u64 {
         let base_index = self.log.get_range().start.max(*self.rebuild_base);
+        if self.is_witness {
+            return self.commit_index.max(base_index) + 1;
+        }
         context.get_port().get_applied_index().max(base_index) + 1
     }
 

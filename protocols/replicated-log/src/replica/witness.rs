@@ -1,50 +1,60 @@
-//! What the replicas remember of each other's disks.
+//! The log of a witness (Liskov et al., "Replication in the Harp File System", SOSP 1991).
 //!
-//! The files of an old disk are those of a lagging follower. Only another replica can know that this one
-//! had stored more. Each therefore announces its last commit, and the others store that.
+//! A witness is a replica that applies nothing, and whose base advances further than that of a full replica. It
+//! stores the payload of every entry after its base, and acknowledges, votes and rejoins like any other. The base is:
+//!
+//! - an entry that every full replica has stored, in which case the log `lacks_checkpoint`; or
+//! - an entry before a checkpoint of the role, once a full replica has been absent for that long. The witness is then
+//!   *promoted*: its log is as complete as a full replica's, and no longer than that.
 
-use super::CatchUp;
 use crate::Replica;
-use crate::messages::{EntryId, RecoveryProposal};
+use crate::messages::{Append, LeaderMessage, Retention, TermEnds};
 use pavane::prelude::*;
 
-/// The time between the announcements of a replica that receives entries. Each costs the others a write.
-const BUSY_INTERVAL: Duration = Duration::from_secs(1);
-/// Any positive delay ends after the turn that acknowledges the append.
-const IDLE_DELAY: Duration = Duration::from_micros(1);
-
 impl Replica {
-    /// Handles a stored append. If it `is_idle`, no further one may follow before a backup.
-    pub(super) fn schedule_announcement(&mut self, is_idle: bool, context: &Context) {
-        if self.commit_index > self.announced_index
-            && (is_idle || !self.announcement_timer.is_set())
-        {
-            let delay = if is_idle { IDLE_DELAY } else { BUSY_INTERVAL };
-            self.announcement_timer.set(delay, context);
+    /// Replies if this full replica has stored the entry that `probe` names. A witness takes it as a heartbeat.
+    pub(crate) fn accept_probe(
+        &mut self,
+        probe: LeaderMessage,
+        leader: Member,
+        context: &mut Context,
+    ) -> Option<()> {
+        if self.is_witness {
+            return self.accept_append(probe, leader, context);
+        }
+        let Append { term, previous, .. } = probe.0;
+        (self.is_voting() && *self.term == term && self.matches_leader(previous)).then_some(())
+    }
+
+    /// Advances the base to the stable entry, and returns the part of `append` that this witness must store.
+    pub(super) fn skip_stable_entries(&mut self, append: Append, retention: Retention) -> Append {
+        self.has_orphaned_log = false;
+        let stable = retention.stable;
+        if stable.index > self.get_base().index {
+            match self.matches_leader(stable) {
+                true => self.drop_entries(stable.index),
+                false => self.reset_log(stable, TermEnds::default()),
+            }
+            self.lacks_checkpoint.set(true);
+            self.commit_index = self.commit_index.max(stable.index);
+        }
+        match retention.needs_witnesses {
+            true => append,
+            false => Append {
+                previous: stable,
+                entries: Vec::new(),
+                ..append
+            },
         }
     }
 
-    /// Returns the last committed entry. A message leaves only when the log is on disk.
-    pub(crate) fn begin_announcement(&mut self) -> EntryId {
-        self.announced_index = self.commit_index;
-        (self.get_position(self.commit_index)).unwrap_or(self.get_base())
-    }
-
-    /// A write would delay the next pull of a catch-up by a sync.
-    pub(crate) fn can_witness(&self) -> bool {
-        self.is_voting() && self.catch_up == CatchUp::Idle
-    }
-
-    /// Stores the announcement of `member`. Any recovery with this disk begins a term after that of
-    /// `commit`, so the entries of a discarded history make no later log look old.
-    pub(crate) fn record_announcement(&mut self, member: Member, commit: EntryId) {
-        if commit.term <= *self.term && self.stored_commits.get(member) < Some(&commit) {
-            self.stored_commits.insert(member, commit);
+    /// Drops the entries that a checkpoint replaces, after this witness has stored an append with `retention`.
+    /// Returns whether it may acknowledge that append.
+    pub(super) fn compact_witness_log(&mut self, retention: Retention) -> bool {
+        // Otherwise the log may end before the checkpoint does.
+        if retention.needs_witnesses {
+            self.drop_entries(retention.compacted_index);
         }
-    }
-
-    /// Whether the log lacks an entry that this member has announced to the candidate.
-    pub(super) fn is_outdated(&self, proposal: &RecoveryProposal, context: &Context) -> bool {
-        proposal.stored_commits.get(context.get_member()) > Some(&self.get_last())
+        retention.needs_witnesses
     }
 }

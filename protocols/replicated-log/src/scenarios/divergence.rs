@@ -38,9 +38,9 @@ fn create_one_write(name: &str, size: usize) -> Scenario {
 }
 
 /// The announcements that a leader has stored, or the end of the entries of a replica that has voted in a recovery.
-type WitnessView = (MemberMap<EntryId>, Option<(Member, EntryId)>);
+type AnnouncementView = (MemberMap<EntryId>, Option<(Member, EntryId)>);
 
-fn get_witness_view(node: &NodeView) -> Option<WitnessView> {
+fn get_announcement_view(node: &NodeView) -> Option<AnnouncementView> {
     let replica = node
         .get_role::<Replica>()
         .filter(|replica| *replica.term > 1)?;
@@ -54,7 +54,7 @@ fn get_witness_view(node: &NodeView) -> Option<WitnessView> {
     }
 }
 
-fn count_outdated_voters(views: &[WitnessView]) -> usize {
+fn count_outdated_voters(views: &[AnnouncementView]) -> usize {
     let is_outdated = |&(member, last): &(Member, EntryId)| {
         views
             .iter()
@@ -107,14 +107,14 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 node.get_role::<Replica>().is_some_and(|replica| !replica.log.get_range().is_empty() && replica.get_last().index == 0)
             }),
         restore_disks(create_announced_write("older-backup"), &[Disk::Old])
-            .add_global_invariant("no older backup votes", get_witness_view, |views| count_outdated_voters(views) == 0),
+            .add_global_invariant("no older backup votes", get_announcement_view, |views| count_outdated_voters(views) == 0),
         create_announced_write("rolled-back-majority")
             .allow_restarts_per_node(KIND, 1, &[Disk::Old])
-            .add_global_invariant("no majority of older disks votes", get_witness_view, |views| count_outdated_voters(views) <= 1)
+            .add_global_invariant("no majority of older disks votes", get_announcement_view, |views| count_outdated_voters(views) <= 1)
             .expect_node("an announcement outlasts a restart", |node| {
                 node.get_role::<Replica>().is_some_and(|replica| !replica.is_voting() && !replica.stored_commits.is_empty())
             })
-            .expect_views("one older disk votes", get_witness_view, |views| count_outdated_voters(views) == 1),
+            .expect_views("one older disk votes", get_announcement_view, |views| count_outdated_voters(views) == 1),
         restore_disks(create_lossy_scenario("backup-during-announcements", 2), &[Disk::Intact])
             .add_request(KIND, create_write(0))
             .limit_starts("send_heartbeat", 1)

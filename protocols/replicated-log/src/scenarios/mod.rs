@@ -20,6 +20,7 @@ mod resumption;
 mod stored_history;
 mod timeouts;
 mod transfer;
+mod witnesses;
 
 use pavane::checker::prelude::*;
 
@@ -58,6 +59,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         stored_history::list_scenarios(),
         timeouts::list_scenarios(),
         transfer::list_scenarios(),
+        witnesses::list_scenarios(),
     ]
     .into_iter()
     .flatten()

@@ -91,8 +91,7 @@ impl Schedule {
 }
 
 /// Returns the number of acknowledged writes.
-fn run_schedule(seed: u64) -> usize {
-    let node_count = [3, 5, 4, 2][seed as usize % 4];
+fn run_schedule(seed: u64, (node_count, witness_count): (usize, usize)) -> usize {
     let parameters = [
         ("checkpoint_bytes", ParameterValue::Integer(2000)),
         ("checkpoint_chunk_bytes", ParameterValue::Integer(100)),
@@ -100,7 +99,12 @@ fn run_schedule(seed: u64) -> usize {
         ("apply_bytes", ParameterValue::Integer(2000)),
     ];
     let mut schedule = Schedule {
-        cluster: start_group(node_count, seed, &parameters).0,
+        cluster: match witness_count {
+            0 => start_group(node_count, seed, &parameters).0,
+            _ => {
+                crate::witnesses::start_with_witnesses(node_count, witness_count, seed, &parameters)
+            }
+        },
         random: ChaCha8Rng::seed_from_u64(seed),
         old_disks: vec![Records::new(); node_count],
         has_lost_disk: vec![false; node_count],
@@ -142,13 +146,22 @@ fn run_schedule(seed: u64) -> usize {
 }
 
 /// `SEED_COUNT` in the environment runs more schedules.
-#[test]
-fn acknowledged_writes_survive_random_faults() {
+fn run_schedules(sizes: [(usize, usize); 4]) {
     let seed_count: u64 = std::env::var("SEED_COUNT").map_or(40, |count| count.parse().unwrap());
     let write_count: usize = (0..seed_count)
         .inspect(|seed| println!("seed {seed}"))
-        .map(run_schedule)
+        .map(|seed| run_schedule(seed, sizes[seed as usize % 4]))
         .sum();
     println!("{write_count} acknowledged writes");
     assert!(write_count as u64 > 100 * seed_count);
+}
+
+#[test]
+fn acknowledged_writes_survive_random_faults() {
+    run_schedules([(3, 0), (5, 0), (4, 0), (2, 0)]);
+}
+
+#[test]
+fn acknowledged_writes_survive_random_faults_with_witnesses() {
+    run_schedules([(5, 2), (3, 1), (5, 1), (4, 1)]);
 }

@@ -19,6 +19,7 @@ mod resumption;
 mod slow_catch_up;
 mod transfer;
 mod uncommitted_backups;
+mod witnesses;
 
 use cluster::Cluster;
 use pavane_core::ParameterValue;

@@ -36,6 +36,8 @@ pub fn restart_on_disk(cluster: &mut Cluster, index: usize, disk: &Records, reco
     machine.replace_disk(disk.clone());
     machine.recovery = Recovery {
         start_time_ms: recovery.start_time_ms.max(now_ms),
+        witness_count: machine.recovery.witness_count,
+        is_witness: machine.recovery.is_witness,
         ..recovery
     };
     cluster.start_node(index);

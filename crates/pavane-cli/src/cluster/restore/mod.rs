@@ -153,6 +153,7 @@ impl RestoreArguments {
             (None, Some(previous)) => previous.manifest.clone(),
             (None, None) => saved.manifest.clone(),
         };
+        saved.verify_witnesses(&manifest)?;
         let mut cluster = Cluster {
             directory: directory.clone(),
             manifest,

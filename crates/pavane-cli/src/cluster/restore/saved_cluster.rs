@@ -165,6 +165,18 @@ impl SavedCluster {
         self.manifest.find_node(&node.name).is_some() && !self.parts.contains_key(&node.name)
     }
 
+    /// The first recovery compares the logs of a backup of version 1, which needs all of them on full replicas.
+    pub fn verify_witnesses(&self, manifest: &Manifest) -> Result<()> {
+        let is_legacy = |part: &ImagePart| matches!(part, ImagePart::NodeDirectory(_));
+        ensure!(
+            !self.parts.values().flatten().any(is_legacy)
+                || !manifest.nodes.iter().any(|node| node.is_witness),
+            "nothing was restored: a backup of release 0.5.0 or earlier needs a topology without `witnesses`. Restore it \
+             with one, start and back up that cluster, and restore the new backup with `witnesses`"
+        );
+        Ok(())
+    }
+
     /// Fails if a group or node of the restored `manifest` would refuse to serve for lack of data.
     pub fn verify_completeness(&self, manifest: &Manifest, build: &Build) -> Result<()> {
         let mut names = Vec::new();

@@ -53,6 +53,7 @@ pub(crate) struct DiskHistory {
     end_offset: u64,
     /// See [`crate::config::Origin::max_start_time_ms`].
     min_start_time_ms: u64,
+    witness_count: usize,
     /// See [`Recovery::lost_log_end`].
     pub(super) lost_log_end: Option<(u64, u64)>,
     restart_proof: Option<RestartProof>,
@@ -73,6 +74,7 @@ impl DiskHistory {
             acceptance_time_ms: None,
             end_offset: 0,
             min_start_time_ms: manifest.get_min_start_time_ms(),
+            witness_count: manifest.count_witnesses(node),
             lost_log_end: None,
             restart_proof: None,
         };
@@ -124,6 +126,8 @@ impl DiskHistory {
             id: Default::default(),
             continuity_id: None,
             generation: disk.node.generation,
+            witness_count: self.witness_count,
+            is_witness: disk.node.is_witness,
             // A loss may include the counters that an earlier start has derived from a clock that was ahead.
             start_time_ms: if accepts_loss {
                 disk.summary.max_start_time_ms

@@ -35,8 +35,33 @@ pub(in crate::config) fn list_machines(nodes: &[NodeEntry]) -> Vec<MachineSpec> 
     machines
 }
 
+/// The number of nodes of each class, by machine and by failure domain. A class is the full replicas of a kind, or its
+/// witnesses.
+#[derive(Default)]
+struct ClassCounts<'a>(BTreeMap<(String, bool), [BTreeMap<&'a str, u32>; 2]>);
+
+impl<'a> ClassCounts<'a> {
+    fn add_node(&mut self, node: &NodeEntry, machine: &'a MachineSpec) {
+        let [machines, domains] = self
+            .0
+            .entry((node.kind.clone(), node.is_witness))
+            .or_default();
+        *machines.entry(&machine.name).or_default() += 1;
+        *domains.entry(machine.get_domain()).or_default() += 1;
+    }
+
+    fn get_counts(&self, node: &NodeEntry, machine: &MachineSpec) -> Option<[Option<u32>; 2]> {
+        let [machines, domains] = self.0.get(&(node.kind.clone(), node.is_witness))?;
+        Some([
+            machines.get(machine.name.as_str()).copied(),
+            domains.get(machine.get_domain()).copied(),
+        ])
+    }
+}
+
 /// Gives each of `nodes` that has no machine the one with the fewest nodes of its kind, then the fewest
-/// nodes, among the candidates whose failure domain holds no replica of its group.
+/// nodes, among the candidates whose failure domain holds no replica of its group. In a group with witnesses, the fewest
+/// nodes of its class take precedence.
 pub(super) fn assign_machines(
     machines: &[MachineSpec],
     nodes: &mut [NodeEntry],
@@ -47,8 +72,10 @@ pub(super) fn assign_machines(
     }
     // The number of nodes by machine and kind.
     let mut counts = BTreeMap::<&str, BTreeMap<String, u32>>::new();
+    let mut class_counts = ClassCounts::default();
     for node in &*nodes {
         if let Some(machine) = find_machine(machines, node) {
+            class_counts.add_node(node, machine);
             let kind_counts = counts.entry(&machine.name).or_default();
             *kind_counts.entry(node.kind.clone()).or_default() += 1;
         }
@@ -69,7 +96,12 @@ pub(super) fn assign_machines(
                     kind_counts.values().sum::<u32>(),
                 ))
             };
-            let machine = machines.iter().filter(is_eligible).min_by_key(get_load);
+            let has_witnesses = group.iter().any(|node| node.is_witness);
+            let machine = machines.iter().filter(is_eligible).min_by_key(|machine| {
+                let class_load =
+                    has_witnesses.then(|| class_counts.get_counts(&group[index], machine));
+                (class_load, get_load(machine))
+            });
             let machine = machine.ok_or_else(|| {
                 format!(
                     "node `{name}` needs a machine that accepts kind `{kind}`, in a failure domain that holds no other replica of its group"
@@ -77,6 +109,7 @@ pub(super) fn assign_machines(
             })?;
             let kind_counts = counts.entry(&machine.name).or_default();
             *kind_counts.entry(kind.clone()).or_default() += 1;
+            class_counts.add_node(&group[index], machine);
             set_machine(&mut group[index], Some(machine));
         }
     }

@@ -29,6 +29,7 @@ pub(super) fn place_nodes(
         return Ok(nodes);
     };
     verify_sizes(topology, previous)?;
+    verify_witness_counts(topology, previous)?;
     nodes.retain(|node| previous.find_node(&node.name).is_none());
     nodes.splice(..0, update_machines(machines, previous)?);
     assign_machines(machines, &mut nodes, |_| true)?;
@@ -105,6 +106,7 @@ fn create_nodes(spec: &GroupSpec) -> impl Iterator<Item = NodeEntry> {
             domain: None,
             address: String::new(),
             rank: 0,
+            is_witness: replica_index + spec.witnesses >= spec.replicas.unwrap_or(1),
             generation: 0,
             min_data_generation: 0,
             data_move_generation: 0,
@@ -148,6 +150,23 @@ fn verify_sizes(topology: &Topology, previous: &Manifest) -> Result<(), String> 
     Ok(())
 }
 
+/// A witness lacks the data of a full replica, so their number never changes.
+fn verify_witness_counts(topology: &Topology, previous: &Manifest) -> Result<(), String> {
+    for spec in &topology.groups {
+        let first_node = previous.list_nodes(&spec.kind).next();
+        if let Some(stored_count) = first_node.map(|node| previous.count_witnesses(node))
+            && stored_count != spec.witnesses as usize
+        {
+            return Err(format!(
+                "kind `{}` has `witnesses = {}`, but the stored cluster has `witnesses = {stored_count}`; to change \
+                 that number, run `pavane cluster backup`, and then `restore` with this topology",
+                spec.kind, spec.witnesses
+            ));
+        }
+    }
+    Ok(())
+}
+
 /// Sets each node's rank in its replica group, from 0, or 0 outside a group. The nodes of each rank
 /// are spread evenly over machines, then over failure domains, then over replica indices.
 pub(super) fn rank_replicas(nodes: &mut [NodeEntry]) {
@@ -162,6 +181,7 @@ pub(super) fn rank_replicas(nodes: &mut [NodeEntry]) {
             let get_counts = |&position: &usize| {
                 let node = &nodes[unranked[position]];
                 (
+                    node.is_witness,
                     machine_counts.get(&(rank, &node.machine)).copied(),
                     domain_counts.get(&(rank, &node.domain)).copied(),
                 )

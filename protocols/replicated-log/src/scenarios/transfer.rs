@@ -27,6 +27,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_parameter("election_rank", u64::from(PLACEMENT_RANK))
             .set_engine(Engine::Stateful)
             .require_progress(&["recover"])
+            .set_progress_deadline(std::time::Duration::from_secs(60))
             .add_progress_goal("a replica leads", |node| node.get_leadership().map(|_| ()), |leaders| !leaders.is_empty()),
         create_scenario("probe", 3, Bounds { writes: 0, ..TRANSFER })
             .set_parameter("Leader.election_rank", u64::from(PLACEMENT_RANK))

@@ -87,6 +87,5 @@ of the time, and waited 12 to 22% for a core. No interval closes that gap.
 ## Not tried
 
 - One connection and packet for each pair of machines, and cuts along a tree.
-- More than one round in flight, which would save the sequencer about half a round.
 - Prepares in the gateways' batches. A transaction takes 6 ms longer than a put, and transactions set much of the p99.
 - Touching fresh memory ahead on another thread. The first seconds of a load take 300 to 900 huge page faults a second.

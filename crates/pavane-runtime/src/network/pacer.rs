@@ -6,7 +6,8 @@
 //!
 //! - The *budget* term holds the rate of calls to the node's share of its machine.
 //! - The *congestion* term follows the time for which a leader's rounds queue, wherever they do.
-//! - The *pipeline* term starts a leader's rounds no faster than its followers can sync them.
+//! - The *pipeline* term starts a leader's rounds no faster than its followers can sync them, and
+//!   overlaps them less as they queue. It is at most one round.
 
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ const IDLE_TIME: Duration = Duration::from_secs(1);
 const SAMPLE_COUNT: usize = 9;
 /// More rounds in flight would save less than an eighth of a round.
 const PIPELINE_DEPTH: u32 = 4;
+/// Typical rounds stop overlapping at twice their shortest duration, since further packets would only queue.
+const QUEUEING_FACTOR: u32 = 2;
 /// The shortest duration of a round rises by this fraction in a second, so that it follows a new path.
 const BASE_DRIFT_RATE: f64 = 0.02;
 
@@ -119,6 +122,9 @@ pub(crate) struct Pacer {
     /// Whether the last window served one client at a time.
     is_sequential: bool,
     budget_interval: Duration,
+    /// It follows each round, so that it does not outlast a few slow syncs.
+    pipeline_interval: Duration,
+    /// The longer of the budget and congestion terms.
     interval: Duration,
     sync_durations: Samples,
     typical_sync: Duration,
@@ -154,6 +160,7 @@ impl Pacer {
             window: Window::default(),
             is_sequential: true,
             budget_interval: Duration::ZERO,
+            pipeline_interval: Duration::ZERO,
             interval: Duration::ZERO,
             sync_durations: Samples::default(),
             typical_sync: Duration::ZERO,
@@ -164,7 +171,7 @@ impl Pacer {
     }
 
     pub fn get_interval(&self) -> Duration {
-        self.interval
+        self.interval.max(self.pipeline_interval)
     }
 
     /// Reading more often than writing costs few calls, because the other side's writes bound the reads.
@@ -203,6 +210,7 @@ impl Pacer {
         self.window.round_count += 1;
         self.base_round = Some(self.base_round.unwrap_or(duration).min(duration));
         self.typical_round = self.round_durations.add_sample(duration);
+        self.pipeline_interval = self.compute_pipeline_term();
     }
 
     pub fn record_sync(&mut self, duration: Duration) {
@@ -230,12 +238,10 @@ impl Pacer {
         } else {
             self.budget_interval = bound(self.compute_budget_term(elapsed));
             let floor = self.interval.mul_f64(get_min_decay_factor(elapsed));
-            let target = self
-                .budget_interval
-                .max(self.compute_congestion_term())
-                .max(self.compute_pipeline_term());
+            let target = self.budget_interval.max(self.compute_congestion_term());
             self.interval = bound(quantize_interval(target.max(floor), max_interval));
         }
+        self.pipeline_interval = self.compute_pipeline_term();
         let drift = 1.0 + BASE_DRIFT_RATE * elapsed.as_secs_f64();
         self.base_round =
             (self.base_round).map(|base| base.mul_f64(drift).min(base.max(self.typical_round)));
@@ -273,8 +279,19 @@ impl Pacer {
 
     /// A slow disk on the leader's own node delays no round, so a sync counts for at most a round.
     fn compute_pipeline_term(&self) -> Duration {
-        let round = self.typical_round * u32::from(self.window.round_count > 0);
-        self.typical_sync.clamp(round / PIPELINE_DEPTH, round)
+        let is_loaded = !self.is_sequential && self.window.round_count > 0;
+        let Some(base) = self.base_round.filter(|_| is_loaded) else {
+            return Duration::ZERO;
+        };
+        let round = self.typical_round;
+        let interval = (round.saturating_sub(base) * QUEUEING_FACTOR).max(self.typical_sync);
+        let max_interval = self.max_interval.saturating_mul(LEADER_INTERVAL_FACTOR);
+        quantize_interval(
+            interval
+                .clamp(round / PIPELINE_DEPTH, round)
+                .min(max_interval),
+            max_interval,
+        )
     }
 
     fn compute_congestion_term(&self) -> Duration {
@@ -404,6 +421,18 @@ mod tests {
             let mut pacer = create_pacer(32.0, 1.0);
             (0..SAMPLE_COUNT).for_each(|_| pacer.record_sync(Duration::from_micros(sync_us)));
             let interval_us = simulate_rounds(&mut pacer, 12, 4_000);
+            assert!(
+                interval_us.abs_diff(expected_us) < expected_us / 8,
+                "{interval_us}"
+            );
+        }
+    }
+
+    #[test]
+    fn rounds_of_a_lone_group_stop_overlapping_while_they_queue() {
+        let mut pacer = create_pacer(32.0, 1.0);
+        for (round_us, expected_us) in [(3_000, 750), (8_000, 8_000), (3_000, 750)] {
+            let interval_us = simulate_rounds(&mut pacer, 12, round_us);
             assert!(
                 interval_us.abs_diff(expected_us) < expected_us / 8,
                 "{interval_us}"

@@ -102,7 +102,7 @@ pub struct HealthReport {
     is_slow: bool,
     /// Whether the node has recently lost its leadership to slowness or an election.
     is_in_backoff: bool,
-    /// Whether the node has been as fast as its leader for [`BALANCE_TICKS`].
+    /// Whether the node has been as fast as its leader for [`BALANCE_TICKS`] longer than it has been slower.
     is_stable: bool,
 }
 
@@ -296,6 +296,9 @@ impl Health {
         }) > 0;
         self.healthy_ticks = if is_healthy {
             BALANCE_TICKS.min(self.healthy_ticks + 1)
+        } else if self.count_reports(|report| report.is_leader) > 0 {
+            // Where every machine is slow at times, none is healthy for `BALANCE_TICKS` in a row.
+            self.healthy_ticks.saturating_sub(1)
         } else {
             0
         };

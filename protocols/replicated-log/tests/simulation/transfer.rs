@@ -230,6 +230,20 @@ fn bursts_of_steal_on_all_hosts_cause_no_transfer_but_a_worse_one_does() {
 }
 
 #[test]
+fn leadership_returns_to_rank_zero_although_every_machine_is_slow_at_times() {
+    let mut cluster = start_ranked_group(3);
+    crash_process(&mut cluster, 0);
+    wait_for_new_leader(&mut cluster, 1, SECOND);
+    cluster.start_node(0);
+    for index in (0..3).cycle().take(60) {
+        set_steal(&mut cluster, index, 180);
+        cluster.run_for(SECOND);
+        set_steal(&mut cluster, index, 20);
+    }
+    assert_eq!(cluster.find_leader(), Some((3, 0)));
+}
+
+#[test]
 fn slowdown_of_all_machines_that_ends_last_at_the_leader_causes_no_transfer() {
     for slowdown in [Disk, Contention, Loss] {
         let mut cluster = start_ranked_group(5);

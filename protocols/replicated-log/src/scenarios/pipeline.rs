@@ -63,6 +63,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_engine(Engine::Stateful)
             .allow_losses(1)
             .require_progress(&["send_heartbeat", "catch_up"])
+            .add_node_invariant("a disk proves all commits but a window", test_replica(|replica| count_unproven_entries(replica) <= 2))
             .add_node_invariant("the window is bounded", |node| count_uncommitted_batches(node) <= 2),
         create_scenario("reordered-appends", 2, Bounds { writes: 3, ..TWO_WRITES })
             .set_parameter("catch_up_buffer_bytes", 1 << 20)
@@ -79,7 +80,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let nightly = [5, 13].into_iter().flat_map(|size| {
         list_hazards(size).into_iter().chain([
             create_failover("pipelined-elections", size, Bounds { elections: 2, ..TWO_WRITES }),
-            create_failover("pipelined-rejoin", size, Bounds { elections: 1, rejoins: 1, catch_ups: 1, ..TWO_WRITES }),
+            create_failover("pipelined-catch-up", size, Bounds { elections: 1, catch_ups: 1, ..TWO_WRITES }),
+            create_failover("pipelined-rejoin", size, Bounds { elections: 1, rejoins: 1, ..TWO_WRITES }),
         ])
     });
     scenarios.extend(nightly.map(|scenario| scenario.set_suite(Suite::Nightly)));

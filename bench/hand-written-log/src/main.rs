@@ -90,23 +90,34 @@ impl Trigger for Start {
 type Entry = (u64, u64, Bytes, u64);
 
 struct SendBatch;
-static SEND_BATCH: PartInfo =
-    create_trigger::<SendBatch>("send_batch", TriggerKind::Condition(|_, context| context.align_interval(context.get_batch_interval())));
+static SEND_BATCH: PartInfo = create_trigger::<SendBatch>(
+    "send_batch",
+    TriggerKind::Condition(|_, context| context.align_interval(context.get_batch_interval())),
+);
 
 impl Trigger for SendBatch {
     type Role = Leader;
     type Input = ();
 
     fn is_enabled(leader: &Leader, context: &Context) -> bool {
-        leader.replicas.is_some() && leader.missing_counts.len() < WINDOW_SIZE && context.get_port().has_batch()
+        leader.replicas.is_some()
+            && leader.missing_counts.len() < WINDOW_SIZE
+            && context.get_port().has_batch()
     }
 
     fn run(leader: &mut Leader, (): (), context: &mut Context) {
         let replicas = leader.replicas.as_ref().expect("this node leads");
         leader.last_index += 1;
-        leader.missing_counts.push_back(replicas.members.len() / 2 + 1);
-context.announce_batch_interval(context.get_batch_interval());
-        let entry: Entry = (TERM, leader.last_index, context.get_port_mut().take_batch(), leader.get_commit_index());
+        leader
+            .missing_counts
+            .push_back(replicas.members.len() / 2 + 1);
+        context.announce_batch_interval(context.get_batch_interval());
+        let entry: Entry = (
+            TERM,
+            leader.last_index,
+            context.get_port_mut().take_batch(),
+            leader.get_commit_index(),
+        );
         context.multicast(replicas, APPEND.id, 0, &[], &entry);
     }
 }
@@ -162,7 +173,11 @@ impl Handler for Acknowledge {
         };
         leader.missing_counts[offset as usize] -= 1;
         // Each replica acknowledges in order, so only the oldest entry can reach its majority.
-        if leader.missing_counts.pop_front_if(|count| *count == 0).is_some() {
+        if leader
+            .missing_counts
+            .pop_front_if(|count| *count == 0)
+            .is_some()
+        {
             context.get_port_mut().commit_batch(index);
         }
     }

@@ -41,6 +41,14 @@ impl Allocator {
     }
 }
 
+/// Returns the free memory of this thread's heap, and that of no heap, to the kernel. It can take long.
+pub(crate) fn release_free_memory() {
+    unsafe extern "C" {
+        safe fn mi_collect(force: bool);
+    }
+    mi_collect(true);
+}
+
 /// The addresses are kept apart from the blocks, which have often left the cache when they are freed.
 #[repr(C)]
 struct Stack {

@@ -42,13 +42,7 @@ async fn a_scan_after_a_parallel_rebuild_has_every_key_in_order() {
         has_more = page.has_more;
     }
     assert!(keys.iter().eq(&expected));
-    let status: serde_json::Value =
-        serde_json::from_str(&cluster.run_pavane(&["status", "--wait", "--json"])).unwrap();
-    let threads = std::fs::read_dir(format!("/proc/{}/task", status["nodes"][0]["pid"])).unwrap();
-    let mut names =
-        threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("comm")).ok());
-    assert!(
-        names.any(|name| name == "rebuild\n"),
-        "the rebuild deferred nothing"
-    );
+    let path = format!("logs/{}.log", cluster.wait_for_leader("shard-0"));
+    let log = std::fs::read_to_string(cluster.get_directory().join(path)).unwrap();
+    assert!(log.contains("rebuilding in parallel"), "{log}");
 }

@@ -227,6 +227,13 @@ impl Server {
         }
         self.poll_storage()?;
         self.update_shortage();
+        if self
+            .node
+            .get_port()
+            .is_some_and(|port| !port.has_deferred_work())
+        {
+            crate::workers::stop_threads();
+        }
         self.node.set_sync_delay(self.storage.get_sync_delay());
         self.read_connections();
         if is_batch_due && self.start_time.elapsed() > self.now + SECOND_READ_DELAY {

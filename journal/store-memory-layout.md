@@ -22,7 +22,7 @@ varied by a factor of two between runs. Only resident sizes and profile shares a
 Both hash tables include an ordered index for scans and checkpoints. It holds front-coded copies of the
 keys, and only a creation or deletion touches it.
 
-The arena has classes in steps of 16 bytes up to 2 KiB. Slab allocators never return a class's pages
+The arena has classes in steps of 16 bytes up to 2 KiB ([now 8 for small ones](large-groups.md)). Slab allocators never return a class's pages
 when value sizes shift, so a class with an eighth of its slots free moves its last entry into a hole
 at each further release. The hash table has 64 partitions, because one rehash of ten million entries
 would stall a leader for longer than an election timeout.

@@ -1,0 +1,53 @@
+# Rebuilding a large group
+
+## Problem
+
+A group of 40 million random keys took 298 s to restart, and 349 s to refill a wiped replica. In a replay of 8 million, about 70% of the
+time went to the ordered index: each key missed the cache at every level of a `BTreeMap` and in its block.
+
+All runs had keys of 24 random bytes, values of 32, and three replicas on one 32-core AMD EPYC virtual machine with other load. **Each figure is one run.**
+
+## Cold restart
+
+| Change, added to the previous ones | Keys | Until a scan is answered | For each key | Load average |
+|---|---|---|---|---|
+| None | 8 million | 22.1 s | 2.8 µs | About 20 |
+| The index is built afterwards, by a sample sort on 8 threads | 8 million | 4.5 s | 0.56 µs | 22 |
+| The hash partitions are updated on 8 threads | 6 million | 3.4 s | 0.57 µs | 26 |
+| | 40 million | 25.7 s | 0.64 µs | 26 |
+| A thread reads the log ahead, and a replica without a leader does not pause between slices | 6 million | 2.4 s | 0.40 µs | 30 |
+
+The parallel partitions gained nothing by themselves, although they halved the event loop's processor time to 0.25 µs for each key: the loop then waited
+for direct reads of 128 KiB, and for 1 ms after each slice. That serial part (expanding, copying, page faults) was 0.14 µs in the last run, which bounds 40 million keys at
+about 6 s. The disk delivers the three logs in 3 s at best.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The unit of parallel work | The 64 hash partitions. A write takes a fresh slot at once, and its old slot is freed after the batch, so the threads only read the arena | [A table for each shard](shards-and-groups.md) |
+| Threads in a deterministic core | Fork and join within a step, on disjoint data, through a pool that the runtime supplies | A background build: its end would be an event that the checker must order |
+| The sort | Sampled bounds, so that each step sorts independent ranges of about 8,192 keys. It needs a handle of 5 bytes for each key | Sorted runs and a merge, which is serial and copies every key |
+| Changes during the sort | The log pauses the replay. Any other caller restarts the sort | A second structure for them |
+| Pace | By the groups on the machine. At 64 groups on one machine it is what it was | By those of the cluster, which slowed each replica as machines were added |
+
+A slice now ends after 10 ms. Each partition has its own series of sizes: all 64 would otherwise grow within about 100,000 keys, several in one step.
+
+## The other recoveries
+
+| Under 25,000 puts a second | Before, 4 million keys, load average 19 | After, 8 million, load average 70 |
+|---|---|---|
+| A wiped replica serves | 19.9 s | 10.3 s |
+| A deposed leader could lead again | 0.12 s | 0.04 s |
+| Longest turn, at most | 512 ms, with the pause of the leader | 64 ms |
+
+Neither was run at 40 million keys. There the longest turn was at most 64 ms in the restart, but between 128 and 256 ms in the preload, for a cause that is not known.
+
+## The live index, and memory
+
+The index has pages of 128 blocks with packed bounds, and inserts 32 keys together, so that their misses overlap. The pages alone did not shorten a preload (52 and 57 s for
+8 million keys), which was limited by its four commits in flight. With 16, and the grouped insertions, 4 million took 15.6 s instead of 24.0. A leader still spends about 2.8 µs on a new key.
+
+Slots up to 128 bytes have steps of 8. On paper a key now takes 53 bytes beyond its own: 17 in its slot, 12 in the hash table and 24 in the index. The resident set at 40 million keys
+had 73 to 75, of which 7 are the global log in memory. Part of the rest stayed in the heaps of the idle rebuild threads. They now end with the
+rebuild, which lowered 8 million keys from 126–128 to 112–122 bytes.

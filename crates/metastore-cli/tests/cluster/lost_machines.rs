@@ -107,9 +107,16 @@ fn accepted_loss_revokes_the_unused_permits_that_reach_its_nodes() {
     for name in NAMES {
         machines.distribute_files(name);
         machines.expect_refusal(name, "accept-loss", "may still await their permits");
+        // The declaration is false, since the operator's directory has all permits.
+        machines.run_pavane(name, "accept-loss --no-permits-left");
     }
-    // The declaration is false, since the operator's directory has all permits.
-    machines.accept_loss(0);
+    for name in NAMES {
+        machines.run_pavane(name, &format!("up --machine {name}"));
+    }
+    for name in ["m1", OPERATOR] {
+        machines.run_pavane(name, "status --wait");
+    }
+    machines.commit_keys(2);
     machines.stop_machines(&NAMES);
     for name in NAMES {
         machines.delete_directory(name);

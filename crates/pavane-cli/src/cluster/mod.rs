@@ -474,6 +474,10 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                 survey = ClusterStatus::run(&mut cluster)?;
                 survey.verify_uniformity()?;
             }
+            if wait {
+                // This revokes the permit of each node that serves without having used it.
+                bootstrap::offer_permits(&cluster, pavane_runtime::config::PermitScope::ThisBoot)?;
+            }
             status::print_status(survey, json)
         }
         ClusterCommand::Address { node, directory } => print_line(survey::find_current_address(

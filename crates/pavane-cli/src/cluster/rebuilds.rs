@@ -9,7 +9,7 @@ use pavane_runtime::config::NodeEntry;
 use super::Cluster;
 use super::majority::MaintenanceLocks;
 use super::status::StatusClient;
-use crate::output::{format_count, print_line};
+use crate::output::format_count;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -59,7 +59,8 @@ pub fn wait_for_rebuilds(
         if !nodes.is_empty() {
             if is_first_query {
                 let replicas = format_count(nodes.len(), "replica");
-                print_line(format_args!("Waiting for the rebuild of {replicas}"))?;
+                // The standard output of `status --json --wait` must hold only JSON.
+                eprintln!("Waiting for the rebuild of {replicas}");
             }
             std::thread::sleep(POLL_INTERVAL);
             locks.map_or(Ok(()), MaintenanceLocks::renew_locks)?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 const WRITE: Bounds = Bounds { writes: 1, ..NONE };
 
 /// Any minority fails at any step. The others then run every timer, with its default duration.
-fn create_failure_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
+pub fn create_failure_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
     create_scenario(name, size, bounds)
         .set_parameter("always_suspect_leader", false)
         .set_engine(Engine::Stateful)

@@ -2,6 +2,7 @@
 
 use super::bounds::{Bounds, KIND, NONE, create_compacted_scenario, create_scenario, create_write};
 use super::catch_up::test_replica;
+use super::failed_minority::create_failure_scenario;
 use super::lost_disks::{create_lost_majority, has_diverged};
 use crate::messages::EntriesAdopted;
 use crate::{EntryId, Leader, Replica};
@@ -18,6 +19,11 @@ fn get_coverage(node: &NodeView) -> Option<(bool, EntryId)> {
 }
 
 fn add_witnesses(scenario: Scenario, size: usize) -> Scenario {
+    add_witness_properties(scenario, size)
+        .add_node_invariant("no log diverges", |node| !has_diverged(node))
+}
+
+fn add_witness_properties(scenario: Scenario, size: usize) -> Scenario {
     scenario
         .set_witnesses(KIND, (size - 1) / 2)
         .limit_starts("pull_from_witness", 0)
@@ -35,7 +41,6 @@ fn add_witnesses(scenario: Scenario, size: usize) -> Scenario {
                 false => !*replica.lacks_checkpoint,
             }),
         )
-        .add_node_invariant("no log diverges", |node| !has_diverged(node))
 }
 
 /// Ends the setup with the probes after which rounds go only to the full replicas.
@@ -91,6 +96,13 @@ fn list_hazards(size: usize) -> Vec<Scenario> {
     ]
 }
 
+/// Any minority fails for good during a write, which the witnesses may have completed.
+#[rustfmt::skip]
+fn create_failed_minority(size: usize) -> Scenario {
+    let scenario = create_failure_scenario("witness-failed-minority", size, Bounds { writes: 1, ..NONE });
+    release_witnesses(add_witnesses(scenario, size)).limit_starts("engage_witnesses", 1).allow_losses(2)
+}
+
 /// A full replica with an empty disk may copy a witness's log only if that begins with a checkpoint.
 #[rustfmt::skip]
 fn list_emptied_replicas() -> [Scenario; 3] {
@@ -116,7 +128,10 @@ fn list_emptied_replicas() -> [Scenario; 3] {
 pub fn list_scenarios() -> Vec<Scenario> {
     let mut nightly = Vec::from_iter([5, 13].into_iter().flat_map(list_hazards));
     let cold = Bounds { recoveries: 1, writes: 1, can_all_restart: true, disks: &[Disk::Intact], ..NONE };
-    let lost = Bounds { can_all_restart: false, restarts: 1, disks: &[Disk::Old, Disk::Empty], ..cold };
+    let lost = Bounds { can_all_restart: false, restarts: 1, disks: &[Disk::Empty], ..cold };
+    // With or without witnesses, an old disk can diverge in a recovery (tests/false_divergence.rs).
+    let old_disk = create_lost_majority("witness-old-disk", 3, Bounds { disks: &[Disk::Old], ..lost });
+    nightly.push(allow_adoptions(add_witness_properties(old_disk, 3), 1));
     for (name, bounds) in [("witness-cold-restart", cold), ("witness-lost-disk", lost)] {
         nightly.push(allow_adoptions(add_witnesses(create_lost_majority(name, 3, bounds), 3), 1).limit_starts("recover", 2));
     }
@@ -127,12 +142,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
     nightly.extend([
         create_failover("witness-pipelined-failover", 5, Bounds { elections: 1, writes: 2, is_concurrent: true, ..NONE })
             .limit_starts("elect", 2),
-        // Each chunk has one entry, so an adoption may end before it has reached the witness's last term.
-        allow_adoptions(add_witnesses(create_scenario("witness-elections", 3, Bounds {
-            elections: 3, writes: 1, catch_ups: 1, ..NONE
+        // Each chunk has one entry, so an adoption may end before it has reached the witness's last entry.
+        allow_adoptions(add_witnesses(create_scenario("witness-partial-adoption", 3, Bounds {
+            elections: 1, writes: 2, is_concurrent: true, ..NONE
         }), 3), 2)
+            .limit_starts("elect", 2)
             .set_parameter("chunk_entry_count", 1),
     ]);
     let nightly = nightly.into_iter().map(|scenario| scenario.set_suite(Suite::Nightly));
-    list_hazards(3).into_iter().chain(list_emptied_replicas()).chain(nightly).collect()
+    list_hazards(3).into_iter().chain(list_emptied_replicas()).chain([3, 5].map(create_failed_minority)).chain(nightly).collect()
 }

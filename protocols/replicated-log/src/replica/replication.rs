@@ -34,7 +34,7 @@ impl Replica {
         if append.term < *self.term {
             return None;
         }
-        if !self.end_restore() || !self.compare_append(&append, epoch, context) {
+        if !self.end_restore(epoch) || !self.compare_append(&append, epoch, context) {
             return None;
         }
         self.observe_bootstrap(context);

@@ -1,7 +1,7 @@
 //! Keeping a replica that an operator has restored apart from those that were not restored.
 
 use crate::Replica;
-use crate::messages::{DiskReport, EntryId};
+use crate::messages::{DiskReport, EntryId, Epoch};
 use pavane::prelude::*;
 
 /// The last `restore` or `accept-loss` that a log has started with.
@@ -118,9 +118,13 @@ impl Replica {
         }
     }
 
-    /// Handles an append, and returns whether this replica may follow its sender.
-    pub(super) fn end_restore(&mut self) -> bool {
+    /// Handles an append, and returns whether this replica may follow its sender. The group may have recovered
+    /// from the same restore while this replica's disk was still empty.
+    pub(super) fn end_restore(&mut self, epoch: Epoch) -> bool {
+        let is_same_restore = self.operator_record.backup_end.is_some()
+            && epoch.operator_time_ms == self.operator_time_ms;
         let can_follow = self.get_restore_stage() != RestoreStage::Restored;
+        let can_follow = can_follow || is_same_restore;
         if can_follow {
             self.set_restore_stage(RestoreStage::Ended);
         }

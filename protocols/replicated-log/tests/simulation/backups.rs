@@ -85,15 +85,7 @@ fn compaction_waits_for_the_export_and_the_import_restores_the_held_state() {
     cluster.run_for(10 * TICK);
     let restore = create_restore(&cluster);
     for index in 0..3 {
-        let (mut node, mut disk) = (cluster.create_node(index, 0), Records::new());
-        for chunk in &chunks {
-            let append_record = |offset, record: &[u8]| {
-                disk.insert(offset, record.to_vec().into());
-                Ok(())
-            };
-            node.import_entries(chunk, append_record).unwrap();
-        }
-        restart_on_disk(&mut cluster, index, &disk, restore);
+        import_chunks(&mut cluster, index, &chunks, restore);
     }
     wait_for_service(&mut cluster);
     assert!(cluster.get_replica(0).epoch.is_committed_backup);
@@ -132,4 +124,48 @@ fn hold_delays_a_write_until_its_timeout_and_is_then_not_confirmed() {
         .unwrap()
         .unwrap();
     assert!(!cluster.call_leader(&CONFIRMATION));
+}
+
+fn import_chunks(
+    cluster: &mut Cluster,
+    index: usize,
+    chunks: &[Vec<u8>],
+    restore: pavane::Recovery,
+) {
+    let (mut node, mut disk) = (cluster.create_node(index, 0), Records::new());
+    for chunk in chunks {
+        let append_record = |offset, record: &[u8]| {
+            disk.insert(offset, record.to_vec().into());
+            Ok(())
+        };
+        node.import_entries(chunk, append_record).unwrap();
+    }
+    restart_on_disk(cluster, index, &disk, restore);
+}
+
+#[test]
+fn late_import_follows_only_a_leader_of_the_same_restore() {
+    let (mut cluster, follower, last) = create_pinned_backup();
+    let chunks = export_chunks(&mut cluster, follower, last).unwrap();
+    (0..3).for_each(|index| cluster.kill_node(index));
+    cluster.run_for(10 * TICK);
+    let restore = create_restore(&cluster);
+    (0..2).for_each(|index| import_chunks(&mut cluster, index, &chunks, restore));
+    restart_on_disk(
+        &mut cluster,
+        2,
+        &Records::new(),
+        pavane::Recovery {
+            has_lost_disk: true,
+            ..Default::default()
+        },
+    );
+    wait_for_service(&mut cluster);
+
+    let later_restore = create_restore(&cluster);
+    for (recovery, is_expected) in [(restore, true), (later_restore, false)] {
+        import_chunks(&mut cluster, 2, &chunks, recovery);
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.get_replica(2).is_voting(), is_expected);
+    }
 }

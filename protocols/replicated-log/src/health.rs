@@ -13,6 +13,10 @@ const SAMPLE_COUNT: usize = 7;
 const SLOW_PROBE_COUNT: u32 = 5;
 /// The time between a follower's probes while its leader is healthy.
 const FOLLOWER_PROBE_TICKS: u32 = 16;
+/// The time between the probes of an idle group, each of which wakes all of its processes.
+const IDLE_PROBE_TICKS: u32 = 8;
+/// A group is idle after this time without an entry, and with fewer than [`LOAD_MARGIN`] outputs in a tick.
+const IDLE_TICKS: u32 = 32;
 const REPORT_EXPIRY_TICKS: u32 = 40;
 /// The time for which a leader has led, and a replica of lower rank has been healthy, before a
 /// transfer between them. It is also the first backoff.
@@ -104,6 +108,7 @@ pub struct HealthReport {
     is_in_backoff: bool,
     /// Whether the node has been as fast as its leader for [`BALANCE_TICKS`] longer than it has been slower.
     is_stable: bool,
+    is_idle: bool,
 }
 
 #[pavane::data]
@@ -174,6 +179,11 @@ pub struct Health {
     role_ticks: u32,
     healthy_ticks: u32,
     ticks_until_probe: u32,
+    /// The time since this node last saw load or slowness.
+    idle_ticks: u32,
+    applied_index: u64,
+    /// The ticks between the last start of `probe_group` and the next, less one.
+    skipped_ticks: u32,
     backoff_ticks: u32,
     backoff_exponent: u32,
     slow_probe_count: u32,
@@ -224,6 +234,26 @@ impl Health {
             retransmission_permille: retransmission
                 .add_sample(metrics.retransmission_permille, PEAK_TICKS),
         }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.idle_ticks >= IDLE_TICKS
+            && (self.is_leader
+                || self.count_reports(|report| report.is_leader && report.is_idle) > 0)
+    }
+
+    /// Returns the time from one start of `probe_group` to the next.
+    pub(crate) fn get_period_ticks(&self) -> u32 {
+        if self.is_idle() { IDLE_PROBE_TICKS } else { 1 }
+    }
+
+    fn update_idle_ticks(&mut self, elapsed_ticks: u32, context: &Context) {
+        let load = context.get_output_count().wrapping_sub(self.output_count) / elapsed_ticks;
+        let index = context.get_port().get_applied_index();
+        let is_quiet = std::mem::replace(&mut self.applied_index, index) == index
+            && load < LOAD_MARGIN
+            && self.slow_probe_count == 0;
+        self.idle_ticks = IDLE_TICKS.min(self.idle_ticks + elapsed_ticks) * u32::from(is_quiet);
     }
 
     fn update_baseline(&mut self, output_count: u32) {
@@ -356,9 +386,12 @@ impl Leader {
     pub(crate) fn begin_probe(&mut self, context: &Context) -> Option<HealthReport> {
         let (rank, health) = (self.get_rank(context), &mut self.health);
         health.sample_machine(self.health_interval, context);
-        health.advance_tick(context.get_port().is_running());
+        let elapsed_ticks = health.skipped_ticks + 1;
+        health.skipped_ticks = health.get_period_ticks() - 1;
+        (0..elapsed_ticks).for_each(|_| health.advance_tick(context.get_port().is_running()));
+        health.update_idle_ticks(elapsed_ticks, context);
         health.update_baseline(context.get_output_count());
-        health.ticks_until_probe = health.ticks_until_probe.saturating_sub(1);
+        health.ticks_until_probe = health.ticks_until_probe.saturating_sub(elapsed_ticks);
         let (mut metrics, mut peaks) = (health.metrics, health.update_peaks());
         if !health.is_leader {
             if health.ticks_until_probe > 0 && health.count_reports(|report| report.is_slow) == 0 {
@@ -377,6 +410,7 @@ impl Leader {
             is_leader: health.is_leader,
             is_slow: health.slow_probe_count > 0,
             is_in_backoff: health.backoff_ticks > 0,
+            is_idle: health.is_idle(),
             is_stable: health.healthy_ticks >= BALANCE_TICKS,
         })
     }

@@ -318,7 +318,9 @@ choreography! {
 
     /// Measures the round trip to a majority, and tells the group how fast this node is. It runs on
     /// every node, in the role that waits for no disk.
-    on timer probe_group at prober: Leader every (self.health_interval) when (context.get_group_size() > 1 && !self.is_witness) {
+    on timer probe_group at prober: Leader every (self.health_interval * self.health.get_period_ticks())
+        when (context.get_group_size() > 1 && !self.is_witness)
+    {
         if let Some(report) = prober.(self.begin_probe(context)) {
             let start_us: u64 = prober.(context.get_idle_time().as_micros() as u64);
             let peers: [Leader] = prober.(context.list_group().exclude(prober));

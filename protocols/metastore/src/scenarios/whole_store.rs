@@ -19,6 +19,15 @@ pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         add_requests(create_whole_store("whole-store", 5, 1)),
         add_dependent_read(create_whole_store("transaction-with-failover", 3, 1)),
+        add_dependent_read(create_whole_store("pipelined-transaction", 3, 0))
+            .set_parameter("window_size", 16),
+        add_dependent_read(create_whole_store(
+            "pipelined-transaction-with-failover",
+            3,
+            1,
+        ))
+        .set_parameter("window_size", 16)
+        .set_suite(Suite::Nightly),
         add_requests(create_whole_store("three-replicas", 3, 1)).set_suite(Suite::Nightly),
         add_requests(create_whole_store("busy-shards", 3, 1))
             .set_parameter("busy_commit_count", 1)
@@ -88,6 +97,7 @@ fn create_whole_store(name: &str, shard_size: usize, election_count: usize) -> S
     let disks = &[Disk::Intact, Disk::Empty];
     create_groups(name, shard_size, 1)
         .set_engine(Engine::Decoupled)
+        .set_parameter("window_size", 1)
         .limit_timeouts(0)
         .limit_starts("elect", election_count)
         .limit_starts("report_term", election_count)

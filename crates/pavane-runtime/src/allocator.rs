@@ -39,6 +39,14 @@ impl Allocator {
         // SAFETY: the option exists, and mimalloc reads it anew at each purge.
         unsafe { mi_option_set(PURGE_DELAY_OPTION, 60_000) }
     }
+
+    /// Returns the free pages of this thread to the kernel at once.
+    pub(crate) fn purge_free_pages() {
+        unsafe extern "C" {
+            safe fn mi_collect(force: bool);
+        }
+        mi_collect(true);
+    }
 }
 
 /// Returns the free memory of this thread's heap, and that of no heap, to the kernel. It can take long.

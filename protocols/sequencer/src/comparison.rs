@@ -248,6 +248,20 @@ impl Sequencer {
             return;
         }
         self.claims.insert(source, claim.clone());
+        if self.mismatch.is_some()
+            || self.accepts_loss
+            || self.is_behind(claim.get_evidence(source))
+        {
+            self.update_mismatch(context);
+        }
+        if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
+            self.complete_recovery();
+        }
+        context.set_problem(self.get_health(context).into_problem());
+    }
+
+    /// Compares all claims again.
+    fn update_mismatch(&mut self, context: &Context) {
         let accepts_loss = self.has_new_acceptance();
         let mut mismatches = self.claims.map_values(|source, claim| {
             let is_blocking =
@@ -259,10 +273,6 @@ impl Sequencer {
         self.mismatch = mismatches
             .join_values(|mismatch| Min(mismatch.clone()))
             .and_then(|mismatch| mismatch.0);
-        if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
-            self.complete_recovery();
-        }
-        context.set_problem(self.get_health(context).into_problem());
     }
 
     fn get_last_restore_time_ms(&self) -> u64 {

@@ -11,6 +11,8 @@ const SOURCES_PER_PROBE: u32 = 8;
 const MAX_SWEEP_PERIOD: u32 = 16;
 pub(crate) const CONTACT_PROBLEM: &str = "this node cannot reach the cluster";
 const MAX_LISTED_COUNT: usize = 8;
+/// Naming a member takes time for each group, and a recovery reports its state after each claim.
+const MAX_NAMED_COUNT: usize = 64;
 const PROBED: Signal = Signal::new("subscriber.probed");
 
 /// Whether a source or the sequencer serves, and why not.
@@ -34,6 +36,9 @@ impl Health {
 }
 
 pub(crate) fn format_members(members: &MemberSet, context: &Context) -> String {
+    if members.len() > MAX_NAMED_COUNT {
+        return format!("{} groups", members.len());
+    }
     let names = members.map_members(|member| context.format_member(member));
     let names = names
         .list_sorted_values()

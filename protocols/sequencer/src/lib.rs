@@ -53,6 +53,8 @@ pub const MIN_RETAINED_BYTES: u64 = 256 << 20;
 
 /// The time between two attempts to open a session, or to report a term.
 const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
+/// The sources that the sequencer asks for a claim in that time, on average.
+const SOURCES_PER_CLAIM_INTERVAL: usize = 64;
 /// The longest wait for one message of such an attempt.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -338,7 +340,8 @@ choreography! {
         }
     }
 
-    on timer repeat_end_sessions at sequencer: Sequencer every (CLAIM_INTERVAL)
+    on timer repeat_end_sessions at sequencer: Sequencer
+        every (CLAIM_INTERVAL * context.count_members::<Source>().div_ceil(SOURCES_PER_CLAIM_INTERVAL).max(1) as u32)
         when (!self.has_recovered() || !self.absences.is_empty())
     {
         call end_sessions() at sequencer;

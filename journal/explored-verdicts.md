@@ -29,6 +29,8 @@ A closure with interior mutability, and the hidden conversions of `Member`, can 
 
 ## Renewed waits
 
+[A virtual clock](virtual-clock.md) has replaced this lookahead.
+
 Deadlines in the state would multiply the states. So the continuation looks ahead with a clock before each expiry, and skips one that is renewed three times.
 
 | Lookahead | `coordinator-restart` (0.2 s without one, on four threads) |

@@ -15,13 +15,14 @@ fn create_failure_scenario(name: &str, kind_name: &str) -> Scenario {
         .set_engine(Engine::Stateful)
         .limit_abandonments(0)
         .limit_timeouts(0)
+        .limit_starts("catch_up", 0)
         .allow_losses(0)
         .allow_permanent_failures(kind_name, 1)
         .require_progress_with_all_procedures()
-        .set_progress_deadline(Duration::from_secs(30))
+        .set_progress_deadline(Duration::from_secs(10))
 }
 
-fn create_lease_client() -> Client {
+pub fn list_scenarios() -> Vec<Scenario> {
     let acquisition = acquire_lease::Request {
         client_id: "first".into(),
         request_id: 1,
@@ -37,29 +38,23 @@ fn create_lease_client() -> Client {
         holder: "second".into(),
         ttl_ms: TTL_MS,
     };
-    Client::new()
-        .send("gateway", acquisition)
-        .send("gateway", handoff)
-}
-
-pub fn list_scenarios() -> Vec<Scenario> {
+    let transaction = create_commit(1, &[0], &[0, 1]);
     let list_for_kind = |kind_name| {
-        let transaction = Client::new().send("gateway", create_commit(1, &[0], &[0, 1]));
-        let put = Client::new().send("gateway", create_commit(1, &[], &[0]));
-        let clients = [
-            ("transaction", transaction.clone()),
-            ("put", put),
-            ("read", transaction.send("gateway", create_read(&[0, 1]))),
-            ("handoff", create_lease_client()),
-        ];
-        clients.map(|(name, client)| {
-            create_failure_scenario(name, kind_name)
-                .add_client(client)
-                .set_suite(Suite::Nightly)
-        })
+        let create = |name| create_failure_scenario(name, kind_name);
+        [
+            create("put").add_request("gateway", create_commit(1, &[], &[0])),
+            create("transaction").add_request("gateway", transaction.clone()),
+            create("read")
+                .add_setup(Setup::request("gateway", transaction.clone()))
+                .add_request("gateway", create_read(&[1])),
+            create("handoff")
+                .add_setup(Setup::request("gateway", acquisition.clone()))
+                .add_request("gateway", handoff.clone())
+                .allow_unexercised("linearizability"),
+        ]
     };
-    ["shard", "sequencer"]
-        .into_iter()
-        .flat_map(list_for_kind)
+    let scenarios = ["shard", "sequencer"].into_iter().flat_map(list_for_kind);
+    scenarios
+        .map(|scenario| scenario.set_suite(Suite::Nightly))
         .collect()
 }

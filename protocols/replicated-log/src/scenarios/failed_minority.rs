@@ -14,14 +14,15 @@ pub fn create_failure_scenario(name: &str, size: usize, bounds: Bounds) -> Scena
         .limit_abandonments(0)
         .allow_permanent_failures(KIND, (size - 1) / 2)
         .require_progress_with_all_procedures()
-        .set_progress_deadline(Duration::from_secs(60))
+        .set_progress_deadline(Duration::from_secs(10))
 }
 
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_failure_scenario("failed-minority", 3, WRITE).allow_losses(2),
-        create_failure_scenario("failed-minority", 5, WRITE).allow_losses(2).set_suite(Suite::Nightly),
+        create_failure_scenario("failed-minority", 5, WRITE).allow_losses(2),
+        create_failure_scenario("failed-minority", 13, WRITE).allow_losses(2).set_suite(Suite::Nightly),
         create_failure_scenario("failed-minority-and-read", 3, Bounds { reads: 1, ..WRITE }).allow_losses(2).set_suite(Suite::Nightly),
         create_failure_scenario("failed-minority-and-read", 5, Bounds { reads: 1, ..WRITE }).set_suite(Suite::Nightly),
     ]

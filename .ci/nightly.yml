@@ -27,15 +27,46 @@ jobs:
       # In another repository: cargo install --locked --git URL --rev REVISION pavane-cli
       - name: Install pavane
         run: cargo install --locked --path crates/pavane-cli --target-dir target
+      # Unchanged code reuses the passes of the previous night, and resumes its unfinished searches.
+      - uses: actions/cache/restore@v4
+        with:
+          path: results
+          key: results-${{ matrix.partition }}-${{ github.run_id }}
+          restore-keys: results-${{ matrix.partition }}-
       # A violation (exit code 1) and an incomplete search (exit code 3) both fail the job.
       - name: Explore the scenarios
-        run: pavane check --suite nightly --partition "$PARTITION" --json > report.json
+        run: pavane check --suite nightly --partition "$PARTITION" --results results
       - name: Verify that the scenarios catch their mutations
-        run: pavane check --suite nightly --partition "$PARTITION" --mutations
+        run: pavane check --suite nightly --partition "$PARTITION" --results results --mutations
+      - uses: actions/cache/save@v4
+        if: always()
+        with:
+          path: results
+          key: results-${{ matrix.partition }}-${{ github.run_id }}
       - uses: actions/upload-artifact@v4
         if: always()
         with:
           name: partition-${{ matrix.partition }}
           path: |
-            report.json
+            results/*.json
             target/pavane/*/traces/
+
+  merge:
+    needs: check
+    if: always()
+    runs-on: ubuntu-latest
+    steps:
+      - uses: actions/checkout@v4
+      - name: Install pavane
+        run: cargo install --locked --path crates/pavane-cli --target-dir target
+      - uses: actions/download-artifact@v4
+        with:
+          path: collected
+      - run: pavane check --suite nightly --results collected --merge --junit scenarios.xml
+      - run: pavane check --suite nightly --results collected --merge --junit mutations.xml --mutations
+        if: always()
+      - uses: actions/upload-artifact@v4
+        if: always()
+        with:
+          name: junit
+          path: "*.xml"

@@ -78,19 +78,22 @@ fn list_scenarios(checker: &Checker, arguments: &CheckArguments) -> Result<u8, S
     Ok(0)
 }
 
+fn format_report(report: &super::ScenarioReport, arguments: &CheckArguments) -> String {
+    match arguments.verbose {
+        _ if arguments.coverage => format!("{report:#}{}", report.format_unreached_sites()),
+        true => format!("{report:#}"),
+        false => format!("{report}"),
+    }
+}
+
 fn run_check(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String> {
     if arguments.checkpoint.is_some() {
         super::process::catch_stop_signals()
             .map_err(|error| format!("cannot handle signals: {error}"))?;
     }
     let reports = checker.check_scenarios(arguments, |report| {
-        match (arguments.json, arguments.verbose) {
-            (true, _) => {}
-            _ if arguments.coverage => {
-                print_text(&format!("{report:#}{}", report.format_unreached_sites()))
-            }
-            (false, true) => print_text(&format!("{report:#}")),
-            (false, false) => print_text(&format!("{report}")),
+        if !arguments.json {
+            print_text(&format_report(report, arguments));
         }
     })?;
     let count = |verdict| {
@@ -113,10 +116,15 @@ fn run_check(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String
     if let Some(path) = coverage_path.as_ref().filter(|_| !arguments.json) {
         print_text(&format!("coverage report: {}\n", path.display()));
     }
+    let convert_report = |report| {
+        let mut value = json!(report);
+        value["text"] = format_report(report, arguments).into();
+        value
+    };
     print_text(&match arguments.json {
         true => format!(
             "{:#}\n",
-            json!({"scenarios": reports, "coverage_path": coverage_path})
+            json!({"scenarios": Vec::from_iter(reports.iter().map(convert_report)), "coverage_path": coverage_path})
         ),
         false => format!("{passed} passed, {violated} with a violation, {incomplete} incomplete\n"),
     });

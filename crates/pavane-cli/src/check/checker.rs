@@ -20,7 +20,10 @@ use crate::workspace::ProtocolPackage;
 const EXECUTABLE_NAME: &str = "pavane-check";
 
 /// The result of a check. Of several results, the greatest is reported.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Passed,
     Incomplete,
@@ -189,6 +192,15 @@ impl<'a> Checker<'a> {
                 .stdout(Stdio::piped()),
         )?;
         Ok((Verdict::from_status(output.status), output.stdout))
+    }
+
+    /// Lists the scenarios that `flags` select.
+    pub fn list_scenarios(&self, flags: &Flags) -> Result<Vec<Value>> {
+        let mut flags = flags.clone();
+        flags.set_flag("list", None);
+        let (verdict, scenarios) = self.collect_scenarios(&flags)?;
+        anyhow::ensure!(verdict == Verdict::Passed, "cannot list the scenarios");
+        Ok(scenarios)
     }
 
     /// Runs `check --json` and returns its `scenarios`; none if it printed no report.

@@ -4,6 +4,8 @@ mod checker;
 mod flags;
 mod mutation_file;
 mod mutation_test;
+mod results;
+mod suite;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -27,6 +29,8 @@ pub struct CheckArguments {
     /// identically. --suite and --scenario select mutations by their scenario
     #[arg(long, conflicts_with = "mutation")]
     mutations: bool,
+    #[command(flatten)]
+    suite: suite::SuiteArguments,
     #[command(flatten)]
     package: PackageArguments,
 }
@@ -53,6 +57,16 @@ fn add_mutation_flags(flags: &mut Flags, mutation: &Mutation) {
 
 pub fn run_check(arguments: CheckArguments) -> Result<Verdict> {
     let Forwarded { mut flags, parsed } = arguments.checker;
+    if arguments.suite.results.is_some() {
+        let packages = arguments.package.select_packages()?;
+        return suite::run_suite(
+            &packages,
+            flags,
+            parsed.partition,
+            arguments.mutations,
+            &arguments.suite,
+        );
+    }
     if arguments.mutations {
         return mutation_test::test_mutations(
             &arguments.package.select_packages()?,

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
+use serde_json::{Value, json};
 
 use super::checker::{Checker, Verdict};
 use super::flags::Flags;
@@ -45,30 +46,17 @@ impl Outcome {
     }
 }
 
-#[derive(Serialize)]
-struct MutationReport {
-    package: String,
-    name: String,
-    description: Option<String>,
-    scenario: String,
-    result: Outcome,
-    trace_path: Option<String>,
-}
-
-struct Candidate<'a> {
-    package: &'a ProtocolPackage,
-    mutation: Mutation,
+pub struct Candidate<'a> {
+    pub package: &'a ProtocolPackage,
+    pub mutation: Mutation,
     overlay: Overlay,
     /// The checker without any mutation.
-    original: Rc<Checker<'a>>,
+    pub original: Rc<Checker<'a>>,
 }
 
 pub fn list_scenario_names(checker: &Checker, flags: &Flags) -> Result<Vec<String>> {
-    let mut flags = flags.clone();
-    flags.set_flag("list", None);
-    let (verdict, scenarios) = checker.collect_scenarios(&flags)?;
-    ensure!(verdict == Verdict::Passed, "cannot list the scenarios");
-    Ok(scenarios
+    Ok(checker
+        .list_scenarios(flags)?
         .iter()
         .filter_map(|scenario| scenario["name"].as_str().map(str::to_owned))
         .collect())
@@ -178,6 +166,47 @@ fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Optio
     Ok((outcome, Some(trace_path.to_owned())))
 }
 
+/// Lists the selected mutations of `packages`, at least one.
+pub fn collect_candidates<'a>(
+    packages: &'a [ProtocolPackage],
+    flags: &Flags,
+) -> Result<Vec<Candidate<'a>>> {
+    let mut candidates = Vec::new();
+    for package in packages {
+        candidates.extend(list_candidates(package, flags)?);
+    }
+    ensure!(
+        !candidates.is_empty(),
+        "no mutation is selected; declare mutations in the crate's mutations.toml"
+    );
+    Ok(candidates)
+}
+
+/// Tests one mutation, and returns its verdict with its report as text and as JSON.
+pub fn run_candidate(candidate: &Candidate, flags: &Flags) -> (Verdict, String, Value) {
+    let Mutation {
+        name,
+        scenario,
+        description,
+        location,
+        ..
+    } = &candidate.mutation;
+    let package = &candidate.package.name;
+    let (result, trace_path) = test_mutation(candidate, flags).unwrap_or_else(|error| {
+        eprintln!("error: {location}: mutation `{name}`: {error:#}");
+        (Outcome::Error, None)
+    });
+    let text = format!(
+        "{:<8} {package}: {name} (scenario {scenario})",
+        result.get_label()
+    );
+    let report = json!({
+        "package": package, "name": name, "description": description,
+        "scenario": scenario, "result": result, "trace_path": trace_path,
+    });
+    (result.get_verdict(), text, report)
+}
+
 /// `partition` is `I/N`, with `I` from 1. It divides the mutations, not their scenarios.
 pub fn test_mutations(
     packages: &[ProtocolPackage],
@@ -187,64 +216,31 @@ pub fn test_mutations(
     let (partition_number, partition_count) = partition.unwrap_or((1, 1));
     let mut flags = flags.clone();
     flags.remove_flag("partition");
-    let mut candidates = Vec::new();
-    for package in packages {
-        candidates.extend(list_candidates(package, &flags)?);
-    }
-    ensure!(
-        !candidates.is_empty(),
-        "no mutation is selected; declare mutations in the crate's mutations.toml"
-    );
-
-    let mut reports = Vec::new();
+    let candidates = collect_candidates(packages, &flags)?;
+    let (mut verdicts, mut reports) = (Vec::new(), Vec::new());
     for candidate in candidates
         .iter()
         .skip(partition_number - 1)
         .step_by(partition_count)
     {
-        let Mutation {
-            name,
-            scenario,
-            description,
-            location,
-            ..
-        } = &candidate.mutation;
-        let package = &candidate.package.name;
-        let (result, trace_path) = test_mutation(candidate, &flags).unwrap_or_else(|error| {
-            eprintln!("error: {location}: mutation `{name}`: {error:#}");
-            (Outcome::Error, None)
-        });
+        let (verdict, text, report) = run_candidate(candidate, &flags);
         if !flags.has_flag("json") {
-            print_line(format_args!(
-                "{:<8} {package}: {name} (scenario {scenario})",
-                result.get_label()
-            ))?;
+            print_line(text)?;
         }
-        let (package, name, scenario) = (package.clone(), name.clone(), scenario.clone());
-        reports.push(MutationReport {
-            package,
-            name,
-            description: description.clone(),
-            scenario,
-            result,
-            trace_path,
-        });
+        verdicts.push(verdict);
+        reports.push(report);
     }
     if flags.has_flag("json") {
-        print_json(&serde_json::json!({ "mutations": reports }))?;
+        print_json(&json!({ "mutations": reports }))?;
     } else {
-        let caught_count = reports
+        let caught_count = verdicts
             .iter()
-            .filter(|report| report.result.get_verdict() == Verdict::Passed)
+            .filter(|&&verdict| verdict == Verdict::Passed)
             .count();
         print_line(format_args!(
             "{caught_count} of {} caught and replayed",
             format_count(reports.len(), "mutation")
         ))?;
     }
-    Ok(reports
-        .iter()
-        .map(|report| report.result.get_verdict())
-        .max()
-        .unwrap_or(Verdict::Passed))
+    Ok(verdicts.into_iter().max().unwrap_or(Verdict::Passed))
 }

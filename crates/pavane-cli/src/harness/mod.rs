@@ -35,10 +35,10 @@ use toml::{Table, Value};
 
 use crate::files::{lock_directory, read_bytes, update_executable, update_file};
 use crate::workspace::{CARGO_MISSING_MESSAGE, ProtocolPackage, create_cargo_command};
-pub use manifest::list_local_crates;
 use manifest::{
     convert_path, list_entries, load_manifest, load_standalone_manifest, resolve_dependency_path,
 };
+pub use manifest::{list_local_crates, list_path_crates};
 use overlay::{Copies, copy_changed_crates};
 pub use overlay::{MUTANT_SELECTION_PATH, Overlay};
 pub use programs::{build_checker, build_nodes, describe_system};

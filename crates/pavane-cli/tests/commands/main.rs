@@ -11,6 +11,7 @@ mod resumption;
 mod running_builds;
 mod stored_results;
 mod stored_types;
+mod suite_results;
 mod suspension;
 mod table_order;
 mod tutorial;

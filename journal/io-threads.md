@@ -56,3 +56,28 @@ A put over HTTP took about 15 µs of user time on the loop, in which no function
 |---|---|---|
 | No thread | 57,800 | 14.5 |
 | The four threads | 98,200 | 8.1 |
+
+An otherwise idle machine of the same type then compared the old writer thread with three changes together: these threads, [Unix sockets for clients](unix-sockets.md#clients), and an immediate
+write to a client that awaits no other response. Runs took 5 to 7 s on tmpfs, with at most 1 million keys, and no answer was wrong. Only the third pair had a calm host.
+
+| Three alternating runs, in their order | Before | After |
+|---|---|---|
+| Seconds that the cores waited for the host | 91, 146, 1 | 293, 85, 1 |
+| 8 × 5, 206,000 offered: p99, ms | 445, 126, 20.3 | 62, 22.9, 15.7 |
+| Gateways, µs | 41.1, 38.7, 27.8 | 29.0, 25.7, 25.2 |
+| Load generator, µs | 19.8, 19.7, 16.6 | 16.6, 15.1, 14.4 |
+| 64 × 5, 206,000 offered: p99, ms | 799, 801, 43.2 | 2,351, 68.7, 38.7 |
+| Gateways, µs | 34.5, 35.3, 30.3 | 28.1, 30.1, 26.3 |
+| 8 × 5, 550,000 offered: thousand commits/s | 264, 287, 466 | 286, 348, 507 |
+| Failed commits, thousands | 298, 288, 0 | 279, 100, 0 |
+| All servers, µs | 75.9, 68.7, 50.3 | 60.8, 60.5, 46.5 |
+| One gateway with TLS over TCP, 180,000 offered: thousand commits/s | 49, 61, 113 | 56, 66, 106 |
+| Failed commits, thousands | 299, 237, 0 | 258, 204, 2 |
+| HTTP reads on 256 connections without I/O threads, thousands/s | 33.7, 42.8, 43.6 | 35.5, 45.4, 49.9 |
+| The same with them | 37.2, 45.5, 43.3 | 43.7, 55.6, 45.5 |
+| Commit p50 at 500/s, ms | 2.33, 1.34, 1.34 | 1.58, 1.05, 1.21 |
+
+**On loopback the four threads gain nothing measurable over the one writer thread.** They halve the loop's kernel time, from 1.1 to 0.6 µs, but its user time stays at 7.6 µs. The expected factor of
+1.7 was wrong. A guess is that the loop now takes the cache misses on input that another core has decrypted. Their gain on separate machines, for which they are meant, is not measured here.
+
+In the calm pair at 206,000 the threads were nearly idle, so the gain there is from the other two changes. The row of HTTP without threads shows the immediate write alone.

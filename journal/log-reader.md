@@ -29,6 +29,17 @@ One run each on a 32-core AMD EPYC virtual machine with a load average of 15 to 
 
 At 1,200,000 entries a second that extrapolates to 2.5 cores for the reader, 0.4 for each verifier, and 0.7 of one gateway's loop. `--log-endpoint` therefore takes several gateways.
 
+Three runs of 5 s on an otherwise idle machine of that type, on tmpfs:
+
+| Measure | Result |
+|---|---|
+| `metastore log --limit 1000000`, through eight gateways | 561,000, 635,000 and 684,000 entries/s |
+| One generator process, 1,200,000 puts/s offered to 12 groups of one replica | 1,192,000, 1,199,000 and 1,199,000 verified a second |
+| The reader's greatest lag there | 2.7, 1.5 and 0.6 s |
+| The same with the reference mix at 550,000 offered, which saturates the machine | **7.9, 7.1 and 5.1 s** |
+
+So the reader still falls behind on a saturated cluster. The cause is not known. One guess is that pages wait in the gateways' long turns, which merge four slices each, and that the window then halves.
+
 ## The other interfaces
 
 `bench/measure_interfaces.py`, before these changes, on four shards of three replicas. Each figure is calls or lines a second.

@@ -29,3 +29,5 @@ The Rust client therefore tries the node's Unix address first. That helps only a
 
 Any user can take an abstract name, so the client uses it only if its own user or root listens there. rustix cannot represent the credentials of a peer in another PID
 namespace, whose process id is 0, so nix reads them.
+
+With the same nodes at 200,000 commits a second, a gateway's kernel time for a commit fell from 12.8 to 8.7 µs, and the load generator's from 6.7 to 5.2. That is one pair of runs on a loaded machine.

@@ -20,6 +20,9 @@ A round of reads used to count as idle, which made each replica announce its com
 The checker found one stall. With `catch_up_buffer_bytes = 0`, all replicas, the leader's own too, can drop a reordered append, and the group waits for `step_down`.
 The default buffer is eight windows.
 
+The window multiplies the states of the whole store. `whole-store` had reached 25,000 states after 270 s and was still growing, so it keeps one round in flight,
+and smaller scenarios have the default window.
+
 ## Measurements
 
 One 32-core AMD EPYC virtual machine with one disk, 1,000 processes, five full replicas, the reference workload on 1 million keys. A build that changed its variant every 3 s

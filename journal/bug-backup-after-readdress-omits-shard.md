@@ -1,5 +1,7 @@
 # A backup after a change of addresses omitted a shard
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing the operator's commands.
 
 **How it showed.** After `init` with a new `first_port` or `--data-moved`, and before the next start, the shard's disks were not mounted. `backup` succeeded, and its restore emptied the shard.

@@ -1,5 +1,7 @@
 # A fault schedule heals the operator's partition
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Open.**
 
 **Found by** a model that wrote none of the code, testing [the fix for stopped nodes](bug-bench-undoes-operator-fault.md).

@@ -1,5 +1,7 @@
 # A completed migration runs again if a later field lacks `added`
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing migrations.
 
 **How it showed.** `Invoice { total }` had `migrate_from = InvoiceV1 { total, fee: Option<u64> }`. A later build added a field without `added`. It was not refused, and a total of 105 became 110.

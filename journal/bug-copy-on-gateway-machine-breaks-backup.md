@@ -1,5 +1,7 @@
 # A copied data directory fails the backup of a gateway's machine
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Open** for machines on one host, and under a service manager.
 
 **Found by** a model that wrote none of the code, testing the operator's commands.

@@ -1,5 +1,7 @@
 # A damaged version in one marker stops the commands of its data directory
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Open.**
 
 **Found by** a model that wrote none of the code, testing [the fix for damaged markers](bug-damaged-marker-stops-group.md).

@@ -1,5 +1,7 @@
 # A Cargo feature or an included file changes the meaning of a stored frame
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model, reading [the hashes of code](bug-function-outside-block.md).
 
 **How it showed.** By reading: no hash depended on the value of `cfg!(feature = "strict")` or on the contents of `include_str!("codes.txt")` in a reached function.

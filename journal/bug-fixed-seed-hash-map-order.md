@@ -1,5 +1,7 @@
 # A hash table with a fixed seed had another order in the checker
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing the checker.
 
 **How it showed.** A monitor proved that the first key of a map is 1. A node returned 2.

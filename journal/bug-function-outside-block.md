@@ -1,5 +1,7 @@
 # Stored data whose meaning depends on code outside the block
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing the projection under deployments.
 
 ## Stored frames
@@ -78,5 +80,5 @@ timeout. The hash alone would also refuse edits that change nothing, so it appli
 **Tests.** `crates/pavane/tests/language/logged_values.rs`. `the_changes_of_the_largest_values_are_refused` failed before the fix.
 
 **Cost.** A value up to 256 KiB is encoded once for each record that changes it, at the writer and, above 4 KiB, at each reader.
-The tester measured that SIGTERM of a leader with a value of 48 MB stops writes for 0.6 to 1.1 s, against 0.1 to 0.4 s in version 0.4.0.
+A model that tested the fix measured that SIGTERM of a leader with a value of 48 MB stops writes for 0.6 to 1.1 s, against 0.1 to 0.4 s in version 0.4.0.
 The new items belong to record format 4.

@@ -1,5 +1,7 @@
 # A leader that stops last does not log a `Logged` value whole
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Open** as a refusal. The wrong data is fixed.
 
 **Found by** a model that wrote none of the code, testing migrations.

@@ -1,5 +1,7 @@
 # A node that was added and moved after a backup refuses after its restore
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Open.**
 
 **Found by** a model that wrote none of the code, testing fixes of the operator's commands.

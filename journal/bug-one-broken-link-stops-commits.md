@@ -25,7 +25,7 @@ On 1,000 nodes the first version had 49,000 descriptors instead of 31,000, after
 One run on an overloaded machine then still had 43,000. Before that change, the slowest commit with a dead zone took 0.53 s against 0.37 s without relays, and with two paused
 leaders 0.56 s against 0.37 s. Neither fault opened a tunnel. These are single runs on a shared machine with 32 cores.
 
-A tester found that a paused relay to a moved replica was not replaced: the replica opened a new tunnel, and its peer, which writes only to its own, kept the old one. The peer now
+A model that tested the fix found that a paused relay to a moved replica was not replaced: the replica opened a new tunnel, and its peer, which writes only to its own, kept the old one. The peer now
 answers each such tunnel with one of its own. A flag on the answer keeps two moved replicas from answering each other for ever.
 
 **Siblings.** The link between two followers carries no messages, so replicas ping each other. A connection attempt to a node's former address

@@ -1,5 +1,7 @@
 # An unreplicated node on a reimaged machine served without its data
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing the operator's commands.
 
 **How it showed.** The machine of a durable node without a replicated role lost its disk, and got the operator's current `cluster.json`. The node

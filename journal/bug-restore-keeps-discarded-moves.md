@@ -1,5 +1,7 @@
 # A directory repeated the moves that a restore had discarded
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing the operator's commands.
 
 **How it showed.** Two machines were replaced after a backup, which was then restored. The next `replace`, or an `init` that added a gateway, from a directory without

@@ -1,5 +1,7 @@
 # A rolling restart installs a reordered `Logged` value that the replicas then refuse
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing fixes of migrations.
 
 **How it showed.** A build exchanged two fields in a replicated `Logged` value of 12 KiB. `init` and `restart` accepted it under load,

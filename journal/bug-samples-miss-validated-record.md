@@ -1,5 +1,7 @@
 # A record whose decoder rejects zeros has no sample
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing fixes of migrations.
 
 **How it showed.** The hand-written decoder of a struct without a `Schema` rejected a zero in each of two `u64` fields.

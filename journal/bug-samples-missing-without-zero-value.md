@@ -1,5 +1,7 @@
 # A type that zeros do not decode as has no sample
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing migrations.
 
 **How it showed.** A struct without a `Schema` had two `u8` fields and a `NonZeroU32`. A build exchanged the two fields, started, and read each with the other's value.

@@ -1,5 +1,7 @@
 # Samples skip variants whose names differ only in digits
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing migrations.
 
 **How it showed.** An enum without a `Schema`, `{ Raid0, Raid1, Raid6 }`, gained `Raid5` before `Raid6`. The node started, and read a stored `Raid6` as `Raid5`.

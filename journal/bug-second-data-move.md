@@ -1,5 +1,7 @@
 # Old hosts were no longer told of a move of the data
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Found by** a model that wrote none of the code, testing reconfiguration.
 
 **How it showed.** After a second `init --data-moved`, or after a new authority, the nodes of the first host started on their copies and served

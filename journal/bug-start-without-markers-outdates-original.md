@@ -1,5 +1,7 @@
 # One start without `markers/` outdates the original directories
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Open. Found by** a model that wrote none of the code, testing the operator's tools.
 
 **How it showed.** A majority of machines started once without `markers/`, and was rightly refused. With the original `markers/` back, the groups still reported lost data.

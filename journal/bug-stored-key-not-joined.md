@@ -9,7 +9,7 @@ the first call. After an upgrade with the same source, that call started a secon
 
 **Fix.** A role stores a hash of the key type of each procedure. A build with another one refuses a stored instance, and a rolling restart.
 A key without a stored type is kept if it decodes as the key type. Otherwise its integer literals, alone or in a tuple, are read as `i32` and
-converted. A value that does not fit, or that may be a large `u32`, is no reading; a second tester found that the first fix converted those too.
+converted. A value that does not fit, or that may be a large `u32`, is no reading; a second model found that the first fix converted those too.
 If that gives no key or several, it is refused. Two stored instances can then have one key, and a call joins either.
 
 Only rustc knows the type of `key (id)` after `if let Some(id) = ...`. The method with the steps can therefore be called without running one,

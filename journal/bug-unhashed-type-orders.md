@@ -1,5 +1,7 @@
 # Edits of a type change no hash
 
+**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../README.md#known-issues).
+
 **Partly fixed.**
 
 **Found by** the model that wrote [the hashes of types](bug-type-edits-change-stored-frame.md), from their design.

@@ -177,3 +177,24 @@ impl Sequencer {
         self.mismatch = mismatch.and_then(|mismatch| mismatch.0);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use pavane::Role;
+
+    #[test]
+    fn source_with_five_replicas_needs_four_reports() {
+        let (mut sequencer, source) = (
+            Sequencer::create(&Default::default()),
+            Member::from_group(0),
+        );
+        let results = [0, 1, 2, 2, 3].map(|index| {
+            let reports = sequencer.evidence_reports.get_or_default(source);
+            reports.group_size = 5;
+            reports.replicas.insert(Member::from_node(index));
+            sequencer.can_omit_source(source)
+        });
+        assert_eq!(results, [false, false, false, false, true]);
+    }
+}

@@ -27,7 +27,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             1,
         ))
         .set_parameter("window_size", 16)
-        .set_suite(Suite::Nightly),
+        .set_suite(Suite::Extended),
         add_requests(create_whole_store("three-replicas", 3, 1)).set_suite(Suite::Nightly),
         add_requests(create_whole_store("busy-shards", 3, 1))
             .set_parameter("busy_commit_count", 1)

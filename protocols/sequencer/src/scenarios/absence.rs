@@ -153,7 +153,7 @@ fn create_power_loss() -> Scenario {
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_rolled_back_cut("absent-writer-3", 3, &[Disk::Intact, Disk::Empty]),
-        create_rolled_back_cut("absent-writer-5", 5, &[Disk::Old]).set_suite(Suite::Nightly),
+        create_rolled_back_cut("absent-writer-5", 5, &[Disk::Old]).set_suite(Suite::Extended),
         create_late_evidence("absent-writer-returns", 2),
         create_late_evidence("absent-writer-of-three-returns", 3).set_suite(Suite::Nightly),
         create_power_loss(),

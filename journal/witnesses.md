@@ -27,5 +27,24 @@ Only the chosen options were built. The others were rejected by argument.
 - The transport delays the messages to followers that a round did not need. It would delay the probes too, so it is off in a group with witnesses.
 - The checker must keep the kind of a node in its state, or symmetry would exchange a witness and a full replica. It shares a byte with an older flag, so stored traces keep their hashes.
 
-The checker found no bug in the design. Its one counterexample was a wrong invariant: a role's first record is a checkpoint, so a full replica may begin at index 1.
+The checker found no bug in the design. Its first counterexample was a wrong invariant: a role's first record is a checkpoint, so a full replica may begin at index 1.
 No mutation covers three rules of adoption: the refusal of a chunk that contradicts a known commit, the copy of the epoch, and that of the generations.
+A mutation that disables adoption survived `witness-failover` and `witness-failed-minority`, for a reason that was not found. The simulation tests cover those elections.
+
+Later, `witness-lost-disk-3` found a bug that needs no witness: one old disk can stop as diverged during a recovery (`tests/false_divergence.rs`).
+`witness-old-disk-3` therefore omits that invariant. A scenario of three elections with partial adoptions was incomplete after 70 s, and was replaced by one with a single election.
+
+## Measurements
+
+One 32-core virtual machine at a load average of 27 to 43, **unoptimized builds**, `put.toml` with its preload, alternating runs. The figures are sums over the shards' processes. No answer was wrong.
+
+| Layout and rate | Witnesses | Written, MB | By the last two replicas | Anonymous memory, MiB | CPU, s | p99, ms |
+|---|---|---|---|---|---|---|
+| 1 × 5, 20,000/s for 10 s | 0 | 557, 519, 587 | 220, 204, 232 | 830, 813, 822 | 11.8, 10.6, 12.9 | 25, 32, 50 |
+| | 2 | 416, 420, 426 | 69, 58, 71 | 547, 543, 552 | 9.7, 10.7, 10.3 | 39, 25, 31 |
+| 4 × 5, 5,000/s for 8 s | 0 | 717, 737, 851 | 249, 262, 308 | 776, 773, 770 | 27.6, 28.2, 34.0 | 16, 19, 10 |
+| | 2 | 717, 805, 818 | 62, 58, 29 | 587, 542, 509 | 25.3, 29.9, 29.8 | 14, 12, 10 |
+
+Near the packed layout's rate for one group, witnesses save 25% of the bytes, of a possible 40%, and a third of the memory. They still wrote 30% of a full copy, since
+rounds are often late on a busy machine. At a low rate they saved no bytes, against the guess: the full replicas wrote more. The likely cause is padding,
+because all three now sync every round. The fleet at 200,000 commits a second was not measured here, and `witness_delay` is not tuned.

@@ -44,3 +44,4 @@ The scenarios found no bug in the log or the store. A client with two requests e
 ## Not done
 
 Each state gets one timed schedule. Failed nodes never show as disconnected. Minimizing a run of 30,000 steps takes minutes, and ignores `--time-limit`.
+In the store, a round that needs every replica ended as incomplete near the limit of 5 GiB, since the continuation interns every state. So its mutations change the election.

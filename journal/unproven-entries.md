@@ -33,6 +33,11 @@ The same holds for a transaction that was acknowledged before snapshots or a bac
 The time alone would have been wrong: `accept-loss` on one replica, which then rejoined, would have renumbered acknowledged transactions at the next power loss.
 A replica therefore stores its group's time when it becomes a voter, and reports that. This also passes the time on to replacements.
 
+Shards at first renumbered whenever `restore_time_ms` rose. One emptied or copied replica in a recovery of the sequencer raises it too, while gateways run and hold the shards' first replies.
+In a fault test, 204 of 624 puts were acknowledged with a version that their key no longer had. The argument above needs every node to have stopped, which only `restore` and `accept-loss` verify.
+A shard now renumbers only if the operator's time is later than its last session, and it has not served since its own recovery. The floor of future versions still rises at each recovery.
+A gateway that survives `--skip-unreachable` violates that option's precondition, and can still acknowledge a first version.
+
 **What no node can know.** Snapshots that are started without `accept-loss` look like a power loss, after which such a cut must keep its versions.
 
-**Tests.** The sequencer's scenario `unproven-entry` has two mutations. The store's `tests/forked_rollbacks/restores.rs` has the first two cases and the rejoined replica.
+**Tests.** The sequencer's scenario `unproven-entry` has two mutations, and `append-across-copy` and `append-across-acceptance` have one each. The store's `tests/forked_rollbacks/restores.rs` has the first two cases and the rejoined replica.

@@ -502,6 +502,7 @@ impl Sequencer {
             session,
             term: *self.term,
             reported_count: self.get_record(source).first_count,
+            operator_time_ms: self.epochs.operator_time_ms,
             slices,
         }))
     }

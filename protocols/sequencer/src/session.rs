@@ -100,6 +100,8 @@ pub struct Grant {
     pub(crate) term: u64,
     /// The source's entries of which the sequencer had heard before `session`.
     pub(crate) reported_count: u64,
+    /// When an operator last restored the cluster or accepted a loss. It is at most the `restore_time_ms` of `session`.
+    pub(crate) operator_time_ms: u64,
     pub(crate) slices: Vec<Slice>,
 }
 
@@ -188,6 +190,12 @@ impl Source {
         self.session.source_recovery != self.recovery_id
     }
 
+    /// Whether this source has not served since the restore or accepted loss at `operator_time_ms`. Only those stop
+    /// every node. Otherwise a subscriber may hold the version of an unreported entry, and acknowledge it later.
+    fn is_recovering_from_restore(&self, operator_time_ms: u64) -> bool {
+        self.is_recovering() && operator_time_ms > self.session.restore_time_ms
+    }
+
     pub(crate) fn has_session(&self) -> bool {
         !self.is_recovering() && !*self.has_session_ended
     }
@@ -245,10 +253,11 @@ impl Source {
             session,
             term,
             reported_count,
+            operator_time_ms,
             slices,
         }) = result
         {
-            if session.restore_time_ms > self.session.restore_time_ms {
+            if self.is_recovering_from_restore(operator_time_ms) {
                 self.begin_renumbering(reported_count);
             }
             self.session.set(session);

@@ -138,6 +138,31 @@ fn create_unproven_entry() -> Scenario {
         })
 }
 
+/// The client keeps running, so it may acknowledge its entry with the first version.
+fn create_pending_append(name: &str) -> Scenario {
+    create_cluster(name, 1, 0)
+        .set_parameter("renumbers_entries", true)
+        .add_request("client", append::Request {})
+        .allow_restarts("sequencer", 1, &[Disk::Intact])
+        .add_node_invariant("the pending entry keeps its version", |node| {
+            node.get_role::<Source>()
+                .is_none_or(|source| !source.has_unproven_entry())
+        })
+        .expect_node("restore_time_ms of the writer rises", has_accepted_loss)
+}
+
+/// The sequencer restarts on a copy of its disk, without an operator's command.
+fn create_copied_sequencer() -> Scenario {
+    create_pending_append("append-across-copy")
+        .allow_restarts("writer", 1, &[Disk::Intact])
+        .map_recoveries("sequencer", |restart_count, recovery| {
+            vec![Recovery {
+                restore_time_ms: restart_count.into(),
+                ..recovery
+            }]
+        })
+}
+
 pub fn list_scenarios() -> Vec<Scenario> {
     const KEEPS_TRANSACTION: &str = "the log continues after the transaction";
 
@@ -145,6 +170,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_clock_step(),
         create_accepted_start(),
         create_unproven_entry(),
+        create_copied_sequencer(),
+        create_pending_append("append-across-acceptance").limit_starts("accept_loss", 1),
         require_intact_history(create_one_entry("watermark-of-earlier-epoch"))
             .add_setup(Setup::request("client", verify_history::Request {}))
             .allow_restarts("sequencer", 2, &[Disk::Intact]),

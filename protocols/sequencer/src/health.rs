@@ -58,7 +58,7 @@ impl Subscriber {
         self.contact.is_lost || !self.mismatches.is_empty()
     }
 
-    /// Holds while none of `members` is among [`FailureDetector::stalled_members`](crate::Contact::stalled_members).
+    /// Holds while none of `members` is among [`FailureDetector::stalled_members`](crate::FailureDetector::stalled_members).
     pub fn are_responsive(&self, members: &MemberSet) -> Condition {
         let stalled = &self.contact.stalled_members;
         PROBED.until(

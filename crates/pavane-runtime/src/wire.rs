@@ -135,6 +135,7 @@ pub(crate) enum LinkPacket {
     /// The node with this index has just answered the sender directly.
     RelayOffer(u32),
     /// The sender writes no further message to this tunnel.
+    /// On a direct connection: the sender has left its silent tunnels to the receiver.
     EndTunnel,
     /// Answers `EndTunnel`, after the sender's last message.
     TunnelEnded,

@@ -577,9 +577,14 @@ impl Peers {
             (LinkPacket::TunnelEnded, Some(_)) => connections.close_connection(id, None),
             // It comes from the backlog of a direct connection. Tunnels are not nested.
             (LinkPacket::RelayQuery(_) | LinkPacket::RelayOffer(_), Some(_)) => {}
-            (LinkPacket::EndTunnel | LinkPacket::TunnelEnded, None) => {
-                return Err(WireError::Unexpected);
+            (LinkPacket::EndTunnel, None) => {
+                if self.get_link(index).get_tunnel_id().is_some() {
+                    self.get_link(index).record_answer(now);
+                    self.end_tunnels(connections, index, |_| true);
+                    self.failed_peers.push(index);
+                }
             }
+            (LinkPacket::TunnelEnded, None) => return Err(WireError::Unexpected),
         }
         Ok(())
     }
@@ -605,7 +610,11 @@ impl Peers {
             if is_tunnel_silent || link.direct_pong_count >= REQUIRED_PONG_COUNT {
                 link.record_answer(connections.get_time());
                 self.end_tunnels(connections, index, |_| true);
-                self.failed_peers.extend(is_tunnel_silent.then_some(index));
+                if is_tunnel_silent {
+                    self.failed_peers.push(index);
+                    // The peer would otherwise answer the retries through the silent tunnel.
+                    self.send_link_packet(connections, index, Route::Direct, LinkPacket::EndTunnel);
+                }
                 tracing::info!(peer = %self.addresses[index], "the link to a peer works again");
             }
         }

@@ -31,3 +31,14 @@ Each row is one run of 12 s, or 15 s for release 0.5.0. No answer was wrong.
 - The load generator takes versions from the log's reader, so its lag made 8% of the commits conflict at 500,000.
 - The sequencer's leader left its own machine for a shard machine in both runs that were examined.
 - Two attempts gave no result. In one, `up` failed on four machines, and its message was lost. In the other, the third load on one cluster could not assign its leases, because about half of the storage nodes did not answer for 120 s.
+
+## After the redesign
+
+[The manual](../docs/performance-machines.md#latency-and-saturation) has every run, on a second set of machines. **They show no gain**, and each comparison has only one or two runs.
+
+- A wrong guess was that the gateways' threads had raised the saturation from 530,000 to 819,000. On the second set, release 0.5.0 also reached 809,000. Compare only within one set of machines.
+- The model predicted 3 ms less from the window. The p50 at 206,000 did not fall in either layout. At 25,000 it is still 21 ms, and a read takes 16 ms, so most of the latency does not depend on the load.
+- With 16 groups at 500,000 the log's reader lags by 6 to 8 s, against 2 to 3 s in 0.5.0 and 0.3 s with 32 groups. The cause is not known. A limit for each group, such as its entries in memory, would fit.
+- Build B was slower than build A in the wide layout, under more steal. Its longer interval while rounds queue is the first suspect.
+- The runs that were to separate that, and the witnesses, gave no result. The machine with over 900 storage nodes became unresponsive during a run of build B with 16 × 3, and stayed so. The cause was not examined.
+  Spread the storage nodes over several machines.

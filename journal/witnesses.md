@@ -29,7 +29,9 @@ Only the chosen options were built. The others were rejected by argument.
 
 The checker found no bug in the design. Its first counterexample was a wrong invariant: a role's first record is a checkpoint, so a full replica may begin at index 1.
 No mutation covers three rules of adoption: the refusal of a chunk that contradicts a known commit, the copy of the epoch, and that of the generations.
-A mutation that disables adoption survived `witness-failover` and `witness-failed-minority`, for a reason that was not found. The simulation tests cover those elections.
+A mutation that disables adoption survived `witness-failover` and `witness-failed-minority`. The first checks no progress, and only misses a reachability goal.
+In the second the group does progress: the witness proposes a recovery, and `pull_from_candidate` makes the full replica catch up. With that call disabled too, the checker
+reports no progress. That path needs entries of the current term, so it does not replace adoption. `witness-adoption-progress` excludes `recover` from the fair procedures.
 
 Later, `witness-lost-disk-3` found a bug that needs no witness: one old disk can stop as diverged during a recovery (`tests/false_divergence.rs`).
 `witness-old-disk-3` therefore omits that invariant. A scenario of three elections with partial adoptions was incomplete after 70 s, and was replaced by one with a single election.

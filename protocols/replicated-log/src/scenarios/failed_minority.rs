@@ -8,12 +8,16 @@ const WRITE: Bounds = Bounds { writes: 1, ..NONE };
 
 /// Any minority fails at any step. The others then run every timer, with its default duration.
 pub fn create_failure_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
+    create_minority_scenario(name, size, bounds).require_progress_with_all_procedures()
+}
+
+/// Like [`create_failure_scenario`], but the caller selects the fair procedures.
+pub fn create_minority_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
     create_scenario(name, size, bounds)
         .set_parameter("always_suspect_leader", false)
         .set_engine(Engine::Stateful)
         .limit_abandonments(0)
         .allow_permanent_failures(KIND, (size - 1) / 2)
-        .require_progress_with_all_procedures()
         .set_progress_deadline(Duration::from_secs(10))
 }
 

@@ -2,7 +2,7 @@
 
 use super::bounds::{Bounds, KIND, NONE, create_compacted_scenario, create_scenario, create_write};
 use super::catch_up::test_replica;
-use super::failed_minority::create_failure_scenario;
+use super::failed_minority::{create_failure_scenario, create_minority_scenario};
 use super::lost_disks::{create_lost_majority, has_diverged};
 use crate::messages::EntriesAdopted;
 use crate::{EntryId, Leader, Replica};
@@ -103,6 +103,18 @@ fn create_failed_minority(size: usize) -> Scenario {
     release_witnesses(add_witnesses(scenario, size)).limit_starts("engage_witnesses", 1).allow_losses(2)
 }
 
+/// Requires progress by adoption. `recover` is not fair, because a witness's proposal makes a full replica
+/// copy the same entries through `pull_from_candidate`.
+#[rustfmt::skip]
+fn create_adoption_progress() -> Scenario {
+    let scenario = create_minority_scenario("witness-adoption-progress", 3, Bounds { writes: 1, ..NONE })
+        .require_progress(&[
+            "begin_grace_period", "suspect_leader", "elect", "pull_from_witness", "send_heartbeat", "catch_up",
+            "engage_witnesses", "probe_full_replicas", "apply_batch",
+        ]);
+    release_witnesses(add_witnesses(scenario, 3)).limit_starts("engage_witnesses", 1).allow_losses(2)
+}
+
 /// A full replica with an empty disk may copy a witness's log only if that begins with a checkpoint.
 #[rustfmt::skip]
 fn list_emptied_replicas() -> [Scenario; 3] {
@@ -150,5 +162,6 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_parameter("chunk_entry_count", 1),
     ]);
     let nightly = nightly.into_iter().map(|scenario| scenario.set_suite(Suite::Nightly));
-    list_hazards(3).into_iter().chain(list_emptied_replicas()).chain([3, 5].map(create_failed_minority)).chain(nightly).collect()
+    list_hazards(3).into_iter().chain(list_emptied_replicas()).chain([3, 5].map(create_failed_minority))
+        .chain([create_adoption_progress()]).chain(nightly).collect()
 }

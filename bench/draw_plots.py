@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draw the plot of docs/performance.md from its CSV file in docs/data."""
+"""Draw the plots of docs/performance.md from their CSV file in docs/data."""
 
 import csv
 from dataclasses import dataclass
@@ -77,12 +77,14 @@ def draw_plot(name: str, x_axis: Axis, y_axis: Axis, series: Series) -> None:
 
 
 def main() -> None:
-    draw_plot(
-        "timeline",
-        Axis("Second of the load", [0, 10, 20, 30, 40, 50, 60]),
-        Axis("Commit p99, ms, clipped at 500", [0, 50, 100, 200, 300, 400, 500]),
-        group_points(read_rows("fleet-timeline"), "run {run}", "second", "p99_ms"),
-    )
+    for layout in ("packed", "wide"):
+        rows = [row for row in read_rows("fleet-timeline") if row["layout"] == layout]
+        draw_plot(
+            f"timeline-{layout}",
+            Axis(f"Second of the load, {layout} layout", [0, 10, 20, 30, 40, 50, 60]),
+            Axis("Commit p99, ms, clipped at 500", [0, 50, 100, 200, 300, 400, 500]),
+            group_points(rows, "run {run}", "second", "p99_ms"),
+        )
 
 
 if __name__ == "__main__":

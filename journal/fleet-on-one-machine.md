@@ -173,6 +173,39 @@ were measured together.
 A fixed rate for catch-up was dropped on paper: one that spares the fleet's disk never reaches the leader of a single busy shard.
 The idle I/O class was too, because continuous syncs would starve it.
 
+## Both layouts against 0.5.0
+
+Commit 207be027 against 0.5.0 (f788f010), on an otherwise idle AMD EPYC virtual machine with 32 cores and one disk: 206,000 offered
+for 60 s on 10 million keys, in the order of the table. Both used the `bench/measure_cluster.py` of 207be027. Packed is 8 groups of three full
+replicas and two witnesses with 945 storage nodes; for 0.5.0 it is 8 shards of three replicas with 961. Wide is 64 groups of five
+full replicas with 665. No run had a violation or an election. The probe is a separate process that overwrites and syncs one block.
+
+| Version | Layout | Commits/s | p50, p99, ms | Read p99, ms | `transaction_64` p99, ms | Failed | Cores: server, stolen | Disk MB/s: written, read | Probe p50, p99, max, ms | Worst second: its p99, the probe's max, ms |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.5.0 | Packed | 205,661 | 14.6, 236.2 | 224 | 1,220 | 0 | 12.9, 0.0 | 277, 0 | 1.2, 4, 8 | 4: 1,589, 8 |
+| 0.5.0 | Wide | 205,271 | 38.7, 331.8 | 282 | 451 | 0 | 16.6, 0.0 | 442, 0 | 2.2, 47, 126 | 46: 506, 126 |
+| 207be027 | Packed | 205,679 | 16.7, 41.3 | 37 | 98 | 0 | 13.4, 0.1 | 274, 10 | 1.1, 4, 9 | 28: 109, 9 |
+| 207be027 | Wide | 205,066 | 44.2, 1,024.5 | 971 | 1,252 | 0 | 18.3, 0.4 | 420, 9 | 2.7, 69, 151 | 48: 3,375, 151 |
+| 0.5.0 | Packed | 205,634 | 20.1, 43.6 | 38 | 65 | 0 | 13.8, 1.5 | 258, 0 | 1.5, 7, 45 | 40 and 41: 79, 45 |
+| 0.5.0 | Wide | 200,743 | 58.9, infinite | Infinite | Infinite | 145,265 | 18.8, 0.3 | 423, 49 | 4.5, 58, 92 | Nine of 45 to 54: infinite; 83 in the last |
+| 207be027 | Packed | 205,686 | 16.6, 47.6 | 43 | 95 | 0 | 13.4, 0.2 | 275, 10 | 1.1, 4, 15 | 30: 137, 5 |
+| 207be027 | Wide | 205,101 | 41.2, 501.8 | 450 | 650 | 0 | 18.5, 0.1 | 422, 11 | 2.4, 62, 107 | 49: 1,507, 107 |
+| 0.5.0 | Packed | 205,718 | 14.0, 30.1 | 28 | 56 | 0 | 12.5, 0.0 | 281, 0 | 1.2, 4, 10 | 36: 104, 4 |
+| 0.5.0 | Wide | 204,893 | 48.5, 2,953.2 | 2,943 | 3,203 | 0 | 17.8, 0.1 | 431, 149 | 3.6, 57, 116 | 42: 6,586, 74 |
+| 207be027 | Packed | 205,645 | 18.2, 68.4 | 61 | 198 | 0 | 14.4, 0.1 | 272, 10 | 1.1, 5, 16 | 49: 487, 7 |
+| 207be027 | Wide | 205,164 | 48.5, 369.7 | 301 | 508 | 0 | 18.6, 0.0 | 420, 12 | 2.8, 47, 129 | 57: 561, 129 |
+
+- **Packed meets 50 ms by its median, 47.6, and is no faster than three replicas of 0.5.0, at 43.6.** It has five voters for the
+  same disk bytes. The p99 of its median second is higher: 34, 41.5, 47 ms against 31.5, 35.5, 26.5.
+- The probe does not explain the packed layout's worst seconds. In those of 207be027 it stayed within 12 ms, and no core was stolen. Their cause is unknown.
+- **Wide misses 150 ms in every run.** All six runs degrade from between second 31 and 44, and the probe's p99 is 47 to 69 ms.
+  In the first 30 s, the median second of 207be027 had a p99 of 68, 64.5, 88 ms.
+- In its two worse wide runs 0.5.0 read 49 and 149 MB/s from the disk, and in one it failed commits. 207be027 read at most 12 MB/s and failed none.
+  Its median p99 is 502 ms against 2,953, but 0.5.0 also had the best run, so three runs do not establish a gain.
+- Server CPU did not fall, although the load generator now uses Unix sockets: 13.4 cores against 12.9 packed, and 18.5 against 17.8 wide.
+
+These runs do not separate the changes. Also not measured: 8 groups of five full replicas in either version, and a wide run without a packed run before it on the same disk.
+
 ## Not tried
 
 - Removing the copies of a batch on a follower (socket, payload, entry, record, aligned block). `memmove` is 6% of its time.

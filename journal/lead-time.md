@@ -38,7 +38,18 @@ of about six seconds of one run. Rows between two rules are from one run. The ho
 
 ## The host decides the runs at full size
 
-All runs with 10 million keys, apart from those in `docs/performance.md`. Those with a switch varied constants.
+Three alternating runs of 0.4.0 (2a82c57) and of 0.3.0 on `fleet.toml`, at 206,000 offered for 60 s, as median and range:
+
+| Version | Commits/s | p50, ms | p99, ms | Failed commits | Server cores | Stolen cores |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 203,368 (202,717–205,362) | 232 (35–256) | 6,304 (395–8,344) | 36,981 (0–81,212) | 17.8 (17.0–18.2) | 0.1 (0–0.1) |
+| 0.3.0 | 204,286 (184,322–205,414) | 227 (38–426) | 1,705 (173–infinite) | 0 (0–1,191,567) | 16.7 (16.3–18.2) | 0.4 (0.1–2.7) |
+
+At this rate the result depends on the host's disk. The fleet needs 440 MB/s. In two runs of each version the disk sustained
+only 365 to 402, and syncs took 28 ms instead of 4. In the first run of 0.4.0 it kept up from second 10 on, and the median second then had a p99 of
+56 ms, against 70 in the same part of 0.3.0's first run.
+
+All other runs with 10 million keys follow. Those with a switch varied constants.
 
 | Host | Build | p50, p99 in ms | Stolen cores | Observation |
 |---|---|---|---|---|

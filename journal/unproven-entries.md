@@ -36,7 +36,18 @@ A replica therefore stores its group's time when it becomes a voter, and reports
 Shards at first renumbered whenever `restore_time_ms` rose. One emptied or copied replica in a recovery of the sequencer raises it too, while gateways run and hold the shards' first replies.
 In a fault test, 204 of 624 puts were acknowledged with a version that their key no longer had. The argument above needs every node to have stopped, which only `restore` and `accept-loss` verify.
 A shard now renumbers only if the operator's time is later than its last session, and it has not served since its own recovery. The floor of future versions still rises at each recovery.
-A gateway that survives `--skip-unreachable` violates that option's precondition, and can still acknowledge a first version.
+
+**A gateway that survives `accept-loss`.** The guess was that it combines a shard's first reply with a cut of the new history. A sweep over the tick at which it pauses refuted that: the cut names another session, so the gateway retries.
+It acknowledges a first version only if the cut was sent before the stop. No fence can prevent that, since the response itself can be as late. Such a response belongs to the old history, and has its watermark.
+
+| Commit | Sequencer's disks | Version | `verify_history` before | Now |
+|---|---|---|---|---|
+| Put | Kept | Kept | `intact` | `intact` |
+| Put or transaction | Lost | Replaced | `discarded` | `discarded` |
+| Transaction whose cut no shard stored | Kept | Replaced | **`intact`** | `discarded` |
+
+The last row was the wrong answer, and needs no surviving gateway. Renumbering now ends all epochs at the last proven cut.
+The ledger lacks the term of each cut, so earlier watermarks from after a failover of the sequencer are then reported as discarded too.
 
 **What no node can know.** Snapshots that are started without `accept-loss` look like a power loss, after which such a cut must keep its versions.
 

@@ -70,6 +70,14 @@ impl Sequencer {
         self.epochs.ends.clear();
     }
 
+    /// Discards the watermarks that cover a cut after `last_cut`. The ledger does not store the term of each cut,
+    /// so that includes every watermark from after the first failover of its epoch.
+    pub(crate) fn truncate_epochs(&mut self, last_cut: u64) {
+        for (_, count) in &mut self.epochs.ends {
+            *count = last_cut.min(*count);
+        }
+    }
+
     pub(crate) fn classify_watermarks(&self, watermarks: &[Watermark]) -> HistoryResponse {
         let current = self.get_watermark();
         let classify_watermark = |watermark: &Watermark| {

@@ -62,6 +62,7 @@ impl Sequencer {
         else {
             return;
         };
+        self.truncate_epochs(proven_cut);
         let floor = self.sessions.version_floor;
         self.sessions.version_floor += self.ledger.end.position - first_position;
         self.replace_slices(self.ledger.sources.map_values(|_, record| {

@@ -4,6 +4,7 @@ use crate::{Cluster, GATEWAY, SEQUENCER, SHARD};
 use metastore::{CommitResponse, Write, commit, compute_shard_index, read, read_log};
 use pavane::Recovery;
 use pavane_simulation::Records;
+use sequencer::HistoryStatus;
 use std::ops::Range;
 
 const TIME_MS: u64 = 3_600_000;
@@ -194,4 +195,72 @@ fn acknowledged_transaction_keeps_its_version_after_the_acceptance_of_a_rejoined
     cluster.drops_grants = false;
     cluster.run_ticks(8000);
     assert_eq!(cluster.commit_until_answered(&request), outcome);
+}
+
+/// Pauses the gateway at `tick_count` after a commit, accepts a loss on all other nodes, and resumes the gateway.
+/// Returns whether it then acknowledged a version that the keys do not have.
+fn verify_surviving_gateway(shard_count: usize, tick_count: u32, loses_sequencer: bool) -> bool {
+    let mut cluster = Cluster::start_with_groups(&[("shard", 1)]);
+    cluster.commit_until_answered(&create_commit(1, shard_count));
+    cluster.drops_grants = true;
+    let request = create_commit(2, shard_count);
+    let token = cluster.simulation.send_request(GATEWAY, &request);
+    cluster.run_ticks(tick_count);
+    cluster.simulation.machines[GATEWAY].is_paused = true;
+    cluster.run_ticks(1);
+    let nodes = (0..cluster.simulation.machines.len()).filter(|&index| index != GATEWAY);
+    for index in nodes {
+        cluster.simulation.kill_node(index);
+        let machine = &mut cluster.simulation.machines[index];
+        machine.inbox.clear();
+        if loses_sequencer && SEQUENCER.contains(&index) {
+            machine.replace_disk(Records::new());
+        }
+        machine.recovery = Recovery {
+            accepts_loss: true,
+            operator_time_ms: TIME_MS,
+            restore_time_ms: TIME_MS,
+            start_time_ms: TIME_MS,
+            ..Recovery::default()
+        };
+        cluster.simulation.start_node(index);
+    }
+    cluster.drops_grants = false;
+    cluster.run_ticks(1000);
+    cluster.simulation.machines[GATEWAY].is_paused = false;
+    cluster.run_ticks(8000);
+
+    let watermark = cluster.simulation.watermarks[&token];
+    let response = cluster.simulation.take_response::<commit::Request>(token);
+    let Some(Ok(CommitResponse::Committed { version, .. })) = response else {
+        panic!("response is {response:?} at tick_count {tick_count}")
+    };
+    let keys = request
+        .writes
+        .iter()
+        .map(|write| write.key.clone())
+        .collect();
+    let items = cluster.call_gateway(&read::Request { keys }).items;
+    let is_replaced = items.iter().any(|item| item.version != Some(version));
+    let status = cluster.verify_history(vec![watermark]);
+    let expected_status = match is_replaced {
+        true => HistoryStatus::Discarded,
+        false => HistoryStatus::Intact,
+    };
+    assert_eq!(status, expected_status, "tick_count is {tick_count}");
+    is_replaced
+}
+
+/// Only a cut that was sent before the stop can carry such a version, so the response is one of the old history.
+#[test]
+fn surviving_gateway_acknowledges_a_replaced_version_only_with_a_discarded_watermark() {
+    for (shard_count, loses_sequencer) in [(2, false), (2, true), (1, true)] {
+        let is_replaced =
+            |tick_count| verify_surviving_gateway(shard_count, tick_count, loses_sequencer);
+        let outcomes = Vec::from_iter((0..12).map(is_replaced));
+        assert!(
+            outcomes.is_sorted() && !outcomes[0] && outcomes[11],
+            "{outcomes:?}"
+        );
+    }
 }

@@ -13,12 +13,21 @@ one of version 1 is compared by the old formula, so no disk of 0.4.0 counts as l
 may forbid it, and an id that depends on who reads it would lose good disks. The [renaming of the record](bug-rollback-in-place.md) also
 catches an archive that is extracted without deleting anything.
 
-**What remains.** A file system with neither value, such as NFSv3, if `markers/` is deleted before the extraction and the files get their
-previous inode numbers. An archive then reproduces every attribute but the change time, which `chown -R` sets in the same way. Containers run that at each
-start, so using it would lose every disk each time. A file handle has the server's generation on NFS, but may change at each mount on FUSE, and no NFS server was
-available to test it. `file_without_a_birth_time_or_a_generation_has_another_id_as_root` is expected to fail.
+**File systems with neither value**, such as NFSv3. An archive reproduces every attribute there but the change time.
 
-**Test.** `file_with_a_reused_inode_and_no_birth_time_has_another_id_as_root` in `config/file_id.rs` mounts such a file system, and shows both
+| Option | Against |
+|---|---|
+| Refuse to start | Also excludes any sandbox or FUSE mount without these attributes |
+| Treat the disk as unproven | Every cold start needs `accept-loss` |
+| A file handle | It may change at each mount on FUSE, and no NFS server was available to test it |
+| **The change time, only on such a file system** | `chown -R`, which some containers run at each start, makes a good disk count as lost. That is a refusal, never a wrong answer |
+
+Records and permits are overwritten in place, so each gets an empty anchor file that is never modified. A superblock is its own anchor. A record
+without an anchor keeps its id, so the disks of earlier releases stay current, and their archives stay undetected. A file system with whole seconds
+cannot tell an anchor from a copy that is extracted in the second of its creation.
+`file_without_a_birth_time_or_a_generation_has_another_id_as_root` extracts an archive with the same inode numbers. No node was run on NFS.
+
+**Test.** `file_with_a_reused_inode_and_no_birth_time_has_another_id_as_root` in `config/disk/file_id.rs` mounts such a file system, and shows both
 the old formula's collision and its absence in the new one.
 
 **Cost.** Release 0.4.0 cannot read the new record, and takes the disk for lost.

@@ -1,7 +1,8 @@
 //! Tells a file from its copies.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -27,6 +28,37 @@ pub(super) fn read_file_id(path: &Path, uses_generation: bool) -> u64 {
     })
 }
 
+/// Returns whether [`read_file_id`] differs for a later file with the same inode number.
+fn has_unique_id(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|metadata| {
+        metadata.created().is_ok() || metadata.is_file() && read_inode_generation(path).is_some()
+    })
+}
+
+/// Creates an *anchor* if the file at `path` has neither a birth time nor a generation. That is an empty
+/// file which is never modified, so that its change time, which no copy preserves, replaces the birth time.
+pub(super) fn create_anchor(path: &Path, anchor_path: &Path) -> io::Result<()> {
+    _ = fs::remove_file(anchor_path);
+    if has_unique_id(path) {
+        return Ok(());
+    }
+    let mut options = File::options();
+    let anchor = (options.write(true).create_new(true).mode(0o600)).open(anchor_path)?;
+    anchor.sync_all()
+}
+
+/// Like [`read_file_id`], but includes the change time of `anchor_path` if it exists and the file at `path`
+/// has neither a birth time nor a generation. `chmod` and `chown` then change the id too.
+pub(super) fn read_anchored_id(path: &Path, anchor_path: &Path, uses_generation: bool) -> u64 {
+    let anchor_id = match fs::symlink_metadata(anchor_path) {
+        Ok(anchor) if !has_unique_id(path) => {
+            Recovery::derive_id(&(anchor.ino(), anchor.ctime(), anchor.ctime_nsec()))
+        }
+        _ => 0,
+    };
+    read_file_id(path, uses_generation) ^ anchor_id
+}
+
 /// Returns a value that differs after each boot of the machine.
 pub(super) fn read_boot_id() -> Option<u64> {
     let text = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
@@ -49,43 +81,58 @@ mod tests {
 
     use super::*;
 
-    /// `create_command` creates the file that it is given.
-    fn assert_recreated_file_has_another_id(create_command: &str) {
+    fn run_script(directory: &Path, script: &str) {
+        let mut command = Command::new("sh");
+        let status = command
+            .args(["-ec", script])
+            .current_dir(directory)
+            .status();
+        assert!(status.unwrap().success(), "{script}");
+    }
+
+    /// `create_command` creates the file that it is given, and `preserving_command` must not change its id.
+    fn assert_extracted_file_has_another_id(create_command: &str, preserving_command: &str) {
         let directory = tempfile::tempdir().unwrap();
-        let run_script = |script: &str| {
-            let mut command = Command::new("sh");
-            let status = command
-                .args(["-ec", script])
-                .current_dir(&directory)
-                .status();
-            assert!(status.unwrap().success(), "{script}");
-        };
+        let run_script = |script: &str| run_script(directory.path(), script);
         run_script("mkdir disk; mkfs.ext4 -q -I 128 image 8M; mount -o loop image disk");
         run_script(&format!("{create_command} disk/file"));
         let path = directory.path().join("disk/file");
-        let read_ids = || [false, true].map(|uses_generation| read_file_id(&path, uses_generation));
+        let anchor_path = path.with_extension("anchor");
+        create_anchor(&path, &anchor_path).unwrap();
+        let read_ids = || {
+            [
+                read_file_id(&path, false),
+                read_anchored_id(&path, &anchor_path, true),
+            ]
+        };
         let original = read_ids();
-        run_script("chmod -R 400 disk; chown -R 1 disk; umount disk; mount -o loop image disk");
+        // These inodes store whole seconds.
+        run_script(
+            "tar cf archive disk/file*; touch disk/start
+             until touch disk/now && [ disk/now -nt disk/start ]; do sleep 0.1; done",
+        );
+        run_script(&format!(
+            "{preserving_command}; umount disk; mount -o loop image disk"
+        ));
         let remounted = read_ids();
-        run_script(&format!("rm disk/file; {create_command} disk/file"));
-        let recreated = read_ids();
+        run_script("rm disk/file*; tar xf archive");
+        let extracted = read_ids();
         run_script("umount disk");
         assert_eq!(remounted, original);
-        assert_eq!(recreated[0], original[0]);
-        assert_ne!(recreated[1], original[1], "the id is reused");
+        assert_eq!(extracted[0], original[0]);
+        assert_ne!(extracted[1], original[1], "the id is reused");
     }
 
     #[test]
     #[ignore = "needs root"]
     fn file_with_a_reused_inode_and_no_birth_time_has_another_id_as_root() {
-        assert_recreated_file_has_another_id("touch");
+        assert_extracted_file_has_another_id("touch", "chmod -R 400 disk; chown -R 1 disk");
     }
 
     /// The generation of a symbolic link cannot be read, like that of every file on NFSv3.
     #[test]
     #[ignore = "needs root"]
-    #[should_panic(expected = "the id is reused")]
     fn file_without_a_birth_time_or_a_generation_has_another_id_as_root() {
-        assert_recreated_file_has_another_id("ln -s target");
+        assert_extracted_file_has_another_id("ln -s target", "true");
     }
 }

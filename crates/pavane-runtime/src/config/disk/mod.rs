@@ -24,7 +24,7 @@ use pavane_core::Recovery;
 
 use super::checksummed_file::{load_checksummed, save_checksummed};
 use super::{ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry};
-use file_id::read_file_id;
+use file_id::{read_anchored_id, read_file_id};
 pub(crate) use history::{DiskHistory, Durability};
 use legacy::{LINEAGE_NAME, LegacyTrust};
 pub use permit::{Grant, PermitRequest, PermitScope};
@@ -129,7 +129,11 @@ impl NodeDisk {
     fn set_stored_superblock(&mut self, superblock: Superblock) {
         self.file_ids = match superblock.state {
             DirectoryState::Refused { file_ids, .. } => file_ids,
-            _ => self.read_file_ids(SUPERBLOCK_NAME),
+            _ => {
+                // A superblock is replaced and never modified, so it is its own anchor.
+                let path = self.get_path(SUPERBLOCK_NAME);
+                [false, true].map(|uses_generation| read_anchored_id(&path, &path, uses_generation))
+            }
         };
         (self.superblock, self.is_stored) = (superblock, true);
     }

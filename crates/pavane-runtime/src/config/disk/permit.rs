@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use pavane_core::Recovery;
 use serde::{Deserialize, Serialize};
 
-use super::file_id::{read_boot_id, read_file_id};
+use super::file_id::{create_anchor, read_anchored_id, read_boot_id};
 use crate::config::checksummed_file::{decode_checksummed, encode_checksummed};
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, NodeEntry};
 
@@ -46,7 +46,7 @@ pub enum PermitScope {
 #[derive(Serialize, Deserialize)]
 struct PermitContents {
     cluster_id: ClusterId,
-    /// The [id](read_file_id) of this file.
+    /// The [id](read_permit_id) of this file.
     file_id: u64,
     mount_id: u64,
     restore_time_ms: u64,
@@ -54,6 +54,16 @@ struct PermitContents {
     directory_id: Option<u64>,
     /// The [`NodeEntry::addition_id`] that the node must have.
     addition_id: Option<u64>,
+}
+
+fn get_anchor_path(path: &Path) -> PathBuf {
+    let mut anchor_path = path.as_os_str().to_owned();
+    anchor_path.push(".anchor");
+    anchor_path.into()
+}
+
+fn read_permit_id(path: &Path) -> u64 {
+    read_anchored_id(path, &get_anchor_path(path), true)
 }
 
 /// Identifies the boot and the device of the file at `path`.
@@ -120,6 +130,7 @@ impl Permit {
 
     /// It needs no sync if the permit is bound, and is otherwise only a precaution.
     pub fn remove_file(self) -> Result<(), ConfigError> {
+        _ = fs::remove_file(get_anchor_path(&self.path));
         fs::remove_file(&self.path).map_err(|error| ConfigError::from_io(&self.path, error))
     }
 }
@@ -166,11 +177,13 @@ impl ClusterDirectory {
         let create_file = || {
             (DirBuilder::new().recursive(true).mode(0o700)).create(self.get_permit_directory())?;
             _ = fs::remove_file(&path);
+            let file = (File::options().write(true).create_new(true).mode(0o600)).open(&path)?;
+            create_anchor(&path, &get_anchor_path(&path))?;
             let permit = Permit {
-                file: (File::options().write(true).create_new(true).mode(0o600)).open(&path)?,
+                file,
                 contents: PermitContents {
                     cluster_id,
-                    file_id: read_file_id(&path, true),
+                    file_id: read_permit_id(&path),
                     mount_id: read_mount_id(&path),
                     restore_time_ms,
                     export_id,
@@ -205,7 +218,7 @@ impl ClusterDirectory {
         let contents = decode_checksummed::<PermitContents>(&bytes, PERMIT_VERSION)
             .map_err(|message| ConfigError::from_message(&path, message))?
             .filter(|contents| {
-                (contents.cluster_id, contents.file_id) == (cluster_id, read_file_id(&path, true))
+                (contents.cluster_id, contents.file_id) == (cluster_id, read_permit_id(&path))
                     && (scope == PermitScope::AnyBoot || contents.mount_id == read_mount_id(&path))
             });
         Ok(contents.map(|contents| Permit {
@@ -250,6 +263,23 @@ impl ClusterDirectory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn anchor_is_not_listed_and_is_removed_with_its_permit() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary.path());
+        let permit = (directory.create_permit(ClusterId(1), "a", 0, None, None)).unwrap();
+        let mut options = File::options();
+        (options
+            .append(true)
+            .create(true)
+            .open(get_anchor_path(&permit.path)))
+        .unwrap();
+        let names = directory.list_permits(ClusterId(1), PermitScope::AnyBoot);
+        assert_eq!(names.unwrap(), ["a"]);
+        permit.remove_file().unwrap();
+        assert!(directory.open_delivery_lock().is_none());
+    }
 
     #[test]
     fn permit_of_another_boot_needs_the_explicit_command() {

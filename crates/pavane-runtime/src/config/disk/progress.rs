@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::create_private_directory;
-use super::file_id::{read_boot_id, read_file_id};
+use super::file_id::{create_anchor, read_anchored_id, read_boot_id, read_file_id};
 use super::verdict::RecordFacts;
 use crate::config::{ClusterId, ConfigError};
 
@@ -19,6 +19,7 @@ const RECORD_VERSION: u32 = 3;
 /// The least time between two renames of a record. Each costs a block of the file system's journal.
 const RENAME_INTERVAL: Duration = Duration::from_secs(1);
 const LINK_EXTENSION: &str = "link";
+const ANCHOR_EXTENSION: &str = "anchor";
 
 /// What a machine remembers of a node's starts, also after the loss of its directory.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -94,8 +95,8 @@ pub(super) fn list_recorded_clusters(
 /// Identifies the record at `path` and the symbolic link to it. `cp` overwrites a regular file in
 /// place, which keeps its id, but it replaces a link.
 fn read_record_id(path: &Path, version: u32) -> u64 {
-    let read_id = |path: &Path| read_file_id(path, version > 1);
-    read_id(path) ^ read_id(&path.with_extension(LINK_EXTENSION))
+    read_anchored_id(path, &path.with_extension(ANCHOR_EXTENSION), version > 1)
+        ^ read_file_id(&path.with_extension(LINK_EXTENSION), version > 1)
 }
 
 /// The file name `START` or `START.RENAME` of a record. Each start and each rename uses a higher one. An
@@ -226,6 +227,7 @@ impl Progress {
             start_number.to_string(),
             path.with_extension(LINK_EXTENSION),
         );
+        create_anchor(&path, &path.with_extension(ANCHOR_EXTENSION))?;
         // A record that outlasts its link in a power loss would count as a copy.
         File::open(&self.record_directory)?.sync_all()?;
         record.record_file_id = read_record_id(&path, RECORD_VERSION);
@@ -234,6 +236,7 @@ impl Progress {
         for old_name in std::mem::replace(&mut self.record_names, vec![name]) {
             let old_path = old_name.get_path(&self.record_directory);
             _ = fs::remove_file(old_path.with_extension(LINK_EXTENSION));
+            _ = fs::remove_file(old_path.with_extension(ANCHOR_EXTENSION));
             fs::remove_file(old_path)?;
         }
         (self.record, self.file) = (Some((path, record)), Some(file));

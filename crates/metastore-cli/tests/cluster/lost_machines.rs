@@ -156,6 +156,22 @@ fn acceptance_on_every_machine_keeps_the_commits_of_a_newer_replica() {
     recover_from_newer_replica(&NAMES);
 }
 
+/// Commits keys until `shard-0-2` knows that both other replicas have stored a new commit.
+/// Without that, their old disks look like those of lagging followers.
+fn commit_until_announced(machines: &Machines) {
+    let gauges = machines.get_fields("gauges");
+    let initial_index = (0..3)
+        .map(|index| gauges[format!("shard-0-{index}")]["log_last_index"].as_u64())
+        .max()
+        .unwrap();
+    wait_until(|| {
+        machines.commit_keys(10);
+        let gauges = &machines.get_fields("gauges")["shard-0-2"];
+        gauges["log_announced_replicas"] == 2
+            && gauges["log_announced_index"].as_u64() > initial_index
+    });
+}
+
 fn recover_from_newer_replica(accepting_names: &[&str]) {
     let machines = Machines::start("");
     let format_path = |index: usize| format!("{}/nodes/shard-0-{index}", NAMES[index]);
@@ -176,7 +192,7 @@ fn recover_from_newer_replica(accepting_names: &[&str]) {
     };
     for label in ["old", "current"] {
         machines.start_machines(&NAMES);
-        machines.commit_keys(10);
+        commit_until_announced(&machines);
         wait_until(|| {
             let gauges = machines.get_fields("gauges");
             let get_index = |name: &str| gauges[name]["log_last_index"].as_u64();

@@ -25,6 +25,13 @@ impl Gauges for Replica {
         if let Some(rebuild) = &self.rebuild {
             gauges.push(("log_rebuild_index", rebuild.applied_index));
         }
+        let announced_commits = self.stored_commits.list_sorted_values();
+        if let Some(oldest_commit) = announced_commits.first() {
+            gauges.extend([
+                ("log_announced_replicas", announced_commits.len() as u64),
+                ("log_announced_index", oldest_commit.index),
+            ]);
+        }
         // The runtime reads these from a damaged log. Until a record sets the field, it has its default.
         if self.log_end.index > 0 && !*self.has_lost_log {
             gauges.extend([

@@ -14,7 +14,7 @@ two-phase-commit and lease.
 | Dropping ordered deletions | 8,192 |
 | `find_blocker` | Each holder and reservation once. It used to visit them for each repetition of a key |
 | The waiters that one release wakes; `notify_awaited_keys` | 64 MiB of waiters, with 64 bytes for each key |
-| `restore_entries` | 16,384 elements, or [indices and a share of the turn](bug-snapshot-reads-scan-undo-queue.md). One such read can still decode 32 MiB |
+| `restore_entries` | 16,384 elements, or [indices and a share of the turn](bugs/snapshot-reads-scan-undo-queue.md). One such read can still decode 32 MiB |
 | `expire_elements`; `copy_early_commits` | 32 MiB; an eighth of `min_retained_bytes` |
 | `cancel_vote` | 1,024 votes. Without a session it used to search all |
 | `refuse_votes`, `evict_votes` | `partial_vote_limit` |
@@ -41,7 +41,7 @@ times out after `wait_timeout`. `a_shard_holds_a_bounded_number_of_bytes_for_the
 | `page_limit` | 8/9 | An eighth |
 | The queues of paced queries | A waiting query holds nothing | The same |
 
-Until the probes know, a flood of requests on two shards fills the shares of both. A request that avoids one full shard may then use [a reserve](bug-stopped-shard-exceeds-its-share.md).
+Until the probes know, a flood of requests on two shards fills the shares of both. A request that avoids one full shard may then use [a reserve](bugs/stopped-shard-exceeds-its-share.md).
 
 ## Test
 
@@ -55,31 +55,31 @@ then bound some state or expect one that the fix makes reachable.
 
 | Fix | Scenario | Mutations |
 |---|---|---|
-| [Parts in bounded steps](bug-sequencer-outage-livelocks-shards.md) | `split-slice`, `full-shard` | Three, listed there |
-| [Lease timers in bounded steps](bug-many-leases-election-loop.md) | `split-watch` | `all-timers-in-one-step`, `later-timers-not-started` |
+| [Parts in bounded steps](bugs/sequencer-outage-livelocks-shards.md) | `split-slice`, `full-shard` | Three, listed there |
+| [Lease timers in bounded steps](bugs/many-leases-election-loop.md) | `split-watch` | `all-timers-in-one-step`, `later-timers-not-started` |
 | Renewals in bounded steps | `split-stale-renewal` | `earlier-stale-leases-forgotten` |
-| [Heavy attempts](bug-large-transactions-election-loop.md) | `heavy-commits` | `unlimited-heavy-attempts` |
+| [Heavy attempts](bugs/large-transactions-election-loop.md) | `heavy-commits` | `unlimited-heavy-attempts` |
 | The bytes of waiters | `no-waiting-capacity` | `unbounded-waiters` |
-| [Large values](bug-single-key-reads-exhaust-shard.md) and [pages](bug-log-readers-exhaust-memory.md) | `limited-reads`, `limited-scan` | `unlimited-reads`, `unlimited-pages` |
-| [Unapplied slices](bug-gateway-panics-on-unapplied-slice.md) | `log-read-after-split-slices` | `page-from-unapplied-slices` |
-| [The pages of a stalled shard](bug-dead-shard-fills-gateway-limits.md) | `scans-at-stalled-shard` | `unbounded-stalled-pages` |
-| [The share of a healthy shard](bug-stopped-shard-exceeds-its-share.md) | `full-shares` | `transactions-take-whole-share` |
-| [Its retries](bug-stopped-shard-blocks-other-retries.md) | `retry-without-sequencer` | `retry-waits-for-stalled-group` |
-| [No locks for a stalled shard](bug-dead-shard-starves-other-transactions.md) | `transaction-at-stalled-shard` | `attempt-at-stalled-shard` |
-| [Reads without the sequencer](bug-reads-without-sequencer.md) | `read-beside-unordered-deletion` | `absent-keys-wait-for-any-deletion` |
-| [Pings](bug-cut-off-gateway-holds-lease-requests.md) | `lease-read-without-contact` | `no-pings-for-lease-requests` |
-| [Shed renewals](bug-renewals-shed-in-disk-stall.md) | `renewal-at-shedding-shard` | `renewal-is-shed` |
-| [Refused renewals](bug-refused-renewal-extends-lease.md) | `unanswered-renewal` | `renewal-refused-without-effect` |
-| [Reservations of locks](bug-one-shard-commit-gives-up-at-once.md) | `commit-behind-reservation` | `commit-dies-at-reservation` |
-| [Slow votes](bug-slow-majority-stops-transactions.md) | `retry-of-expired-transaction` | `retry-expires-as-early` |
-| [Narrow writes](bug-narrow-write-starved-by-wide-transactions.md) | `excused-attempts` | `no-excused-attempts` |
-| [Abandoned transfers](bug-transfer-abandoned-in-outage.md) | `slow-acquisition`, `expired-acquisition` | `transfer-abandoned`, `expired-transfer-not-read` |
+| [Large values](bugs/single-key-reads-exhaust-shard.md) and [pages](bugs/log-readers-exhaust-memory.md) | `limited-reads`, `limited-scan` | `unlimited-reads`, `unlimited-pages` |
+| [Unapplied slices](bugs/gateway-panics-on-unapplied-slice.md) | `log-read-after-split-slices` | `page-from-unapplied-slices` |
+| [The pages of a stalled shard](bugs/dead-shard-fills-gateway-limits.md) | `scans-at-stalled-shard` | `unbounded-stalled-pages` |
+| [The share of a healthy shard](bugs/stopped-shard-exceeds-its-share.md) | `full-shares` | `transactions-take-whole-share` |
+| [Its retries](bugs/stopped-shard-blocks-other-retries.md) | `retry-without-sequencer` | `retry-waits-for-stalled-group` |
+| [No locks for a stalled shard](bugs/dead-shard-starves-other-transactions.md) | `transaction-at-stalled-shard` | `attempt-at-stalled-shard` |
+| [Reads without the sequencer](bugs/reads-without-sequencer.md) | `read-beside-unordered-deletion` | `absent-keys-wait-for-any-deletion` |
+| [Pings](bugs/cut-off-gateway-holds-lease-requests.md) | `lease-read-without-contact` | `no-pings-for-lease-requests` |
+| [Shed renewals](bugs/renewals-shed-in-disk-stall.md) | `renewal-at-shedding-shard` | `renewal-is-shed` |
+| [Refused renewals](bugs/refused-renewal-extends-lease.md) | `unanswered-renewal` | `renewal-refused-without-effect` |
+| [Reservations of locks](bugs/one-shard-commit-gives-up-at-once.md) | `commit-behind-reservation` | `commit-dies-at-reservation` |
+| [Slow votes](bugs/slow-majority-stops-transactions.md) | `retry-of-expired-transaction` | `retry-expires-as-early` |
+| [Narrow writes](bugs/narrow-write-starved-by-wide-transactions.md) | `excused-attempts` | `no-excused-attempts` |
+| [Abandoned transfers](bugs/transfer-abandoned-in-outage.md) | `slow-acquisition`, `expired-acquisition` | `transfer-abandoned`, `expired-transfer-not-read` |
 
 These have only their tests:
 
 | Fixes | Why no scenario expresses them |
 |---|---|
-| [The pauses after failovers](bug-failovers-exhaust-retries.md), [the attempts on dead connections](bug-dead-idle-connections.md), the longer fetch of a cut, [postponed acquisitions](bug-acquisition-starved.md), [new terms for a moving lease](bug-reassignment-misses-moving-lease.md) | They change only when something happens, and the checker fires timers in every order |
-| [`find_blocker`](bug-large-commits-stall-shard-leader.md), [`restore_entries`](bug-snapshot-reads-scan-undo-queue.md), `cancel_vote` | They change the work of a step, and not its result |
+| [The pauses after failovers](bugs/failovers-exhaust-retries.md), [the attempts on dead connections](bugs/dead-idle-connections.md), the longer fetch of a cut, [postponed acquisitions](bugs/acquisition-starved.md), [new terms for a moving lease](bugs/reassignment-misses-moving-lease.md) | They change only when something happens, and the checker fires timers in every order |
+| [`find_blocker`](bugs/large-commits-stall-shard-leader.md), [`restore_entries`](bugs/snapshot-reads-scan-undo-queue.md), `cancel_vote` | They change the work of a step, and not its result |
 | The shares of 512 and 16,384 requests and those in bytes; 16,384 slices in an answer; 8,192 deletions | The limits are constants, and a search cannot hold that much. A parameter that only a scenario sets would be code for the checker alone |
-| The windows of admission, and [unread connections](bug-large-puts-block-connection.md) | They are in the server, which the checker does not run |
+| The windows of admission, and [unread connections](bugs/large-puts-block-connection.md) | They are in the server, which the checker does not run |

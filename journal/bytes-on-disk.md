@@ -48,7 +48,7 @@ That removes about a seventh of the excess over the values. The goal was most of
 |---|---|---|
 | Even and odd batches go to two regions. Each begins with the previous batch's last, partial block, and overwrites the partial block before that | All padding, as fresh blocks and as space | Writes 2 KiB more for each sync. A position is written twice for one salt, which ends the distinction of torn and damaged blocks |
 | The partial block goes to one of two slots | The same | The same, and a fourth request in each sync |
-| Padding to 512 bytes | 32 | [Loses acknowledged data](bug-torn-physical-sector.md) |
+| Padding to 512 bytes | 32 | [Loses acknowledged data](bugs/torn-physical-sector.md) |
 | Prewriting every segment | Most inode writes | Doubles the bytes |
 | Followers derive the content hash of an unconditional put | 4 | Each replica hashes each value |
 | A decision names its part by a number | 2 | The reader of old entries needs state |

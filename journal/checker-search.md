@@ -21,7 +21,7 @@ and on the log's `catch-up-3`. The machine was shared, so times are not reported
 | Breadth-first, plus deferral | 5,607 | 346,028 |
 | Breadth-first, plus deferral and stale messages | 5,607 | 23,035 |
 
-`docs/reductions.md` has each reduction alone.
+`docs/internals/reductions.md` has each reduction alone.
 
 Source sets gain 2%. Requests and replies race everywhere, a state's other nodes can nearly always
 send to it, and a cache hit has no clocks, so its summary makes most states expand fully. Sleep sets

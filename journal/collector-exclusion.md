@@ -3,7 +3,7 @@
 ## Problem
 
 A sweep needed a report from every role. With one dead node, every tombstone and unreachable frame stayed, until the role reached
-`frame_limit` and refused requests. [Skipping the node](bug-quorum-loop.md#the-collector) loses a message, because it may be the only holder of an address.
+`frame_limit` and refused requests. [Skipping the node](bugs/quorum-loop.md#the-collector) loses a message, because it may be the only holder of an address.
 
 ## Options
 

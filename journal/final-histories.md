@@ -41,7 +41,7 @@ Seven of the histories had refusals that the checker did not expect, and three o
 | Detection of lost data | 75 starts of a group on old or empty disks; 8 rollbacks of every disk beside running clients | No wrong answer |
 | Isolation and limits | A partitioned gateway, a stopped shard or sequencer, 20 limits, a flood of scans | Held |
 | Choice of gateways | Unreachable, silent, slow and refusing gateways | Held, but see the rates below |
-| Fault schedules | Wipes, and an operator's faults | [One bug](bug-bench-undoes-operator-fault.md) |
+| Fault schedules | Wipes, and an operator's faults | [One bug](bugs/bench-undoes-operator-fault.md) |
 
 At `b12b4956`, 9 histories with 362,309 requests and 498 faults had no violation. Three upgraded a cluster of 0.4.0.
 

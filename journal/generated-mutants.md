@@ -134,7 +134,7 @@ No survivor revealed a bug in a protocol.
 ## The survivors of the store's four crates
 
 The ids of those survivors were not kept, so the selection is every sampled mutant of the functions above that still exists, and all of `locks.rs` and `slices.rs`.
-docs/mutants.md has the counts. No new random sample was taken, so they say nothing about the other mutants.
+docs/guide/mutants.md has the counts. No new random sample was taken, so they say nothing about the other mutants.
 
 No scenario of `two-phase-commit` had two keys on one shard, or measured a step. `scenarios/lock_table.rs` and `scenarios/slices.rs` drive one shard's own code
 without a coordinator, against a model of who may wait. Of 207 viable mutants of locks and slices, the earlier scenarios caught 89 within one second each,

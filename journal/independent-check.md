@@ -5,7 +5,7 @@
 The only check of answers on real processes was the verifier of `metastore bench`, which was written
 together with the store and never gives a single replica an old, empty or corrupt disk. The test in
 `crates/metastore-cli/tests/independent` was written from the documented promises, by a model that
-wrote none of the store. [docs/testing.md](../docs/testing.md) describes it.
+wrote none of the store. [docs/internals/testing.md](../docs/internals/testing.md) describes it.
 
 | Promise | Checked by |
 |---|---|
@@ -135,7 +135,7 @@ of the 7 mutations was detected with seeds 1, 2 and 3.
 ## Repeated after phased passes, eviction and flow control
 
 Another model that wrote none of the store repeated the check with new seeds. No run on unmodified code
-failed, and none was repeated. [docs/testing.md](../docs/testing.md#results) has the counts. `long.toml`
+failed, and none was repeated. [docs/internals/testing.md](../docs/internals/testing.md#results) has the counts. `long.toml`
 (seed 211, 84 faults, 38,165 operations) and `tls.toml` (seed 307, 108 faults, 55,794) also passed at
 `afc405e`, before durable flow control. The mutations were not run again after that change.
 
@@ -261,7 +261,7 @@ One such segment for each replica in ten minutes would give the observed growth;
 
 ## Before release 0.4.0
 
-A fourth model that wrote none of the store recorded 668,229 operations under 855 faults ([results](../docs/testing.md#results)), and made
+A fourth model that wrote none of the store recorded 668,229 operations under 855 faults ([results](../docs/internals/testing.md#results)), and made
 19 operator mistakes on three loopback machines. The mistakes that were fixed earlier lost nothing: an emptied majority beside a stale replica,
 a partial restore, deleted segments, directories that were copied back, and `down` without `pids/`. Three faults were new.
 

@@ -10,4 +10,4 @@ A model that wrote none of the code suspected these from reading it, or from com
 | With `Disk::Old`, reduced searches have fewer quiescent states | Refuted on both seeds. The comparison assumed symmetry. A real search refutes it there, and without it the states are equal | None |
 | A deadlock behind a timeout beyond its budget and a `choose` passes without a printed bound | Confirmed: only `require_progress` printed `fair schedules per state <= 1`. Every search with a check of deadlocks and a cut-off step now does | `a_pass_that_needs_a_continuation_prints_its_bound` |
 | The scenarios `a b` and `a_b` share a trace file | Confirmed. File names now escape each such character by its code | `names_that_differ_only_in_punctuation_have_distinct_traces` |
-| Monitors see the events of the nodes' first steps in one order | True of the whole setup. docs/assumptions.md lists it | None |
+| Monitors see the events of the nodes' first steps in one order | True of the whole setup. docs/guide/assumptions.md lists it | None |

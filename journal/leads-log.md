@@ -3,9 +3,9 @@
 | Suspicion | Result | Evidence |
 |---|---|---|
 | A rollback that includes memory keeps its epoch | True, and no node can detect it | Argument below |
-| Damage on two replicas stops a shard with default parameters | True. [Fixed](bug-latent-damage.md) if the third is current | Four commits, one changed byte on each of two replicas, and a cold start |
-| A kill during the start after `accept-loss` needs the command again | True, as the manual says: it applies to one start. The group refuses, and loses nothing. An acceptance that [outlived its start](bug-accept-loss-outlives-its-start.md) lost data | Reading `DiskHistory::load` |
-| A group of two never repairs a damaged log | True for an unreadable log; other damage took 20 restarts. [Fixed](bug-latent-damage.md) | `replica_of_a_group_of_two_replaces_an_unreadable_log` |
+| Damage on two replicas stops a shard with default parameters | True. [Fixed](bugs/latent-damage.md) if the third is current | Four commits, one changed byte on each of two replicas, and a cold start |
+| A kill during the start after `accept-loss` needs the command again | True, as the manual says: it applies to one start. The group refuses, and loses nothing. An acceptance that [outlived its start](bugs/accept-loss-outlives-its-start.md) lost data | Reading `DiskHistory::load` |
+| A group of two never repairs a damaged log | True for an unreadable log; other damage took 20 restarts. [Fixed](bugs/latent-damage.md) | `replica_of_a_group_of_two_replaces_an_unreadable_log` |
 | A diverged replica stays so until it restarts | True, and intended. Each remedy in its message stops the group. If it voted meanwhile, the older history would win again | Reading `learn_generations` |
 | A follower is reset repeatedly under commits of 4 MiB | Not reproduced in the simulation, with syncs ten times as slow as the leader's. A follower that copies less than its leader writes must fall behind | `follower_catches_up_while_large_commits_compact_the_log` |
 

@@ -45,8 +45,8 @@ The gauge was 259 while `read_log` began at 1. It now has the value that `read_l
 
 ## 1,507 leases were not acquired within 120 s: not reproduced
 
-It was seen once, and no data was kept. [An abandoned transfer](bug-transfer-abandoned-in-outage.md), [an acquisition that preceded a release](bug-reassignment-misses-moving-lease.md)
-and [a late release](bug-late-duplicate-releases-leases.md) each have that symptom, and are fixed. Which of them it was is unknown.
+It was seen once, and no data was kept. [An abandoned transfer](bugs/transfer-abandoned-in-outage.md), [an acquisition that preceded a release](bugs/reassignment-misses-moving-lease.md)
+and [a late release](bugs/late-duplicate-releases-leases.md) each have that symptom, and are fixed. Which of them it was is unknown.
 
 ## Three leases did not expire after a cold restart: not reproduced
 
@@ -56,13 +56,13 @@ and the abort floor found no cause, and no new run was made. A restored part bel
 ## Failed commits and expired leases on the fleet: not reproduced
 
 On 0.4.0, 1,476 commits failed under faults of minorities, and 3,589 of 10,000 leases expired after a cold restart. At `c293e3e`, with 300,000 keys, one run of the reference
-workload under such faults failed no commit, and three cold restarts lost no lease. Neither cause is known. The gateways had logged [dropped messages](bug-gateway-sheds-peers-at-frame-limit.md) before those expiries.
+workload under such faults failed no commit, and three cold restarts lost no lease. Neither cause is known. The gateways had logged [dropped messages](bugs/gateway-sheds-peers-at-frame-limit.md) before those expiries.
 
 ## A power loss during a backup: read, not tried
 
 `backup` syncs each copy before it writes `backup.json`, and `restore` refuses a backup without that file. The command writes nothing to the nodes' directories, so for them it is an ordinary crash.
 
-Reading it showed [one bug](bug-backup-keeps-unsynced-entry.md).
+Reading it showed [one bug](bugs/backup-keeps-unsynced-entry.md).
 
 ## Observations that were not repeated
 
@@ -70,6 +70,6 @@ None showed lost data or a wrong answer. Each has related fixes, but its own run
 
 | Observation on 0.4.0 | Related fix |
 |---|---|
-| `large-values.toml` took over 44 GiB on the fleet | [A bound on unordered commits](bug-unordered-puts-exhaust-memory.md) |
-| `hot-key.toml` did not regain its rate after a sequencer outage of 12 s | [Bounded steps after an outage](bug-sequencer-outage-livelocks-shards.md) |
-| Overlapping faults of majorities left 18 and 20 s without a wide commit | [Fewer recoveries](bug-failover-counts-as-recovery.md) |
+| `large-values.toml` took over 44 GiB on the fleet | [A bound on unordered commits](bugs/unordered-puts-exhaust-memory.md) |
+| `hot-key.toml` did not regain its rate after a sequencer outage of 12 s | [Bounded steps after an outage](bugs/sequencer-outage-livelocks-shards.md) |
+| Overlapping faults of majorities left 18 and 20 s without a wide commit | [Fewer recoveries](bugs/failover-counts-as-recovery.md) |

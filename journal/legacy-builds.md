@@ -16,7 +16,7 @@ in the deployment that left them was misread. The data cannot show that: both re
 
 The projection, the names and the times are combined: contents that refute always refuse, contents that confirm
 install, and otherwise the times decide. This is evidence and not proof: a field whose type changes, with the same name and size, passed, so
-[names no longer confirm a field](bug-legacy-field-types.md).
+[names no longer confirm a field](bugs/legacy-field-types.md).
 The shipped crates have changed since those versions, and declare `opens-legacy-data`, which stored clusters of both test.
 
 ## Types without a `Schema`

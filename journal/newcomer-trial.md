@@ -26,7 +26,7 @@ completely with restarts, in 10,297, 6,830 and 17,506 states. Each then ran as a
 
 | Obstacle | Failed attempts | Change |
 |---|---|---|
-| No page listed the methods of `context`, `Table`, `Replies` or `Refusal` | 2 builds with 5 errors; 3 more wrong guesses were corrected from the API documentation | `docs/library.md` |
+| No page listed the methods of `context`, `Table`, `Replies` or `Refusal` | 2 builds with 5 errors; 3 more wrong guesses were corrected from the API documentation | `docs/reference/library.md` |
 | The README's `cargo doc -p pavane` documented over 100 dependencies first | 1 | `--no-deps`, which needed the checker and the runtime inlined. 23 s of CPU time instead of 376 s, though the second run had some dependencies checked already |
 | A tuple pattern in a receive gave "expected identifier". In a `let`, the error advised `match` | 2 | One error for both, which says to use the tuple's fields |
 | `durable clock: u64` gave a missing trait | 1 | The error suggests `Cell<u64>` |

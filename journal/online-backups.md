@@ -3,7 +3,7 @@
 **Problem.** A backup copied the files of each machine while its nodes were stopped by a signal, and a restore copied them back under the same cluster id.
 The command had to guess from directories which copy was current, and most of its bugs were wrong guesses: a moved replica, a stale manifest, a machine that missed a restore.
 
-**Decision.** One command asks the running nodes. It [holds](../docs/replicated-log.md#backups) every durable role, records each last committed entry, and streams one copy of the entries up to it.
+**Decision.** One command asks the running nodes. It [holds](../docs/internals/replicated-log.md#backups) every durable role, records each last committed entry, and streams one copy of the entries up to it.
 A restore creates a cluster with a new id, whose nodes import an image under the usual permits. No directory of the original can then join it.
 
 | Question | Chosen | Rejected |

@@ -124,7 +124,7 @@ violation**, as after the cold restart. Of 1,192,913 failed commits, all but 24 
   gateway sent it on connections that had ended silently; that was not examined.
 - A power loss here kills the processes without closing their connections, and drops the unsynced page cache. It keeps
   direct writes, which the write-ahead log uses, so **it could not detect a missing `fdatasync`**.
-  [docs/testing.md](../docs/testing.md#power-loss) has the test that does.
+  [docs/internals/testing.md](../docs/internals/testing.md#power-loss) has the test that does.
 
 ## The first attempt
 

@@ -6,11 +6,11 @@ These exceptions could be read as admitting lost data or a wrong answer. A model
 
 | Exception | Argument |
 |---|---|
-| A rollback of every file system, and a second bootstrap on the first day | [bug-rollback-in-place.md](bug-rollback-in-place.md) |
-| Old hosts that no moved node reaches | [bug-second-data-move.md](bug-second-data-move.md) |
-| Repeated positions, and the clocks and rates that versions need | [bug-tokens-repeat-after-rollback.md](bug-tokens-repeat-after-rollback.md) |
-| Outcomes of 0.1.0 and 0.2.0 | [bug-old-ids-with-other-content.md](bug-old-ids-with-other-content.md) |
-| Damage that nobody reads | [bug-latent-damage.md](bug-latent-damage.md) |
+| A rollback of every file system, and a second bootstrap on the first day | [bugs/rollback-in-place.md](bugs/rollback-in-place.md) |
+| Old hosts that no moved node reaches | [bugs/second-data-move.md](bugs/second-data-move.md) |
+| Repeated positions, and the clocks and rates that versions need | [bugs/tokens-repeat-after-rollback.md](bugs/tokens-repeat-after-rollback.md) |
+| Outcomes of 0.1.0 and 0.2.0 | [bugs/old-ids-with-other-content.md](bugs/old-ids-with-other-content.md) |
+| Damage that nobody reads | [bugs/latent-damage.md](bugs/latent-damage.md) |
 | `abandon` and `discard`, and edits over the data of 0.1.0 and 0.2.0 | [leads-language.md](leads-language.md#exceptions-of-the-manual-that-remain) |
 
 ## The others

@@ -98,7 +98,7 @@ used release builds of the nodes and of `pavane`, in network and PID namespaces 
 | collector-misses-added-node | `a_node_that_misses_an_added_one_reclaims_no_frame` | 0, expected 7 |
 | json-tagged-enum-ignores-unknown-fields | `an_unknown_field_is_refused_in_each_representation` | The field `limt` of a tagged variant is not refused |
 | deleted-attribute-reverts-data | `deleting_an_attribute_changes_no_value_that_was_served` | The row has `limit: None` |
-| [Code outside the block](bug-function-outside-block.md) | `an_edit_outside_the_block_keeps_the_meaning_of_a_stored_frame`, `a_small_value_is_kept` | `the stored decision has changed`; the balance is 280, expected 300 |
+| [Code outside the block](bugs/function-outside-block.md) | `an_edit_outside_the_block_keeps_the_meaning_of_a_stored_frame`, `a_small_value_is_kept` | `the stored decision has changed`; the balance is 280, expected 300 |
 | join-count-truncated | `a_join_never_meets_a_count_beyond_32_bits` | The count is met: `a:true` |
 | recursive-type-overflows-stack | `a_request_that_is_nested_too_deeply_is_refused` | The stack overflows |
 

@@ -1,7 +1,7 @@
 # An unproven entry of a restore gets a new version
 
 **Problem.** Copies of a group's disks can end with an entry that was never committed. If the discarded history replaced it, another write had its version, and another holder its token.
-The log [drops such an entry](bug-restore-repeats-fencing-token.md) only if half of the group provably lacks it. With one copy missing, or after `accept-loss`, the files equal those of a group that acknowledged it.
+The log [drops such an entry](bugs/restore-repeats-fencing-token.md) only if half of the group provably lacks it. With one copy missing, or after `accept-loss`, the files equal those of a group that acknowledged it.
 A current backup has only committed entries, so this concerns backups of 0.3.0 to 0.5.0 and snapshots.
 
 **Decision.** The entry is kept, and gets a version above the restore's floor unless another group has heard of it. A role sends nothing about an entry before it commits,

@@ -1,4 +1,4 @@
-//! The `pavane` command. Its manual is `docs/cli.md`.
+//! The `pavane` command. Its manual is `docs/reference/commands.md`.
 
 #![deny(unsafe_code)]
 

@@ -210,7 +210,7 @@ pub struct Statement {
     pub propagation: Option<Span>,
 }
 
-/// The statements of the language. `docs/language.md` gives their meaning.
+/// The statements of the language. `docs/reference/language.md` gives their meaning.
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 #[allow(

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_128;
 
-/// A build, with the pairs that were declared for it. `docs/deployments.md` describes both.
+/// A build, with the pairs that were declared for it. `docs/operations/upgrade.md` describes both.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct BuildIdentity {
     /// A hash of all inputs of the protocol crate and its dependencies, or [`Self::UNKNOWN_ID`].

@@ -6,7 +6,7 @@ use pavane_compiler::{Options, compile_choreography};
 use proc_macro::TokenStream;
 use quote::{quote, quote_spanned};
 
-/// Declares a protocol: its roles, node kinds and procedures. `docs/language.md` is the reference.
+/// Declares a protocol: its roles, node kinds and procedures. `docs/reference/language.md` is the reference.
 #[proc_macro]
 pub fn choreography(input: TokenStream) -> TokenStream {
     let options = Options {
@@ -24,7 +24,7 @@ pub fn choreography(input: TokenStream) -> TokenStream {
 ///
 /// The attributes `#[pavane(added)]`, `#[pavane(renamed_from = "NAME")]` and
 /// `#[pavane(migrate_from = OLD_TYPE)]` open stored data of an earlier definition.
-/// `#[pavane(encode_as = TYPE)]` encodes the type through another one. See `docs/library.md`.
+/// `#[pavane(encode_as = TYPE)]` encodes the type through another one. See `docs/reference/library.md`.
 #[proc_macro_attribute]
 pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
     let arguments = proc_macro2::TokenStream::from(arguments);

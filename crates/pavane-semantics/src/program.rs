@@ -64,7 +64,7 @@ pub enum Expression {
     },
 }
 
-/// A statement of `docs/language.md`.
+/// A statement of `docs/reference/language.md`.
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 pub enum Statement {

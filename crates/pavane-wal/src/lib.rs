@@ -1,7 +1,7 @@
 //! The write-ahead log (WAL) of a node: one logical byte stream of atomic records.
 //!
 //! A record is identified by its offset, the total length of all records before it. The file
-//! format and the recovery rules are in `docs/storage.md`.
+//! format and the recovery rules are in `docs/internals/storage.md`.
 //!
 //! ```
 //! use pavane_wal::{Directory, Identity, Options};

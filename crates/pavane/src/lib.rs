@@ -27,7 +27,7 @@
 //!
 //! | For | See |
 //! |---|---|
-//! | The syntax of [`choreography!`] | `docs/language.md` in the repository |
+//! | The syntax of [`choreography!`] | `docs/reference/language.md` in the repository |
 //! | What `context` offers to local code | [`Context`] |
 //! | Durable fields | [`Cell`], [`Table`], [`Sequence`], [`SpillSequence`], [`Logged`] |
 //! | Groups and gathers | [`MemberSet`], [`Replies`], [`Joined`] |
@@ -79,10 +79,10 @@ pub mod prelude {
 
 /// Compiles the examples of the language reference.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/language.md")]
+#[doc = include_str!("../../../docs/reference/language.md")]
 struct LanguageReference;
 
 /// Compiles the examples of the library reference.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/library.md")]
+#[doc = include_str!("../../../docs/reference/library.md")]
 struct LibraryReference;

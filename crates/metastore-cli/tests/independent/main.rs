@@ -1,5 +1,5 @@
 //! Records client histories on a real cluster under faults, and checks them against
-//! `docs/guarantees.md`. It shares no checking code with `metastore bench`; see `docs/testing.md`.
+//! `docs/store/guarantees.md`. It shares no checking code with `metastore bench`; see `docs/internals/testing.md`.
 #![cfg(target_os = "linux")]
 
 mod background;

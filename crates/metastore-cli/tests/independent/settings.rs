@@ -1,4 +1,4 @@
-//! The parameters of one run. `docs/testing.md` lists their environment variables.
+//! The parameters of one run. `docs/internals/testing.md` lists their environment variables.
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;

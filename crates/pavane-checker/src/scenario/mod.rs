@@ -1,4 +1,4 @@
-//! What the checker explores and what must hold. `docs/scenarios.md` is the manual.
+//! What the checker explores and what must hold. `docs/reference/scenarios.md` is the manual.
 
 mod linearizability;
 mod monitors;

@@ -1,4 +1,4 @@
-//! Follows `docs/tutorial.md`, whose code blocks say what to do by their info string.
+//! Follows `docs/guide/tutorial.md`, whose code blocks say what to do by their info string.
 //!
 //! | Info string | Action |
 //! |---|---|
@@ -38,7 +38,7 @@ fn assert_lines_occur(output: &str, expected: &str) {
 
 #[test]
 fn tutorial_works_as_written() {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/tutorial.md");
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/guide/tutorial.md");
     let markdown = fs::read_to_string(path).unwrap();
     let parent = tempfile::tempdir().unwrap();
     let project = Project {

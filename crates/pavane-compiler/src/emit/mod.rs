@@ -62,7 +62,7 @@ pub(crate) fn emit_choreography(
     let edits = (choreography.attributes.iter())
         .filter(|attribute| attribute.path().is_ident(EDIT_ATTRIBUTE));
     let attribute_errors = TokenStream::from_iter(edits.map(|attribute| {
-        let message = "`#[compatible_edit]` no longer exists; delete it, and declare a pair of builds with `compatible-builds` in Cargo.toml (docs/deployments.md)";
+        let message = "`#[compatible_edit]` no longer exists; delete it, and declare a pair of builds with `compatible-builds` in Cargo.toml (docs/operations/upgrade.md)";
         syn::Error::new_spanned(attribute, message).into_compile_error()
     }));
     let attributes = emit_documented(&attributes, &format!("The protocol `{name}`."));

@@ -1,4 +1,4 @@
-//! Checks a history against `docs/guarantees.md`.
+//! Checks a history against `docs/store/guarantees.md`.
 
 mod durability;
 mod leases;

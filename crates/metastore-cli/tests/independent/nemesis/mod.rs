@@ -1,4 +1,4 @@
-//! Injects faults, within the fault model of `docs/guarantees.md`, and requires progress.
+//! Injects faults, within the fault model of `docs/store/guarantees.md`, and requires progress.
 
 mod broken_links;
 mod crashes;

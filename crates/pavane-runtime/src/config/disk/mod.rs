@@ -1,4 +1,4 @@
-//! Whether a node's directory holds everything that the node has acknowledged (docs/lost-data.md).
+//! Whether a node's directory holds everything that the node has acknowledged (docs/operations/lost-data.md).
 //!
 //! - A directory is current only if the machine's [progress record](progress) covers its [superblock] and log.
 //! - It becomes current only through a [permit], an accepted loss, or its replica's admission to the group.

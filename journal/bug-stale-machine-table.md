@@ -1,25 +1,0 @@
-# `move` used outdated `[[machine]]` entries
-
-**Found by** a model that wrote none of the code, testing reconfiguration.
-
-**How it showed.** In one directory, machine c got a new host and d a new name. A `move` in another directory then put a gateway on c's former
-host, and a second replica of one group on d.
-
-**Cause.** The entries of nodes travel between copies of the manifest, but the table of machines does not, and `move` never compared the two.
-
-**Fix.** A move takes each machine's host from the nodes that are on it. If a node contradicts the table in another way (another name for a
-listed host, another domain, two hosts for one machine), that machine gets no node, and a move to it or within that node's
-group is refused, until `init` has run there with the current topology. That
-`init` now identifies a machine by its host if the stored table lacks its name.
-
-Sending the table with a revision was rejected: an `init` with an old topology file on one machine would then remove a spare machine
-everywhere, and tables of 0.4.0 have no order.
-
-**What remains.** An edit that no moved node shows, such as a new host for a machine without nodes, is known only where `init` ran.
-
-**Sibling.** [`init` itself](bug-init-reassigns-ports.md) compared ports with the outdated table.
-
-**Tests.** `move_uses_the_host_that_the_nodes_of_a_machine_have` and `move_is_refused_until_the_machines_agree_with_the_nodes` in
-`crates/pavane-runtime/tests/placement_history.rs`.
-
-**Cost.** None in speed or format.

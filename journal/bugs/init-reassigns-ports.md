@@ -1,0 +1,16 @@
+# `init` gave new ports to the nodes of a machine that it did not know
+
+**Found by** a model that wrote none of the code, testing reconfiguration.
+
+**How it showed.** After `replace c --to d`, an `init` on a with the current topology changed the ports of d's nodes. They exited when a's
+nodes next started, and the store stopped.
+
+**Cause.** a's table of machines lacked d, which counted as a changed `first_port`.
+
+**Fix.** A node keeps its port if the stored table lacks its machine, or if the machine's lowest port already is the topology's `first_port`.
+Any remaining change of a running node's address is [refused](pending-host-change-loses-majority.md). Carrying the table with the placement was
+[rejected](stale-machine-table.md).
+
+**Test.** `current_topology_changes_no_address_in_a_manifest_with_outdated_machines` in `crates/pavane-runtime/tests/placement_history.rs`.
+
+**Cost.** None.

@@ -13,7 +13,7 @@ permissions:
 jobs:
   check:
     # The largest scenario determines the memory that a runner needs. Pavane's own protocols need a
-    # larger runner than this one (docs/guide/nightly.md).
+    # larger runner than this one (docs/internals/nightly-suite.md).
     runs-on: ubuntu-latest
     timeout-minutes: 360
     strategy:

@@ -1,6 +1,6 @@
 # A backup after a change of addresses omitted a shard
 
-**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../../README.md#known-issues).
+**Outdated status:** no test on this page is still expected to fail. [Known issues](../../KNOWN_ISSUES.md) lists the open bugs.
 
 **Found by** a model that wrote none of the code, testing the operator's commands.
 

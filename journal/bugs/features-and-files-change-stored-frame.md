@@ -1,6 +1,6 @@
 # A Cargo feature or an included file changes the meaning of a stored frame
 
-**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../../README.md#known-issues).
+**Outdated status:** no test on this page is still expected to fail. [Known issues](../../KNOWN_ISSUES.md) lists the open bugs.
 
 **Found by** a model, reading [the hashes of code](function-outside-block.md).
 

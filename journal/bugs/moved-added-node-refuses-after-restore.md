@@ -1,6 +1,6 @@
 # A node that was added and moved after a backup refuses after its restore
 
-**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../../README.md#known-issues).
+**Outdated status:** no test on this page is still expected to fail. [Known issues](../../KNOWN_ISSUES.md) lists the open bugs.
 
 **Open.**
 

@@ -1,6 +1,6 @@
 # Old hosts were no longer told of a move of the data
 
-**Outdated status:** no test on this page is still expected to fail. The README lists [the open bugs](../../README.md#known-issues).
+**Outdated status:** no test on this page is still expected to fail. [Known issues](../../KNOWN_ISSUES.md) lists the open bugs.
 
 **Found by** a model that wrote none of the code, testing reconfiguration.
 

@@ -1,7 +1,7 @@
 //! Requires the checker to reach whatever production nodes do with a program.
 //!
 //! Each run on production nodes is followed by searches whose budgets are the faults of that run.
-//! See `docs/guide/assumptions.md`.
+//! See `docs/internals/testing.md`.
 
 use crate::extension::print_extended_program;
 use crate::peer::{DELAY, FORBIDDEN_HASH_MESSAGE, Peer, hash_entries};

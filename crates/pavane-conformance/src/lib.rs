@@ -1,7 +1,7 @@
 //! Tests the projection of random choreographies against the reference semantics.
 //!
 //! [`source`] turns a seed into a `choreography!` block, rustc compiles batches of them, and
-//! [`Subject::check_conformance`] explores each on real nodes. See `docs/internals/semantics.md`.
+//! [`Subject::check_conformance`] explores each on real nodes. See `docs/internals/projection.md`.
 
 #![warn(missing_docs)]
 

@@ -1,4 +1,4 @@
-//! Delivers the permits of a data directory to the running nodes that await them (docs/operations/lost-data.md).
+//! Delivers the permits of a data directory to the running nodes that await them (docs/operations/deploy.md).
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 //!
 //! It interprets a [`program::Program`] from top to bottom, as one sequential program, and knows
 //! nothing of labels, activations or state machines. [`trace`] applies the same rules to any
-//! protocol, without its data. `docs/internals/semantics.md` states the rules.
+//! protocol, without its data. `docs/internals/projection.md` states the rules.
 
 #![warn(missing_docs)]
 

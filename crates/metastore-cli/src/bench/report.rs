@@ -12,7 +12,7 @@ use super::recovery::{DegradedPeriod, list_degraded_periods, measure_recovery};
 use super::statistics::{Counts, Latencies, RoutingCounts, Statistics};
 use super::verification::Verification;
 
-/// The result of a run. A latency is `None` if it is infinite. `docs/store/api.md` describes the fields.
+/// The result of a run. A latency is `None` if it is infinite. `docs/reference/load-generator.md` describes the fields.
 #[derive(Serialize)]
 pub struct Report {
     pub commits_per_second: f64,

@@ -1,6 +1,6 @@
 //! The workload file, and the keys, values and distributions that it describes.
 //!
-//! `docs/store/api.md` is the reference for the file's fields.
+//! `docs/reference/load-generator.md` is the reference for the file's fields.
 
 mod fault;
 mod keys;

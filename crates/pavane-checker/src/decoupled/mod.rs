@@ -2,7 +2,7 @@
 //!
 //! A state holds a set of configurations for each member, closed under the steps that no other
 //! member can notice, and stands for their product. Only the other steps branch.
-//! `docs/internals/decoupled-search.md` gives the argument for each reduction.
+//! `journal/reduction-arguments.md` gives the argument for each reduction.
 
 mod accumulators;
 mod bits;

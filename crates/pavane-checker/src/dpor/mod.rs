@@ -3,7 +3,7 @@
 //! Each thread holds only its current execution; they can share a bounded cache of explored states.
 //! A cache hit contributes the races of the subtree that it skips through a stored summary (Yang
 //! et al., 2008), and counts only if the stored sleep set is a subset of the current one
-//! (Godefroid, 1996). `docs/internals/reductions.md` has the argument.
+//! (Godefroid, 1996). `journal/reduction-arguments.md` has the argument.
 
 mod cache;
 mod checkpoint;

@@ -4,7 +4,7 @@
 //! A *silent* step adds no message, emits no event and changes no view of a global property, so no
 //! other node can tell whether it has happened. A successor is therefore a run of silent steps of
 //! one node that ends in a visible step. The invariant is that every reachable state is reachable
-//! from an explored one by silent steps alone. `docs/internals/reductions.md` has the whole argument.
+//! from an explored one by silent steps alone. `journal/reduction-arguments.md` has the whole argument.
 
 use std::collections::{HashMap, HashSet};
 

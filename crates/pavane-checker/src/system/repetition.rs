@@ -2,7 +2,7 @@
 //!
 //! Nothing compares the ids of their instances, so all get the same one. A start that changes nothing
 //! could then have run any number of times, and one message stands for all its copies. See
-//! `docs/internals/reductions.md`.
+//! `journal/reduction-arguments.md`.
 
 use pavane_core::{Action, ActionKind, Arrival, TriggerKind, encode};
 

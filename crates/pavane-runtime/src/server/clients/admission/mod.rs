@@ -3,7 +3,7 @@
 //! A request starts at once unless the node's turn is spent or its connection's window is full. It
 //! then waits in the connection's queue, and the queues are served in rotation, by cost. A queue
 //! that stands for long is overload, and its old requests are shed; the queue after a stall or a
-//! burst drains without a refusal. See "Admission" in docs/operations/deploy.md, and journal/admission.md.
+//! burst drains without a refusal. See "Admission" in docs/internals/runtime.md, and journal/admission.md.
 
 mod surge;
 #[cfg(test)]

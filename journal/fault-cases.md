@@ -5,7 +5,7 @@ real processes, in the checker, or both.
 
 | Notation | Run it with |
 |---|---|
-| A fault such as `OldDisk` | The [fault test](testing.md): `cargo test -p metastore-cli --test independent` |
+| A fault such as `OldDisk` | The fault test: `cargo test -p metastore-cli --test independent` |
 | store: `NAME` | `cargo test -p metastore-cli --test cluster NAME` |
 | runtime: `NAME` | `cargo test -p pavane-runtime --test cluster NAME` |
 | PACKAGE: `SCENARIO` (`MUTATION`) | `pavane check -p PACKAGE --scenario SCENARIO`. The mutation is the bug, which `--mutation` shows to be caught |
@@ -21,7 +21,7 @@ Long test names are cut to a prefix, which cargo accepts.
 | A replica votes or acknowledges, loses its disk, and rejoins while that reply is in flight | One leader per term; nothing lost | | replicated-log: `restarts-13` (`rejoin-by-asking-a-quorum`, `rejoin-before-the-commit`) |
 | A new leader inherits an uncommitted entry, serves a read, and is replaced | The read never shows what is later overwritten | | replicated-log: `mixed-13`, `figure-8-13` (`commit-earlier-term-by-count`) |
 | A node is cut off in one direction, or returns with a higher term; a disk is slow | The majority keeps committing | `PartitionInbound`, `PartitionOutbound`, `Partition`, `SlowDisk` | replicated-log: `timers-3`, for safety only |
-| The link between two machines breaks, in one direction or both | Every shard commits again within 5 s, through a [relay](../operations/deploy.md#broken-links) | store: `broken_links`, as root also in network namespaces | Reordered and lost messages in every scenario |
+| The link between two machines breaks, in one direction or both | Every shard commits again within 5 s, through a relay | store: `broken_links`, as root also in network namespaces | Reordered and lost messages in every scenario |
 
 `cargo test -p replicated-log --test simulation` also runs each form of the last case on simulated time.
 
@@ -82,5 +82,3 @@ keeps its lease through failovers and the loss of its gateway.
 | Five times as many requests as a gateway admits | The admitted ones commit; the rest are refused at once, without effect | store: `five_times_the_request_limit`. The workload `bursts.toml` measures the throughput |
 | A peer or client stops reading | Bounded queues | runtime: `messages_to_a_peer_that_stops`, `client_that_stops_reading` |
 | A packet, key, value or commit is malformed or over its limit | A refusal with the cause; the node keeps serving | runtime: `malformed_bytes`, `invalid_requests`; store: `writes_and_transactions` |
-
-[Fuzzing](fuzzing.md) covers the decoders.

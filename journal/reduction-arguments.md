@@ -1,32 +1,145 @@
-# Decoupled search
+# The reductions in full
 
-Decoupled search is the checker's engine for protocols with many nodes. It never interleaves steps
-that are local to different nodes, and it counts quorums instead of enumerating them, so its cost
-hardly depends on the size of a group. By default it [races](../guide/checking.md#engines) the stateful engine. Select it alone with
-`Scenario::set_engine(Engine::Decoupled)` or `pavane check --engine decoupled`.
+[The manual](../docs/internals/checker.md) gives the idea of each reduction. These are the complete arguments, with their assumptions.
 
-| Decided | Not decided |
+## The transition layer
+
+Node states, messages and events are interned, and each pair of a state and an input runs on the real
+node once. A global state is the id of each node's state, the multiset of messages in flight, the
+spent budgets and the state of the monitors. Its fingerprint is the sum of the 128-bit hashes of
+these parts.
+
+The stateful engine memoises one level higher too. What a node can do depends on its *configuration*
+(its state, its inbox and the spent budgets), and on other nodes only through whether a message that it
+sends is dead. Its *moves* are stored as differences under the hash of the configuration, with each such
+fact as a *guard* that is checked at every use. A successor's fingerprint is then one addition. Without
+symmetry and stale messages, only a new state is ever built.
+
+## `symmetry`
+
+Member ids have equality only, so renaming the nodes of a family maps executions to executions. Nodes
+are interchangeable if they are in one group, host no `ordered` role, and no client tells them apart.
+
+The encoding and `Debug` text of a member do have an order. The node therefore records which members each step, condition, view, predicate and monitor *exposes*.
+
+| Operation of user code | Exposes |
 |---|---|
-| Assertions, panics, invariants, monitors, linearizability, `sometimes`, coverage | Deadlocks, leaked frames, livelocks, progress |
+| Encoding or printing a member | That member |
+| `iter_ordered` | All members of the collection |
+| `join_values` | All of them, unless every order of the values has the same join |
+| `list_sorted_values` | All of them, if two values compare as equal but have different texts |
 
-The report says that the second column was not checked, and the result is incomplete unless the scenario
-calls `set_engine(Engine::Decoupled)` or `allow_deadlock()`, and not `require_progress`. Check those properties at a small size with another engine. A scenario has at most 127
-nodes, and the search writes no checkpoints.
+Such a call runs again under every assignment of ids to its exposed members, and must give the renamed result. If it does not, or if there are over 720
+assignments, the search starts again without symmetry. Any other call is symmetric by its types, so only some of its renamings run.
+A closure could count the entries of a collection through interior mutability, which `pavane check` rejects.
 
-[The nightly suite](../guide/nightly.md) lists the sizes of the shipped protocols. In the log, an election
-multiplies the states by 20 to 30 and a write by 2.5 to 6. From 7 replicas on, the size of the group
-hardly matters.
+Each state, message and monitor state is split once into a *shape* and the ids that fill it. A global
+state is then a hypergraph over the nodes, which colour refinement and individualisation put in a
+canonical order; parts that mention one node only give it its initial colour. Equal fingerprints mean isomorphic states under any order, so a poor order could cost
+only time. The order is exact unless a state needs more than 64 labelings, a value more than 720, or
+ids are inside bytes that the node does not decode, such as a log entry. States are never renamed, so
+traces have concrete ids. Of several nodes whose exchange fixes a state, only one is expanded.
 
-## States
+## `dead-messages`
 
-A **member** is a node, or a whole replica group (see [merged groups](#merged-groups)). Its
+A message whose frame has ended, or has moved past its receive, is removed. The frame of a durable
+instance can come back from an old disk or after a failover, so its messages stay in those scenarios.
+
+## `deferral`
+
+A step is *silent* if it adds no message to the network, emits nothing that a monitor reads, and
+changes no view. No other node can tell whether it has happened, so it can move to the right in an
+execution until it meets the next visible step of its own node (Lipton, 1975). Budgets only count, so
+they do not prevent that. A successor is therefore a run of silent steps of one node that ends in a
+visible step, and every reachable state is reachable from an explored one by silent steps alone.
+
+- A successor is dropped if another one reaches it by silent steps: its prefix can stay deferred.
+- A reply that does not complete its gather changes only the frame's accumulator. It is delivered only
+  right before a step that ends that gather, and replies of interchangeable senders are counted.
+- Replies are stored in one order, which needs every subset of them to leave the gather open. After each reply to a gather with a
+  predicate, the node evaluates it without each one of the replies. If it then holds, the delivery is an ordinary step. The smallest
+  set that only some orders reach fails this test, so a predicate need not be monotone.
+- A join gather ends after a fixed number of replies and ignores them at a timeout, so only subsets of
+  that size are tried, one for each state of the accumulator. If an end leaves a reply alive, all are.
+- A delivery that changes nothing is taken only if the node's next step would give the message an
+  effect, and only if quiescence is checked.
+- If every node can become quiescent by silent steps, those are explored one node at a time, without
+  visible steps, to reach the quiescent states.
+
+## `deferred-views`
+
+A step that changes only the views of pair invariants also counts as silent. Every reachable state is
+an explored one plus a silent run of each node, so the invariants are checked there on every two views
+of the runs of two nodes. Two interchangeable nodes stand for all of their twins. Two runs can need the
+same unit of a budget or the same message, so a failing pair is reported only if its steps replay.
+
+A global invariant or `expect_views` would need the product over all nodes, so their views stay visible.
+So does a change of a view after a gather whose replies were counted, which could tell the senders apart.
+
+## `stale-messages`
+
+A request of a finished round still starts a frame, but changes nothing, and its reply is dead. If
+that holds in every future state of its destination, the search delivers it at once. That is a real
+step, so a violation found afterwards is real.
+
+The future states are those that the recorded node transitions reach, up to symmetry, without the
+budgets that are exhausted. They are known only after the search. So a pass that has found nothing
+counts only if every such message is also stale on the transitions that the pass added; otherwise the
+search runs again with them. In a confirmed pass, by induction on the length of an execution, each of
+its states is an explored one plus stale messages, whose deliveries change nothing. After 12 refuted
+passes the reduction is turned off. A branch that only a stale message would take later may be
+reported as unreached.
+
+## Unlimited starts
+
+Each start of a procedure has a new instance id, so `limit_starts(timer, UNLIMITED)` would make the states infinite. That is avoided,
+in every engine, for a volatile timer procedure whose frames all end in their first step: it has no loop, gather, call, guarded
+receive or other wait, and each name takes at most one message. No frame stores such an id, so the search reuses it.
+
+A start that leaves its node unchanged and emits no monitored event could run any number of times at that moment. It sends each
+message once, as an *unlimited* message, which stays in flight after a delivery and need never arrive. The same holds for what
+a delivery of such a message sends without changing its node. Any other step sends ordinary messages. The reachable node states
+are exact. Deadlocks are judged as if the remaining copies were lost, and the continuation uses ordinary starts. A delivery that never has an
+effect is reported as unreached. With failovers or replaced disks, only procedures without messages are reduced.
+
+## `source-sets`, `sleep-sets` and `hashing` in the DPOR engine
+
+Two steps are dependent if they run on one node, concern one message, or both emit an event or change
+a view. The claim for a state and a sleep set is that every execution which cannot begin with a
+sleeping step is explored, up to the order of independent steps.
+
+Each state first explores a *key step*: one that is mandatory and that only its own node can disable.
+An execution that is independent of it also runs after it. Any other one contains a first step that
+sends the node a message it could take instead, or that is visible while the node has a visible step.
+That step also runs after the key step, where vector clocks show the race, and a node that begins its
+causal past joins the source set. A state without a key step explores every node.
+
+A cache hit counts only if the stored sleep set is a subset of the current one; otherwise the state is
+explored again with the intersection. A hit contributes the races of the skipped subtree through a
+summary of whom each node sent to and whether it was visible. A possible race with a summary, a cycle,
+or two equal messages in flight make the affected states explore every node.
+
+The threads share the cache. A state that another thread is exploring is a hit without a summary, and so
+is a subtree that a thread hands to an idle one with its sleep set. Every state above either explores
+every node, as on a cycle. For a checkpoint, all threads hand over all their subtrees.
+
+## Livelocks
+
+On a cycle of global states every node returns to its state and every consumed message is sent again.
+After a search, the recorded transitions that cannot meet these conditions are removed repeatedly. If
+none remains there is no cycle. Otherwise the search runs again, without deferral and with the
+fault-free continuation from every state.
+
+## Decoupled search
+
+A **member** is a node, or a whole replica group (see merged groups). Its
 **configuration** is its state, the undelivered messages to it, and its undelivered gather replies.
 
 | Local step | Global step |
 |---|---|
 | Changes the member's state | Sends any other message to another member |
-| Sends to the member itself | Ends a gather, unless the end is [optional](#optional-ends) |
-| Replies to a gather, or sends a [held message](#held-messages) | Spends a shared budget |
+| Sends to the member itself | Ends a gather, unless the end is optional |
+| Replies to a gather, or sends a held message | Spends a shared budget |
 | Is a timeout or restart without a shared budget | Takes a request, or a message that several members could take |
 | | Takes a held message that has an effect |
 | | Emits something that a monitor reads, or fails |
@@ -37,44 +150,10 @@ satisfies the constraints. The search is breadth-first over global steps: it kee
 configurations that can take the step, adds the sent messages to their destinations, and closes the
 changed sets again.
 
-## Writing a protocol that finishes
-
-The number of states grows exponentially with the number of global steps in an execution. If a search
-is incomplete or has 10,000 states, its report lists the statements that caused the most. An incomplete one also says what to change.
-
-- Make many-to-one traffic a gather whose replies have few values, best a `join` without member ids. Another
-  gather enumerates its senders if the receiver stores or sends their ids, and all 2^n subsets in an `ordered` family.
-- Let one client send its requests in sequence, unless their race is the subject.
-- Emit monitored events where a decision is made, and check followers by invariants over small views.
-- Give each procedure that sends a trigger of its own, so that a scenario can budget it.
-- Prefer unlimited timeouts and restarts per node to shared budgets. They are local, so they cover
-  more and often cost less.
-- Keep counters and statistics out of role fields.
-
-A member with more than 4,000,000 configurations between two global steps ends the search as
-incomplete. The usual cause is a local loop without a budget.
-
-## Reductions
-
 Each reduction is exact: the search stands for the reachable states and no others, up to a
 permutation of members, the replies in the accumulator of an open gather and the count of backups. A step that does not
 fit one is taken without it. Where a reduction rests on an assumption, the search checks it, and starts
 again without that reduction if it is false; the report says so.
-
-| Reduction | Switch for `--disable` |
-|---|---|
-| [Decoupling](#decoupling), dominance | None; use another engine |
-| Dropping messages that their destination can never take | `dead-messages` |
-| [Subsumption](#dominance-and-subsumption) | `subsumption` |
-| [Held replies](#held-replies) | `held-replies` |
-| [Counted quorums](#counted-quorums) | `counted-quorums` |
-| [Held messages](#held-messages) | `held-messages` |
-| [Pooled replies](#pooled-replies) | `pooled-replies` |
-| [Optional ends](#optional-ends) | `optional-ends` |
-| [Collected backups](#collected-backups) | `collected-backups` |
-| [Answered messages](#answered-messages) | `answered-messages` |
-| [Symmetry](#symmetry) | `symmetry` |
-| [Merged groups](#merged-groups) | `merged-groups` |
 
 ### Decoupling
 
@@ -120,7 +199,7 @@ takes the message from the sender's set. A delivery that changes nothing leads t
 Thirteen members that report one value thus cost one global step. Messages are not held in merged groups.
 
 The assumption is that no configuration holds two copies of one message. The search also starts again without this reduction once
-more than five [named](#symmetry) members hold messages, because it cannot merge the orders of their deliveries.
+more than five named members hold messages, because it cannot merge the orders of their deliveries.
 
 ### Pooled replies
 

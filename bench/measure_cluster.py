@@ -207,12 +207,16 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
         second: round(max(sample.sync_ms for sample in members))
         for second, members in groupby(loaded_samples, lambda sample: int(sample.time - start))
     }
-    report["stolen_cores_by_second"] = {
-        second: (after.counters["cores_stolen"] - before.counters["cores_stolen"])
-        / (TICKS_PER_SECOND * (after.time - before.time))
-        for before, after in pairwise(samples)
-        for second in range(int(before.time - start), int(after.time - start))
-    }
+    for key, counter, divisor in (
+        ("stolen_cores", "cores_stolen", TICKS_PER_SECOND),
+        ("disk_mb", "disk_bytes", 1e6),
+    ):
+        report[f"{key}_by_second"] = {
+            second: (after.counters[counter] - before.counters[counter])
+            / (divisor * (after.time - before.time))
+            for before, after in pairwise(samples)
+            for second in range(int(before.time - start), int(after.time - start))
+        }
     report["log_events"] = count_log_events(directory, time.time() - time.monotonic() + start)
     terms = {node["group"]: node["term"] for node in nodes if node["is_leader"]}
     leaders = [node for node in list_nodes(directory) if node["is_leader"]]

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::config::ClusterId;
+use crate::wire::WireVersions;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,6 +61,8 @@ pub struct NodeStatus {
     pub build_id: String,
     /// A hash of the nodes and generations that it knows.
     pub placement_hash: String,
+    /// The wire versions that it speaks.
+    pub wire_versions: WireVersions,
     /// Its injected partition, with the peers in the order of the manifest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partition: Option<Partition>,

@@ -132,9 +132,16 @@ impl ControlClient {
             stream.flush().await?;
             buffer.clear();
             while stream.read_buf(&mut buffer).await? > 0 {
-                match decode_packet(&mut &buffer[..], MAX_HANDSHAKE_BYTES)
-                    .map_err(io::Error::other)?
-                {
+                let mut input = &buffer[..];
+                let mut take_packet =
+                    || decode_packet(&mut input, MAX_HANDSHAKE_BYTES).map_err(io::Error::other);
+                if let Some((welcome, _)) = take_packet()? {
+                    welcome.into_wire_version().map_err(|error| match error {
+                        WireError::Rejected(reason) => io::Error::other(reason),
+                        error => io::Error::other(error),
+                    })?;
+                }
+                match take_packet()? {
                     Some((Packet::Response { .. }, json)) => {
                         return Ok(serde_json::from_slice(json)?);
                     }

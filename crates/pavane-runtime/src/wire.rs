@@ -4,6 +4,8 @@
 //! carry packets: a little-endian `u32` length, a tag, Borsh-encoded fields and a payload. A batch
 //! is the packets of one write.
 
+mod version;
+
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,11 +13,11 @@ use pavane_core::{Call, Header, Refusal, Watermark, encode_into};
 
 use crate::config::ClusterId;
 use crate::network::Announcement;
+pub(crate) use version::MAGIC;
+pub use version::WireVersions;
 
-/// The version of this protocol. Both sides must have the same one.
-pub const WIRE_VERSION: u8 = 6;
-/// The first bytes of a connection. No HTTP request or TLS record starts with the first of them.
-pub(crate) const PREAMBLE: [u8; 5] = [0xF0, b'P', b'V', b'N', WIRE_VERSION];
+/// The first bytes of a connection that this build opens.
+pub(crate) const PREAMBLE: [u8; 6] = WireVersions::SUPPORTED.encode_preamble();
 /// The longest encoded request, and the longest HTTP body: 16 MiB.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// The longest payload of a message between nodes, or of a response: 256 MiB.
@@ -59,7 +61,7 @@ pub(crate) struct PeerPair {
     pub destination: u32,
 }
 
-/// The fields of a packet.
+/// The fields of a packet. A released variant keeps its index and its fields; see [`version`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Packet {
     /// Opens a connection. A client has no `peers`, and may omit `cluster_id`. The payload of a
@@ -68,8 +70,8 @@ pub(crate) enum Packet {
         cluster_id: Option<u128>,
         peers: Option<PeerPair>,
     },
-    /// Accepts a client's `Hello`.
-    Welcome,
+    /// Precedes all other output of the accepting side, except a `Rejection`.
+    Welcome { version: u8 },
     /// Gives the reason for which the node closes the connection.
     Rejection(String),
     /// A client request. The payload is its parameters.
@@ -123,6 +125,17 @@ pub(crate) enum Packet {
     Shortage(pavane_core::Shortage),
 }
 
+impl Packet {
+    /// Returns the version that the accepting side selected in this packet, its first.
+    pub fn into_wire_version(self) -> Result<u8, WireError> {
+        match self {
+            Self::Welcome { version } => WireVersions::SUPPORTED.verify_version(version),
+            Self::Rejection(reason) => Err(WireError::Rejected(reason)),
+            _ => Err(WireError::Unexpected),
+        }
+    }
+}
+
 /// The packets with which peers detect a broken link, and find and release a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum LinkPacket {
@@ -151,6 +164,26 @@ pub enum WireError {
         length: usize,
         /// The longest payload that the receiver accepts.
         limit: usize,
+    },
+    /// The connection starts with these bytes, which are no preamble.
+    #[error("unknown protocol {0:02x?}")]
+    UnknownProtocol([u8; 4]),
+    /// The ranges of the two sides are disjoint.
+    // The `pavane` of every release recognizes "this node speaks wire version".
+    #[error("this node speaks {supported}, and the other side {offered}; upgrade the older side")]
+    NoCommonVersion {
+        /// The range of the accepting node.
+        supported: WireVersions,
+        /// The range of the connecting side.
+        offered: WireVersions,
+    },
+    /// The accepting node selected a version outside the offered range.
+    #[error("the node selected wire version {version}, but was offered {offered}")]
+    UnofferedVersion {
+        /// The selected version.
+        version: u8,
+        /// The range of the connecting side.
+        offered: WireVersions,
     },
     /// The fields of a packet do not decode.
     #[error("malformed packet: {0}")]

@@ -86,9 +86,7 @@ pub fn decode_response_with_watermark<'a>(
                 }));
             }
             Packet::Watermark(received) => *watermark = received,
-            Packet::Welcome => {}
-            Packet::Rejection(reason) => return Err(WireError::Rejected(reason)),
-            _ => return Err(WireError::Unexpected),
+            packet => _ = packet.into_wire_version()?,
         }
     }
     Ok(None)

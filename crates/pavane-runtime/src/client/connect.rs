@@ -12,7 +12,7 @@ use super::{Channel, ClientError, codec};
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest};
 use crate::network::stream::Stream as Socket;
 use crate::tls::{self, Identity};
-use crate::wire::{Packet, WireError, decode_packet};
+use crate::wire::decode_packet;
 
 /// rustls by itself makes a system call for each 4 KiB.
 const TLS_READ_BYTES: usize = 64 << 10;
@@ -70,6 +70,14 @@ impl ClientConfig {
 
     /// Connects to the node at `address` and completes the handshake. Use [`codec`] on the result.
     pub async fn connect_stream(&self, address: &str) -> Result<Box<dyn Stream>, ClientError> {
+        Ok(self.negotiate_stream(address).await?.0)
+    }
+
+    /// Like [`Self::connect_stream`], and also returns the wire version.
+    pub(super) async fn negotiate_stream(
+        &self,
+        address: &str,
+    ) -> Result<(Box<dyn Stream>, u8), ClientError> {
         let result = tokio::time::timeout(self.connect_timeout, self.open_stream(address)).await;
         result
             .unwrap_or_else(|_| {
@@ -109,7 +117,7 @@ impl ClientConfig {
         })
     }
 
-    async fn open_stream(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+    async fn open_stream(&self, address: &str) -> io::Result<(Box<dyn Stream>, u8)> {
         let mut stream = self.open_transport(address).await?;
         let mut buffer = Vec::new();
         codec::encode_hello(&mut buffer, self.cluster_id);
@@ -127,13 +135,13 @@ impl ClientConfig {
                     "the node requires mutual TLS, but the client has no certificate",
                 ));
             }
-            match decode_packet(&mut &buffer[..], 0).map_err(io::Error::other)? {
-                Some((Packet::Welcome, _)) => return Ok(stream),
-                Some((Packet::Rejection(reason), _)) => {
-                    return Err(io::Error::other(WireError::Rejected(reason)));
-                }
-                Some(_) => return Err(io::Error::other(WireError::Unexpected)),
-                None => {}
+            if let Some((packet, _)) =
+                decode_packet(&mut &buffer[..], 0).map_err(io::Error::other)?
+            {
+                return Ok((
+                    stream,
+                    packet.into_wire_version().map_err(io::Error::other)?,
+                ));
             }
         }
     }

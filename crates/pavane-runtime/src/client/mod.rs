@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 use crate::admin::AdminRequest;
 pub use crate::admin::{BrokenLink, NodeStatus, Partition, StuckInstance};
 pub use crate::channel::{Channel, ReadState};
-pub use crate::wire::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, WireError};
+pub use crate::wire::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, WireError, WireVersions};
 use crate::wire::{Packet, UNKNOWN_PROCEDURE_TEXT, encode_packet};
 pub use connect::{ClientConfig, Stream};
 use driver::Shared;
@@ -71,6 +71,7 @@ pub struct Client {
 struct Connection {
     shared: Arc<Shared>,
     driver: tokio::task::AbortHandle,
+    wire_version: u8,
 }
 
 impl Drop for Connection {
@@ -82,11 +83,15 @@ impl Drop for Connection {
 impl Client {
     /// Connects to the node at `address`, which is `host:port`.
     pub async fn connect(config: &ClientConfig, address: &str) -> Result<Self, ClientError> {
-        let stream = config.connect_stream(address).await?;
+        let (stream, wire_version) = config.negotiate_stream(address).await?;
         let shared = Arc::new(Shared::default());
         let driver = tokio::spawn(shared.clone().drive_stream(stream)).abort_handle();
         Ok(Self {
-            connection: Arc::new(Connection { shared, driver }),
+            connection: Arc::new(Connection {
+                shared,
+                driver,
+                wire_version,
+            }),
         })
     }
 
@@ -145,6 +150,11 @@ impl Client {
     /// Returns whether the connection has ended. Later calls are refused as unavailable.
     pub fn is_closed(&self) -> bool {
         self.connection.shared.is_closed()
+    }
+
+    /// Returns the wire version that the connection negotiated.
+    pub fn get_wire_version(&self) -> u8 {
+        self.connection.wire_version
     }
 
     /// Returns the state of the node.
@@ -243,7 +253,11 @@ mod tests {
     #[tokio::test]
     async fn request_without_an_encoding_is_refused_and_keeps_the_connection() {
         let (shared, driver) = (Arc::default(), tokio::spawn(async {}).abort_handle());
-        let connection = Arc::new(Connection { shared, driver });
+        let connection = Arc::new(Connection {
+            shared,
+            driver,
+            wire_version: WireVersions::SUPPORTED.max,
+        });
         let client = Client { connection };
         let result = client.call(&SetMean(f64::NAN)).await;
         assert!(

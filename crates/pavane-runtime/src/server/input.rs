@@ -11,7 +11,7 @@ use crate::channel::ReadState;
 use crate::network::http::{Session, encode_forbidden_response};
 use crate::network::{ConnectionId, Protocol};
 use crate::wire::{
-    MAX_HANDSHAKE_BYTES, MAX_PAYLOAD_BYTES, PREAMBLE, Packet, PeerPair, WIRE_VERSION, WireError,
+    MAGIC, MAX_HANDSHAKE_BYTES, MAX_PAYLOAD_BYTES, Packet, PeerPair, WireError, WireVersions,
     decode_packet, encode_packet,
 };
 
@@ -121,7 +121,7 @@ impl Server {
                 Ok(()) => (self.handle_handshake(id, buffer))
                     .unwrap_or_else(|reason| self.reject_connection(id, reason)),
                 Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
-                Err(error) => self.send_rejection(id, error.to_string(), buffer[0] != PREAMBLE[0]),
+                Err(error) => self.send_rejection(id, error.to_string(), buffer[0] != MAGIC[0]),
             };
         }
         offset += match self.get_protocol(id) {
@@ -175,21 +175,20 @@ impl Server {
             Some(&TLS_HANDSHAKE_BYTE) => {
                 return Err("the other side uses TLS, but this cluster does not".to_owned());
             }
-            Some(&byte) if byte != PREAMBLE[0] => {
+            Some(&byte) if byte != MAGIC[0] => {
                 connection.protocol = Protocol::Http;
                 connection.http = Some(Box::new(Session::new()));
                 return Ok(0);
             }
             _ => {}
         }
-        let Some((&preamble, mut rest)) = input.split_first_chunk() else {
+        let mut rest = input;
+        let offered = WireVersions::decode_preamble(&mut rest);
+        let Some(offered) = offered.map_err(|error| error.to_string())? else {
             return Ok(0);
         };
-        if preamble != PREAMBLE {
-            return Err(format!(
-                "unknown protocol or version {preamble:02x?}; this node speaks wire version {WIRE_VERSION}"
-            ));
-        }
+        let version =
+            (WireVersions::SUPPORTED.select_version(offered)).map_err(|error| error.to_string())?;
         let is_trusted = connection.channel.is_trusted_as_node();
         let packet = decode_packet(&mut rest, MAX_HANDSHAKE_BYTES);
         let Some((packet, payload)) = packet.map_err(|error| error.to_string())? else {
@@ -209,15 +208,26 @@ impl Server {
                 self.entry.name, self.cluster_id
             ));
         }
+        if !is_client && !is_trusted {
+            return Err("a peer must present a node certificate".to_owned());
+        }
+        // The two ends of a tunnel negotiate with each other.
+        if !matches!(packet, Packet::TunnelHello { relay, .. } if relay as usize == self.node_index)
+        {
+            connection.wire_version = Some(version);
+            encode_packet(
+                connection.channel.get_output(),
+                &Packet::Welcome { version },
+                &[],
+            );
+        }
         match packet {
             _ if is_client => {
                 connection.protocol = Protocol::Client;
                 let process_id = payload.try_into().ok().map(u64::from_le_bytes);
                 connection.client_index =
                     Some(self.clients.admission.add_process_client(process_id));
-                encode_packet(connection.channel.get_output(), &Packet::Welcome, &[]);
             }
-            _ if !is_trusted => return Err("a peer must present a node certificate".to_owned()),
             Packet::Hello {
                 peers: Some(pair), ..
             } => self.accept_peer(id, pair, None, payload)?,
@@ -289,6 +299,17 @@ impl Server {
         }
     }
 
+    /// Splits the `Welcome` off `input`, if the connection `id` awaits it.
+    fn receive_welcome(&mut self, id: ConnectionId, input: &mut &[u8]) -> Result<(), WireError> {
+        if let Some(connection) = self.connections.find_connection(id)
+            && connection.wire_version.is_none()
+            && let Some((packet, _)) = decode_packet(input, MAX_HANDSHAKE_BYTES)?
+        {
+            connection.wire_version = Some(packet.into_wire_version()?);
+        }
+        Ok(())
+    }
+
     fn handle_peer_input(
         &mut self,
         id: ConnectionId,
@@ -299,6 +320,7 @@ impl Server {
         // Payloads borrow the buffer. The node copies what it keeps, so the buffer returns unshared.
         let shared = Bytes::from(std::mem::take(buffer));
         let mut input = &shared[offset..];
+        self.receive_welcome(id, &mut input)?;
         let is_cut_off = !input.is_empty() && !self.peers.record_input(index, id, self.now);
         while let Some((packet, payload)) = decode_packet(&mut input, MAX_PAYLOAD_BYTES)? {
             match packet {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use pavane_core::RefusalKind;
 
 use super::Server;
+use crate::wire::WireVersions;
 
 pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 /// Bucket `i` holds the durations up to `2^i` times this; the last one holds the rest.
@@ -347,6 +348,19 @@ impl Server {
         ] {
             output.add_family(name, "histogram", help);
             output.add_histogram(name, &[], histogram);
+        }
+
+        output.add_family(
+            "wire_connections",
+            "gauge",
+            "Connections by negotiated wire version",
+        );
+        for version in WireVersions::SUPPORTED.min..=WireVersions::SUPPORTED.max {
+            let (peer_count, client_count) = self.connections.count_by_wire_version(version);
+            for (kind, count) in [("peer", peer_count), ("client", client_count)] {
+                let labels = [format!("kind=\"{kind}\""), format!("version=\"{version}\"")];
+                output.add_sample("wire_connections", &labels, count);
+            }
         }
 
         let list_procedures = || {

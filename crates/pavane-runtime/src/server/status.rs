@@ -7,6 +7,7 @@ use pavane_core::{FrameStatus, Member, Refusal, RefusalKind, Wait};
 
 use super::Server;
 use crate::admin::{AdminRequest, BrokenLink, NodeStatus, PartitionRequest, StuckInstance};
+use crate::wire::WireVersions;
 
 /// A frame counts as stuck after this long without a step.
 const STUCK_SECONDS: u64 = 2;
@@ -58,6 +59,7 @@ impl Server {
             build_id: self.deployment.build.identity.id.clone(),
             build_hash: self.deployment.build.compute_hash(),
             placement_hash: self.deployment.placement.compute_hash(),
+            wire_versions: WireVersions::SUPPORTED,
             pid: std::process::id(),
             uptime_seconds: self.now.as_secs_f64(),
             is_serving: self.is_serving(),

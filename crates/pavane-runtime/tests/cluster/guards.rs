@@ -43,13 +43,13 @@ pub async fn malformed_bytes_are_rejected_with_their_cause() {
     );
     for (input, expected) in [
         (other_version, "this node speaks wire version 6"),
-        ([&hello[..5], &[255; 4]].concat(), "exceeds the limit"),
+        ([&hello[..6], &[255; 4]].concat(), "exceeds the limit"),
         (
             [&hello[..], &[255; 4]].concat(),
             "exceeds the limit of 16777216 bytes",
         ),
         ([&hello[..], &[1, 0, 0, 0, 99]].concat(), "malformed packet"),
-        ([&hello[..], &hello[5..]].concat(), "unexpected packet type"),
+        ([&hello[..], &hello[6..]].concat(), "unexpected packet type"),
         (b"\0\x01\x02".to_vec(), "400 Bad Request"),
         (long_body.into_bytes(), "413 Content Too Large"),
     ] {
@@ -284,7 +284,7 @@ pub async fn client_certificate_cannot_act_as_a_peer() {
         Some((1_u32, 0_u32)),
     ));
     stream
-        .write_all(&[&b"\xF0PVN\x06"[..], &pavane::encode(&hello)].concat())
+        .write_all(&[&b"\xF0PVN\x06\x06"[..], &pavane::encode(&hello)].concat())
         .await
         .unwrap();
     wait_until(async || {

@@ -18,6 +18,7 @@ mod transport;
 mod turns;
 mod unhandled_damage;
 mod unreplicated_data;
+mod wire_versions;
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -126,6 +127,12 @@ fn main() {
             connection_is_read_again_once_its_queue_drains_without_a_response,
         },
         unreplicated_data::{replica_with_the_only_copy_of_some_data_never_starts_empty},
+        wire_versions::{
+            newer_client_gets_the_common_version_and_its_pipelined_response,
+            disjoint_range_and_release_0_5_0_are_refused_with_both_ranges,
+            both_ends_of_a_peer_connection_learn_the_common_version,
+            version_that_was_not_offered_ends_the_connection,
+        },
     ];
     let trials = trials.into_iter().map(|trial| {
         let needs_root = trial.name().starts_with("authentication::other_");

@@ -72,6 +72,8 @@ pub(crate) enum Protocol {
 pub(crate) struct Connection {
     pub channel: Channel,
     pub protocol: Protocol,
+    /// The result of the negotiation, once this side knows it.
+    pub wire_version: Option<u8>,
     /// Present while `protocol` is [`Protocol::Http`].
     pub http: Option<Box<Session>>,
     /// Whether the current read has completed a request.
@@ -166,6 +168,18 @@ pub(crate) struct Connections {
 }
 
 impl Connections {
+    /// Returns the numbers of peer connections and of typed client connections with the wire `version`.
+    pub fn count_by_wire_version(&self, version: u8) -> (usize, usize) {
+        let protocols = (self.slots.iter())
+            .filter(|(_, connection)| connection.wire_version == Some(version))
+            .map(|(_, connection)| connection.protocol);
+        let peers = protocols
+            .clone()
+            .filter(|protocol| matches!(protocol, Protocol::Peer(_)));
+        let clients = protocols.filter(|&protocol| protocol == Protocol::Client);
+        (peers.count(), clients.count())
+    }
+
     pub fn listen(
         address: SocketAddr,
         tls: Option<Arc<rustls::ServerConfig>>,
@@ -356,6 +370,7 @@ impl Connections {
             protocol,
             http: None,
             client_index: None,
+            wire_version: None,
             has_new_request: false,
             has_deferred_input: false,
             last_read_bytes: 0,

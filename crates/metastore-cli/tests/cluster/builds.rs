@@ -7,6 +7,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 
+use pavane::runtime::config::ClusterDirectory;
+
 use crate::backups::{continue_command, run_until_call};
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
 use crate::processes::{assert_failure, expect_failure};
@@ -29,6 +31,15 @@ pub(crate) fn is_installed(cluster: &Cluster, name: &str) -> bool {
     bytes.ends_with(name.as_bytes())
 }
 
+/// A follower serves from its leader's first message, but records that only after it has applied an entry.
+fn wait_for_service_records(cluster: &Cluster) {
+    let directory = ClusterDirectory::new(cluster.get_directory());
+    for node in directory.load_manifest().unwrap().nodes {
+        let executable_path = cluster.get_directory().join("bin").join(&node.kind);
+        wait_until(|| directory.has_served(&node.name, &executable_path));
+    }
+}
+
 #[test]
 fn rollback_installs_the_last_build_that_served_on_separately_started_machines() {
     let cluster = Cluster::create_empty();
@@ -45,6 +56,7 @@ fn rollback_installs_the_last_build_that_served_on_separately_started_machines()
         }
         if machines.len() == 3 {
             cluster.run_pavane(&["status", "--wait"]);
+            wait_for_service_records(&cluster);
         }
         cluster.run_pavane(&["down"]);
     };

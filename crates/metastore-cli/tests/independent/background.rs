@@ -9,7 +9,6 @@ use serde_json::Value;
 
 use crate::client::{Client, Run};
 use crate::cluster::run_command;
-use crate::executables::METASTORE_PATH;
 use crate::settings::LoadSettings;
 
 /// A running load generator, which is killed on drop.
@@ -22,7 +21,7 @@ impl BackgroundLoad {
     /// Preloads the workload's keys, and returns once its load has begun.
     pub fn start(run: &Run, settings: &LoadSettings) -> Self {
         let create_command = |rate: u64, duration: Duration| {
-            let mut command = Command::new(METASTORE_PATH);
+            let mut command = Command::new(run.settings.get_metastore_path());
             command
                 .args(["bench", "--json", "--data-dir"])
                 .arg(run.cluster.get_directory())

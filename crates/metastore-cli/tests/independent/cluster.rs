@@ -64,6 +64,8 @@ pub struct BrokenLink {
 /// A running cluster. Dropping it kills the nodes, and deletes their data unless the thread panics.
 pub struct Cluster {
     directory: TempDir,
+    /// The `pavane` of the release that the nodes run.
+    pavane_path: Mutex<PathBuf>,
     /// The nodes as they were before their first start.
     pub nodes: Vec<Node>,
     /// The address of each node in the latest status. A move changes it.
@@ -75,9 +77,10 @@ pub struct Cluster {
 impl Cluster {
     pub fn start(settings: &Settings) -> Self {
         // The shim compares the resolved paths of open files with this one.
-        let parent_directory = fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let parent_directory = fs::canonicalize(&settings.output_directory).unwrap();
         let mut cluster = Self {
             directory: tempfile::tempdir_in(parent_directory).unwrap(),
+            pavane_path: Mutex::default(),
             nodes: Vec::new(),
             addresses: Mutex::default(),
             has_low_request_limit: false,
@@ -101,15 +104,14 @@ impl Cluster {
             .entry("runtime")
             .or_insert(toml::Table::new().into());
         (runtime.as_table_mut().unwrap()).insert("allow_fault_injection".into(), true.into());
-        let topology_path = directory.join("topology.toml");
-        fs::write(&topology_path, topology.to_string()).unwrap();
-        let mut command = cluster.create_command("init");
-        command.arg("--topology").arg(topology_path);
-        match &settings.executable_directory {
-            Some(executable_directory) => command.arg("--executables").arg(executable_directory),
-            None => command.args(["-p", "metastore", "--profile", PROFILE]),
-        };
-        run_command(&mut command);
+        fs::write(directory.join("topology.toml"), topology.to_string()).unwrap();
+        match &settings.previous_release_directory {
+            Some(checkout) => cluster.install_release(
+                checkout.join("target/release/pavane"),
+                Some(&checkout.join("target/pavane/metastore/bin")),
+            ),
+            None => cluster.install_current_release(settings),
+        }
 
         cluster.nodes = cluster.query_status(&[]);
         for node in &cluster.nodes {
@@ -117,6 +119,24 @@ impl Cluster {
         }
         cluster.apply_action("up", []);
         cluster
+    }
+
+    pub fn install_current_release(&self, settings: &Settings) {
+        let executable_directory = settings.executable_directory.as_deref();
+        self.install_release(settings.get_pavane_path(), executable_directory);
+    }
+
+    /// Runs `init`. Without `executable_directory`, that builds the workspace's nodes.
+    fn install_release(&self, pavane_path: PathBuf, executable_directory: Option<&Path>) {
+        *self.pavane_path.lock().unwrap() = pavane_path;
+        let mut command = self.create_command("init");
+        command.arg("--topology");
+        command.arg(self.get_directory().join("topology.toml"));
+        match executable_directory {
+            Some(executable_directory) => command.arg("--executables").arg(executable_directory),
+            None => command.args(["-p", "metastore", "--profile", PROFILE]),
+        };
+        run_command(&mut command);
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -147,7 +167,7 @@ impl Cluster {
     }
 
     pub fn create_command(&self, action: &str) -> Command {
-        let mut command = Command::new(&*PAVANE_PATH);
+        let mut command = Command::new(&*self.pavane_path.lock().unwrap());
         command
             .args(["cluster", action, "--data-dir"])
             .arg(self.get_directory());
@@ -157,12 +177,21 @@ impl Cluster {
     /// Runs `pavane cluster ACTION NODE...`.
     #[track_caller]
     pub fn apply_action<'a>(&self, action: &str, nodes: impl IntoIterator<Item = &'a Node>) {
-        run_command(
-            self.create_command(action)
-                .args(nodes.into_iter().map(|node| &node.name))
-                .env("LD_PRELOAD", self.get_directory().join("disk_shim.so"))
-                .env("DISK_SHIM_ROOT", self.get_directory()),
-        );
+        run_command(&mut self.create_action(action, nodes));
+    }
+
+    /// Returns `pavane cluster ACTION NODE...`. The nodes that it starts load the shim.
+    pub fn create_action<'a>(
+        &self,
+        action: &str,
+        nodes: impl IntoIterator<Item = &'a Node>,
+    ) -> Command {
+        let mut command = self.create_command(action);
+        command
+            .args(nodes.into_iter().map(|node| &node.name))
+            .env("LD_PRELOAD", self.get_directory().join("disk_shim.so"))
+            .env("DISK_SHIM_ROOT", self.get_directory());
+        command
     }
 
     #[track_caller]

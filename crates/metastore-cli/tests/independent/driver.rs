@@ -122,6 +122,7 @@ fn record_history(run: &Run) -> (u64, Option<String>) {
         }
         match run.settings.schedule {
             Schedule::NodeFaults => nemesis.run_faults(deadline),
+            Schedule::OverlappingFaults => nemesis.run_overlapping_faults(deadline),
             Schedule::BrokenLinks => nemesis.run_broken_links(deadline),
         }
         load.and_then(BackgroundLoad::collect_violations)

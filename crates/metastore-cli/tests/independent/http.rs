@@ -78,6 +78,22 @@ impl Connection {
         body: &Value,
         timeout: Duration,
     ) -> io::Result<(u16, Vec<u8>)> {
+        self.send_request("POST", path, &body.to_string(), timeout)
+    }
+
+    /// Returns the body of `GET /status`, or `None` if the node does not answer in time.
+    pub fn get_status(&mut self, timeout: Duration) -> Option<Value> {
+        let (_, response) = self.send_request("GET", "/status", "", timeout).ok()?;
+        serde_json::from_slice(&response).ok()
+    }
+
+    fn send_request(
+        &mut self,
+        method: &str,
+        path: &str,
+        body: &str,
+        timeout: Duration,
+    ) -> io::Result<(u16, Vec<u8>)> {
         let mut stream = match self.stream.take() {
             Some(stream) => stream,
             None => BufReader::new(self.open_stream(timeout)?),
@@ -86,9 +102,8 @@ impl Connection {
             .get_ref()
             .get_socket()
             .set_read_timeout(Some(timeout))?;
-        let body = body.to_string();
         let request = format!(
-            "POST {path} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n{body}",
+            "{method} {path} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n{body}",
             self.address,
             body.len()
         );

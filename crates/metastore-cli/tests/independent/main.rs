@@ -41,6 +41,15 @@ fn witnesses_preserve_the_guarantees() {
     });
 }
 
+#[test]
+#[ignore = "finds little in less than several minutes"]
+fn overlapping_faults_preserve_the_guarantees() {
+    require_guarantees(&Settings {
+        schedule: Schedule::OverlappingFaults,
+        ..Settings::read_environment()
+    });
+}
+
 fn require_guarantees(settings: &Settings) {
     if let Err(failure) = driver::run_check(settings) {
         panic!(

@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
+use crate::executables::{METASTORE_PATH, PAVANE_PATH};
+
 /// Bounds every wait for progress. It is long, since it only delays a failing run.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -14,6 +16,8 @@ pub enum Schedule {
     NodeFaults,
     /// One broken link at a time, whose messages a third node relays.
     BrokenLinks,
+    /// Faults that begin and end independently, on a minority or on any number of replicas.
+    OverlappingFaults,
 }
 
 #[derive(Clone, Debug)]
@@ -25,6 +29,13 @@ pub struct Settings {
     pub topology_path: PathBuf,
     /// The output of `pavane build`. By default the workspace's nodes are built.
     pub executable_directory: Option<PathBuf>,
+    /// A directory with `pavane` and `metastore`. By default those of the workspace are built.
+    pub command_directory: Option<PathBuf>,
+    /// A built checkout of an earlier release. With `OverlappingFaults`, the cluster runs that
+    /// release for the first half of `min_duration`.
+    pub previous_release_directory: Option<PathBuf>,
+    /// The parent of the cluster's data directory.
+    pub output_directory: PathBuf,
     pub background_load: Option<LoadSettings>,
 }
 
@@ -59,8 +70,23 @@ impl Settings {
                 get_test_directory().join(format!("topologies/{default_topology}.toml"))
             }),
             executable_directory: read_path_variable("PAVANE_FAULT_EXECUTABLES"),
+            command_directory: read_path_variable("PAVANE_FAULT_COMMANDS"),
+            previous_release_directory: read_path_variable("PAVANE_FAULT_PREVIOUS_RELEASE"),
+            output_directory: read_path_variable("PAVANE_FAULT_DIRECTORY")
+                .unwrap_or_else(|| env!("CARGO_TARGET_TMPDIR").into()),
             background_load,
         }
+    }
+
+    pub fn get_pavane_path(&self) -> PathBuf {
+        (self.command_directory.as_ref())
+            .map_or_else(|| PAVANE_PATH.clone(), |directory| directory.join("pavane"))
+    }
+
+    pub fn get_metastore_path(&self) -> PathBuf {
+        (self.command_directory.as_ref()).map_or(METASTORE_PATH.into(), |directory| {
+            directory.join("metastore")
+        })
     }
 }
 

@@ -47,7 +47,7 @@ impl Nemesis<'_> {
     }
 
     /// Kills `nodes`, and clears the memory of their machines.
-    fn cut_power(&self, nodes: &[&Node]) {
+    pub(super) fn cut_power(&self, nodes: &[&Node]) {
         let cluster = self.run.cluster;
         cluster.apply_action("kill", nodes.to_vec());
         let manifest = (ClusterDirectory::new(cluster.get_directory()).load_manifest()).unwrap();

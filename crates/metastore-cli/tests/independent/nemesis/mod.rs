@@ -4,7 +4,9 @@ mod broken_links;
 mod crashes;
 mod disk;
 mod operations;
+mod overlapping;
 mod partitions;
+mod snapshots;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};

@@ -21,7 +21,18 @@ impl Nemesis<'_> {
         let read_gateway = gateways
             .get(self.run.count_commit_gateways())
             .filter(|_| fault == Fault::Partition);
-        let minority = Vec::from_iter(targets.iter().chain(read_gateway).copied().cloned());
+        self.isolate_nodes(fault, targets, read_gateway.copied())
+    }
+
+    /// Like [`Self::create_partition`]. `read_gateway` is on the side of `targets`.
+    pub(super) fn isolate_nodes(
+        &self,
+        fault: Fault,
+        targets: &[&Node],
+        read_gateway: Option<&Node>,
+    ) -> Vec<Node> {
+        let cluster = self.run.cluster;
+        let minority = Vec::from_iter(targets.iter().copied().chain(read_gateway).cloned());
         let is_in_majority = |node: &&Node| minority.iter().all(|other| other.name != node.name);
         let majority = cluster.nodes.iter().filter(is_in_majority);
         if let Some(read_gateway) = read_gateway {

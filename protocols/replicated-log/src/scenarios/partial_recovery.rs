@@ -9,8 +9,6 @@ fn allow_partial_recovery(scenario: Scenario) -> Scenario {
     scenario
         .set_parameter("recover_without_one_replica", true)
         .limit_starts("recover_partially", 1)
-        .limit_abandonments(0)
-        .limit_timeouts(0)
         .expect_event("a second leader is elected", |event: &Elected| {
             event.term > 1
         })
@@ -21,12 +19,15 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let one_old = Bounds { writes: 1, restarts: 1, disks: &[Disk::Old], ..NONE };
     [
         create_lost_majority("partial-recovery", 5, one_old),
-        create_lost_majority("partial-recovery-with-lost-disks", 5, Bounds { restarts: 2, disks: &[Disk::Empty], ..one_old }),
+        create_lost_majority("partial-recovery-with-lost-disks", 5, Bounds { restarts: 2, disks: &[Disk::Empty], ..one_old })
+            .add_node_invariant("no replica diverges", |node| !has_diverged(node)),
         create_lost_majority("partial-recovery-without-longest-log", 5, Bounds { disks: &[Disk::Intact], ..one_old })
             .add_node_invariant("no replica diverges", |node| !has_diverged(node)),
         create_scenario("partial-recovery-and-election", 5, Bounds { elections: 1, use_pre_vote: false, writes: 0, ..one_old })
             .set_suite(Suite::Nightly),
         create_scenario("partial-recovery-and-elections", 5, Bounds { elections: 2, use_pre_vote: false, writes: 0, ..one_old })
+            .limit_abandonments(0)
+            .limit_timeouts(0)
             .set_suite(Suite::Nightly),
     ]
     .map(allow_partial_recovery)

@@ -1,7 +1,7 @@
 //! Restarts whose node proves that its disk is current.
 
 use super::bounds::{Bounds, KIND, NONE, create_scenario, create_write};
-use super::lost_disks::create_lost_majority;
+use super::lost_disks::{create_lost_majority, has_diverged};
 use crate::Replica;
 use pavane::checker::prelude::*;
 use pavane::{Recovery, RecoveryId};
@@ -72,7 +72,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
             }),
         create_outdated_proof(Bounds { restarts: 1, disks: &[Disk::Old], ..NONE }),
         omit_timeouts(create_lost_majority("resumption-and-rejoin", 3, Bounds { rejoins: 1, ..failover })),
-        omit_timeouts(create_lost_majority("resumption-and-recovery", 3, Bounds { recoveries: 1, disks: &[Disk::Proven, Disk::Empty], ..failover })),
+        omit_timeouts(create_lost_majority("resumption-and-recovery", 3, Bounds { recoveries: 1, disks: &[Disk::Proven, Disk::Empty], ..failover }))
+            .add_node_invariant("no replica diverges", |node| !has_diverged(node)),
         expect_resumed_leader(create_lost_majority("resumption", 13, failover)).set_suite(Suite::Nightly),
     ]
 }

@@ -46,6 +46,8 @@ pub struct Layout {
     pub progress_deadline: Option<Duration>,
     /// The budgets of the timer procedures that the scenario does not limit itself.
     pub default_start_budgets: BudgetMask,
+    /// Whether [`Machine::can_timer_expire`] restricts the actions.
+    pub has_clock: bool,
 }
 
 impl Layout {
@@ -482,6 +484,12 @@ pub trait Machine: Send + Sync {
     /// Lists the actions of `state` that wait for a deadline.
     fn list_timers(&self, _node: usize, _state: &[u8]) -> NodeTimers {
         NodeTimers::default()
+    }
+
+    /// Returns whether the timer `key` of `node` can be the next to expire, after the events that led to
+    /// `observer`. The step of a timer that this can block is not mandatory, and emits an event.
+    fn can_timer_expire(&self, _observer: &[u8], _node: usize, _key: u64) -> bool {
+        true
     }
 
     /// Lists the key and the range of durations of each timer that `input` arms under `placement`, on the

@@ -142,7 +142,7 @@ pub struct Semantics<'a> {
     pub drops_dead_messages: bool,
     /// Records coverage and `sometimes` properties.
     pub records_coverage: bool,
-    /// Allows steps whose budgets are exhausted, and spends nothing.
+    /// Allows premature timers and steps whose budgets are exhausted, and spends nothing.
     pub ignores_budgets: bool,
 }
 
@@ -248,6 +248,7 @@ impl<'a> Semantics<'a> {
     ) -> BudgetMask {
         let transitions = self.transitions;
         let (exhausted, mut cutoffs) = (self.get_exhausted_budgets(state), 0);
+        let has_clock = transitions.get_layout().has_clock && !self.ignores_budgets;
         let mut add = |node: usize, input: Input, budgets: BudgetMask, is_mandatory: bool| {
             cutoffs |= budgets & exhausted;
             if budgets & exhausted == 0 {
@@ -271,6 +272,9 @@ impl<'a> Semantics<'a> {
             .filter(|(node, _)| is_selected(*node))
         {
             for (index, action) in transitions.get_details(id).actions.iter().enumerate() {
+                if has_clock && self.is_action_premature(state.observer, node, id, index) {
+                    continue;
+                }
                 let is_mandatory = action.kind == ActionKind::Internal;
                 add(
                     node,
@@ -297,6 +301,25 @@ impl<'a> Semantics<'a> {
             }
         }
         cutoffs
+    }
+
+    /// Returns whether `action` of `node` in `state` fires a timer although another one must expire first.
+    pub(crate) fn is_action_premature(
+        &self,
+        observer: ObserverId,
+        node: usize,
+        state: StateId,
+        action: usize,
+    ) -> bool {
+        let transitions = self.transitions;
+        transitions.get_layout().has_clock
+            && transitions.get_timers(state).timers.iter().any(|timer| {
+                let observer = &transitions.get_value(observer.0).bytes;
+                timer.action == action
+                    && !transitions
+                        .get_machine()
+                        .can_timer_expire(observer, node, timer.key)
+            })
     }
 
     /// Returns `step` with its effect if `state` allows it.

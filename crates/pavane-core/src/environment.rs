@@ -85,6 +85,11 @@ pub struct Observations {
     pub started_timeouts: Vec<(crate::PartId, crate::FrameId, u8, Duration)>,
     /// The procedure's part, the key and the duration of each `Timer` that was set.
     pub started_timers: Vec<(crate::PartId, Vec<u8>, Duration)>,
+    /// Whether the step has called `Timer::create_timers`, whose reads do not count as its own.
+    pub has_sampled_timers: bool,
+    /// The procedure's part and the key of each `Timer` that has got the deadline of another one, by an
+    /// assignment or a swap. It is `None` without `Node::mark_timers`.
+    pub moved_timers: Option<Vec<(crate::PartId, Vec<u8>)>>,
 }
 
 /// The arena from which payloads are split, so that a small message allocates nothing.
@@ -276,6 +281,14 @@ impl Environment {
         reads.combination_count = weight.saturating_mul(value_count);
         values.push((hint, value));
         value
+    }
+
+    /// Returns the index below `option_count` that the checker has set for the next choice.
+    pub fn take_choice(&mut self, option_count: usize) -> usize {
+        let option_counts = &mut self.observations.option_counts;
+        option_counts.push(option_count);
+        let choice = self.choices.get(option_counts.len() - 1);
+        choice.map_or(0, |&choice| choice.min(option_count - 1))
     }
 
     /// Returns a pseudorandom number below `bound`.

@@ -23,6 +23,7 @@ mod environment;
 pub mod exposure;
 mod gather;
 mod host;
+pub mod host_call;
 mod ignored_fields;
 mod lineage;
 mod member;

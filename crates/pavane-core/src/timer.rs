@@ -100,6 +100,7 @@ impl<K: BorshDeserialize + Ord + Clone> BorshDeserialize for Timers<K> {
 fn evaluate_all_samples<T>(context: &mut Context, compute: impl Fn(&Context) -> T) -> T {
     let step_sample = context.environment.timing.sample;
     let step_reads = context.environment.timing_reads.borrow().clone();
+    context.environment.observations.has_sampled_timers = true;
     let mut has_other_reads = false;
     let [result, ..] = TimingSample::ALL.map(|sample| {
         context.environment.timing.sample = sample;
@@ -186,6 +187,8 @@ pub trait TimerSource {
     fn list_keys_after(&self, time: Duration) -> Vec<(Vec<u8>, Duration)>;
     /// Disarms a key that `list_keys` returned.
     fn disarm_key(&mut self, key: &[u8]);
+    /// Gives each armed key `deadline`.
+    fn replace_deadlines(&mut self, deadline: Duration);
 }
 
 impl<K: Data + Ord + Clone> TimerSource for Timers<K> {
@@ -209,6 +212,12 @@ impl<K: Data + Ord + Clone> TimerSource for Timers<K> {
     fn disarm_key(&mut self, key: &[u8]) {
         self.cancel(&decode(key).expect("list_keys encoded the key"));
     }
+
+    fn replace_deadlines(&mut self, deadline: Duration) {
+        for key in Vec::from_iter(self.deadlines.keys().cloned()) {
+            self.set_deadline(key, deadline);
+        }
+    }
 }
 
 impl TimerSource for Timer {
@@ -226,5 +235,9 @@ impl TimerSource for Timer {
 
     fn disarm_key(&mut self, _: &[u8]) {
         self.cancel();
+    }
+
+    fn replace_deadlines(&mut self, deadline: Duration) {
+        self.deadline = deadline;
     }
 }

@@ -34,8 +34,11 @@
 //! | What the checker explores, and what must hold | [`checker::Scenario`] |
 //! | Calling a running cluster | [`runtime::client`] |
 //! | Hosting a node in your own program | [`runtime::EmbeddedNode`] |
+//! | Real I/O from a role | [`host`] |
 
 #![warn(missing_docs)]
+
+extern crate self as pavane;
 
 #[doc(inline)]
 pub use pavane_checker as checker;
@@ -60,6 +63,7 @@ pub use scenario_flag::ScenarioFlag;
 #[doc(hidden)]
 pub use pavane_core as __private;
 
+pub mod host;
 #[doc(hidden)]
 pub mod mutant_selection;
 mod scenario_flag;
@@ -86,3 +90,8 @@ struct LanguageReference;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/reference/library.md")]
 struct LibraryReference;
+
+/// Compiles the examples of the guide to time and I/O.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/time-and-io.md")]
+struct TimeAndIoGuide;

@@ -343,8 +343,14 @@ impl<'a> Run<'a> {
         let transitions = self.semantics.transitions;
         let is_sleeping = |&id: &StateId| {
             let actions = &transitions.get_details(id).actions;
-            (transitions.get_timers(id).timers.iter())
-                .any(|timer| actions[timer.action].kind == ActionKind::Internal)
+            (transitions.get_timers(id).timers.iter()).any(|timer| {
+                let action = &actions[timer.action];
+                // With a clock, a sleep is not mandatory.
+                action.kind == ActionKind::Internal
+                    || transitions.get_layout().has_clock
+                        && timer.kind == TimerKind::Sleep
+                        && action.budgets == 0
+            })
         };
         self.is_busy || self.state.nodes.iter().any(is_sleeping)
     }
@@ -475,6 +481,13 @@ impl<'a> Run<'a> {
             self.start_count += usize::from(
                 matches!(action.kind, ActionKind::Start { .. } | ActionKind::Internal)
                     && action.gather.is_none(),
+            );
+            // This run restarts the timers, so it can fire them in an order that the drift limit excludes.
+            self.is_checked &= !self.semantics.is_action_premature(
+                self.state.observer,
+                step.node as usize,
+                source,
+                index as usize,
             );
             // Properties may rely on the scenario's own `limit_starts`.
             self.is_checked &= action.kind != ActionKind::Start { is_fair: false }

@@ -6,6 +6,13 @@ use crate::violation::{Violation, ViolationKind};
 
 fn run_engine(transitions: &Transitions, engine: Engine, options: &SearchOptions) -> Exploration {
     match engine {
+        // Both assume that no step of another node enables or disables an action.
+        Engine::Dpor | Engine::Decoupled if transitions.get_layout().has_clock => Exploration {
+            incomplete_reason: Some(
+                "`limit_clock_drift` needs the stateful, random or oracle engine".to_owned(),
+            ),
+            ..Exploration::default()
+        },
         Engine::Stateful => crate::stateful::explore(transitions, options),
         Engine::Dpor => crate::dpor::explore(transitions, options),
         Engine::Decoupled => crate::decoupled::explore(transitions, options),

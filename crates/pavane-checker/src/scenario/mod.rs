@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pavane_core::exposure::hide_exposure;
+use pavane_core::host_call::{HostCall, HostCallEvent};
 use pavane_core::{Call, NodeKind, ParameterValue, Parameters, Recovery};
 use serde::{Deserialize, Serialize};
 
@@ -141,6 +143,9 @@ pub(crate) struct Restarts {
 
 type RecoveryMapping = Arc<dyn Fn(u32, Recovery) -> Vec<Recovery> + Send + Sync>;
 
+/// Lists the encoding and the description of each possible result of a call.
+type HostResults = Arc<dyn Fn(&HostCallEvent) -> Vec<(Vec<u8>, String)> + Send + Sync>;
+
 /// The limits of a scenario, by name.
 #[derive(Clone, Default)]
 pub(crate) struct Limits {
@@ -186,6 +191,9 @@ pub struct Scenario {
     pub(crate) deferred_invariants: Vec<String>,
     pub(crate) clients: Vec<Client>,
     pub(crate) limits: Limits,
+    pub(crate) drift_limit: Option<crate::system::DriftLimit>,
+    /// By [`HostCall::NAME`].
+    pub(crate) host_results: BTreeMap<&'static str, HostResults>,
     /// The argument of [`Self::map_recoveries`] for each kind.
     pub(crate) recovery_mappings: BTreeMap<String, RecoveryMapping>,
     /// The argument of [`Self::set_witnesses`] for each kind.
@@ -354,6 +362,40 @@ impl Scenario {
         self.assume_contract(format!(
             "on each node, the deadline of `{earlier}` precedes that of `{later}`"
         ))
+    }
+
+    /// Fires timers only in the orders that real time allows, if the rate of each node's clock is within
+    /// `1 ± rate_error` and a node handles an expired timer within `expiry_delay`. The result names this
+    /// assumption. Messages still take any time. `docs/guide/time-and-io.md` lists the timers that this covers.
+    pub fn limit_clock_drift(mut self, rate_error: f64, expiry_delay: Duration) -> Self {
+        self.drift_limit = Some(crate::system::DriftLimit {
+            rate_error,
+            expiry_delay,
+        });
+        self.assume_contract(format!(
+            "the rate of each clock is within 1 ± {rate_error}, and no pause delays an expired timer by more than {expiry_delay:?}"
+        ))
+    }
+
+    /// Lets the host answer each call of `C` with any element of `list_results`, after any delay.
+    pub fn set_host_results<C: HostCall>(
+        mut self,
+        list_results: impl Fn(&C) -> Vec<C::Output> + Send + Sync + 'static,
+    ) -> Self {
+        let encode_results = move |call: &HostCallEvent| {
+            let arguments: C = call.decode_as().expect("the call has the name of `C`");
+            let encode_result = |output| {
+                let text =
+                    hide_exposure(|| format!("the host answers {arguments:?} with {output:?}"));
+                (pavane_core::encode(&output), text)
+            };
+            list_results(&arguments)
+                .into_iter()
+                .map(encode_result)
+                .collect()
+        };
+        self.host_results.insert(C::NAME, Arc::new(encode_results));
+        self
     }
 
     /// Bounds the timeouts of all procedures together.

@@ -23,6 +23,8 @@ pub(crate) enum Occurrence {
         /// `None` when it arrives. A crash of its node ends it with an `Unknown` refusal.
         result: Option<Result<Vec<u8>, Refusal>>,
     },
+    /// Only the zone of the observer reads it.
+    Timers(crate::system::TimerChange),
 }
 
 impl Occurrence {
@@ -41,7 +43,7 @@ impl Observation<'_> {
     pub fn get_event<E: Data>(&self) -> Option<E> {
         let event = match self.0 {
             Occurrence::Event(event) => event.decode_as(),
-            Occurrence::Request { .. } => None,
+            Occurrence::Request { .. } | Occurrence::Timers(_) => None,
         };
         record_lookup(LookupKind::Event, std::any::type_name::<E>(), event)
     }
@@ -116,7 +118,12 @@ impl Scenario {
         name: &str,
         observe: impl Fn(&mut M, &Observation<'_>) -> Result<(), String> + Send + Sync + 'static,
     ) -> Self {
-        self.add_filtered_monitor(name, "event or request".to_owned(), |_| true, observe)
+        self.add_filtered_monitor(
+            name,
+            "event or request".to_owned(),
+            |seen| !matches!(seen, Occurrence::Timers(_)),
+            observe,
+        )
     }
 
     /// Folds the events of type `E` into a state. `Err` is a violation.

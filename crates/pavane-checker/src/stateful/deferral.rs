@@ -18,7 +18,7 @@ use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, StepList};
 use crate::transitions::{Cause, MessageId, Transition};
 
 /// Expands one node of a state. The results and their order depend only on the ids of the node's
-/// state and inbox, the spent budgets, the guards, and the twins if it has read them.
+/// state and inbox, the spent budgets, the guards, the observer if there is a clock, and the twins if it has read them.
 pub(super) struct NodeExpander<'a> {
     pub context: NodeContext<'a>,
     pub defers_steps: bool,

@@ -167,11 +167,17 @@ impl<'a> Expander<'a> {
         let budget_hash = hash_spent_budgets(&state.spent);
         let observer_hash = transitions.get_value(state.observer.0).fingerprint;
         let (mut fingerprint, mut view_hash) = (budget_hash.wrapping_add(observer_hash), 0u128);
+        // With a clock, the observer decides which timers can expire.
+        let shared_hash = if transitions.get_layout().has_clock {
+            fingerprint
+        } else {
+            budget_hash
+        };
         for (key, &id) in keys.iter_mut().zip(&state.nodes) {
             let summary = summaries.get_state(id);
             fingerprint = fingerprint.wrapping_add(summary.fingerprint);
             view_hash = view_hash.wrapping_add(summary.view_hash);
-            *key = add_salt(budget_hash, is_closing).wrapping_add(summary.fingerprint);
+            *key = add_salt(shared_hash, is_closing).wrapping_add(summary.fingerprint);
         }
         for &id in &state.network {
             let summary = summaries.get_message(id);

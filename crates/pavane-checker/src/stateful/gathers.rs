@@ -10,7 +10,7 @@ use super::runs::{NodeContext, Run};
 use crate::machine::BudgetMask;
 use crate::semantics::{EnabledStep, Input, Step};
 use crate::symmetry::{Canonicalizer, Shape};
-use crate::transitions::{Cause, EventId, MessageId, StateId, Transition};
+use crate::transitions::{Cause, EventId, MessageId, ObserverId, StateId, Transition};
 
 /// Replies that are interchangeable, so that only their number matters.
 type ReplyClass = SmallVec<[MessageId; 8]>;
@@ -36,6 +36,7 @@ pub(super) struct Symmetry<'a> {
 struct SubsetSearch<'c, 'a> {
     context: &'c NodeContext<'a>,
     nodes: &'c [StateId],
+    observer: ObserverId,
     gather: u64,
     exhausted_budgets: BudgetMask,
     classes: &'c [ReplyClass],
@@ -102,6 +103,7 @@ impl NodeExpander<'_> {
             let create_search = || SubsetSearch {
                 context: &self.context,
                 nodes: &run.state.nodes,
+                observer: run.state.observer,
                 gather,
                 exhausted_budgets: semantics.get_exhausted_budgets(&run.state),
                 classes: &classes,
@@ -200,8 +202,11 @@ impl<'a> SubsetSearch<'_, 'a> {
         let (transitions, node) = (self.context.semantics.transitions, self.context.node);
         let (gather, exhausted_budgets) = (self.gather, self.exhausted_budgets);
         let actions = transitions.get_details(state).actions.iter().enumerate();
-        let enabled = actions.filter(move |(_, action)| {
-            action.gather == Some(gather) && action.budgets & exhausted_budgets == 0
+        let (semantics, observer) = (self.context.semantics, self.observer);
+        let enabled = actions.filter(move |&(index, action)| {
+            action.gather == Some(gather)
+                && action.budgets & exhausted_budgets == 0
+                && !semantics.is_action_premature(observer, node, state, index)
         });
         enabled.flat_map(move |(index, action)| {
             let outcomes = transitions

@@ -130,6 +130,9 @@ impl SystemMachine {
                 Envelope::LateRequest(request) => {
                     format!("{} (late)", self.describe_request(&request))
                 }
+                Envelope::HostCall { call, .. } => {
+                    format!("the result of the host call `{}`", call.name)
+                }
                 Envelope::Restore { node, .. } => {
                     format!("an old disk of {}", self.describe_member(node))
                 }
@@ -137,6 +140,7 @@ impl SystemMachine {
             Item::Event(bytes) => match decode(bytes).expect("the checker encoded the event") {
                 Occurrence::Event(event) => event.type_name.into_owned(),
                 Occurrence::Request { name, .. } => name,
+                Occurrence::Timers(_) => "a change of timers".to_owned(),
             },
             Item::Observer(bytes) => {
                 let states: Vec<Vec<u8>> = decode(bytes).expect("the checker encoded the observer");

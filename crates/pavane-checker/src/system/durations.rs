@@ -62,7 +62,7 @@ impl DurationTable {
 
 /// Identifies a timer in all states of one process.
 #[derive(borsh::BorshSerialize)]
-enum TimerKey<'a> {
+pub(super) enum TimerKey<'a> {
     Start(Option<PartId>),
     Field(PartId, &'a [u8]),
     Timeout(FrameId, u8),
@@ -70,7 +70,7 @@ enum TimerKey<'a> {
 }
 
 impl TimerKey<'_> {
-    fn compute_hash(&self, process_index: usize) -> u64 {
+    pub fn compute_hash(&self, process_index: usize) -> u64 {
         let hash = xxh3_64(&encode(&(self, process_index)));
         match self {
             Self::Timeout(..) | Self::Abandonment(_) => hash | TimerInfo::FRAME_BIT,
@@ -84,7 +84,7 @@ fn compute_site(part: PartId, timeout_slot: Option<u8>) -> u64 {
 }
 
 /// Lists the site, the key and the duration of each timeout and `Timer` that a step has armed.
-fn list_started_timers(
+pub(super) fn list_started_timers(
     observations: &Observations,
 ) -> impl Iterator<Item = (u64, TimerKey<'_>, Duration)> {
     let timeouts = (observations.started_timeouts.iter()).map(|&(part, frame, slot, duration)| {
@@ -255,6 +255,7 @@ impl SystemMachine {
     ) -> Option<Vec<(Outcome, ArmedTimers)>> {
         let header = StateHeader::split_state(state).0;
         if header.leadership != Leadership::Exclusive
+            || self.plan.layout.has_clock
             || !header.old_processes.is_empty()
             || self.find_losable_request(input).is_some()
         {

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pavane_core::host_call::HostCallEvent;
 use pavane_core::{
     Fidelity, Member, Message, Mode, Node, NodeConfig, decode, encode, rename_members,
 };
@@ -108,6 +109,13 @@ pub(super) enum Envelope {
     RepeatedRequest(ClientRequest),
     /// A request that has ended without progress. No node receives it, but the continuation retries it.
     RefusedRequest(ClientRequest),
+    /// A call that the host of `node` has received. Its delivery is its completion.
+    HostCall {
+        node: Member,
+        /// The call is lost once the node has another count.
+        restart_count: Option<u32>,
+        call: HostCallEvent,
+    },
 }
 
 impl Envelope {
@@ -239,6 +247,7 @@ impl SystemMachine {
             Item::Observer(_) => {
                 let states: Vec<Vec<u8>> =
                     decode(&bytes).expect("the checker encoded the observer");
+                let zone = states.get(self.scenario.monitors.len()).cloned();
                 let states = self
                     .scenario
                     .monitors
@@ -248,7 +257,7 @@ impl SystemMachine {
                         (monitor.codec.canonicalize)(state)
                             .expect("a monitor decodes its own state")
                     });
-                encode(&Vec::from_iter(states))
+                encode(&Vec::from_iter(states.chain(zone)))
             }
         }
     }
@@ -290,6 +299,7 @@ impl SystemMachine {
             Envelope::Request(_)
             | Envelope::LateRequest(_)
             | Envelope::RepeatedRequest(_)
+            | Envelope::HostCall { .. }
             | Envelope::RefusedRequest(_) => {}
             Envelope::Restore { node, disk } => {
                 let index = node.get_node_index().expect("a disk belongs to a node");

@@ -4,11 +4,13 @@ pub(crate) mod bounds;
 mod channels;
 mod clients;
 mod describe;
+mod drift;
 mod durations;
 mod encoding;
 mod failover;
 mod failures;
 mod faults;
+mod host_calls;
 mod join_laws;
 mod old_disks;
 mod omitted_roles;
@@ -21,6 +23,7 @@ mod steps;
 mod timing;
 mod topology;
 mod waits;
+mod zone;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -32,6 +35,7 @@ use pavane_core::{
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
 pub(crate) use self::channels::adapt_scenario_to_trace;
+pub(crate) use self::drift::{DriftLimit, TimerChange};
 pub(crate) use self::durations::{DurationRanges, DurationTable};
 use self::encoding::{Envelope, Transmission};
 use self::plan::{Plan, get_procedure_key};
@@ -40,7 +44,9 @@ pub(crate) use self::setup::{compute_setup_refusal_site, start_setup};
 use self::steps::NodeAction;
 pub(crate) use self::timing::advance_choices;
 use crate::machine::*;
-use crate::scenario::{Disk, EncodedRequest, Goal, NodeView, Observation, Scenario, SetupStep};
+use crate::scenario::{
+    Disk, EncodedRequest, Goal, NodeView, Observation, Occurrence, Scenario, SetupStep,
+};
 use crate::violation::{Violation, ViolationKind};
 
 /// The nodes, clients and monitors of one scenario.
@@ -338,6 +344,8 @@ impl SystemMachine {
                 budgets,
             ),
             (Core::Timeout, _) => create(ActionKind::Timeout, rule.timeout_budgets),
+            // An earlier timer can block it, so a state with a sleep must count as quiescent.
+            (Core::Sleep, _) if self.plan.layout.has_clock => create(ActionKind::Timeout, 0),
             (Core::Abandon, _) => create(ActionKind::Abandon, self.plan.abandon_budgets),
             _ => create(ActionKind::Internal, 0),
         };
@@ -437,6 +445,7 @@ impl Machine for SystemMachine {
             Envelope::LateRequest(request) | Envelope::RefusedRequest(request) => {
                 create(MessageKind::LateRequest, list_targets(&request))
             }
+            Envelope::HostCall { node, .. } => create(MessageKind::Uncounted, list_nodes(node)),
             Envelope::Restore { node, .. } => create(MessageKind::Restore, list_nodes(node)),
         }
     }
@@ -449,12 +458,26 @@ impl Machine for SystemMachine {
     }
 
     fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome> {
-        self.run_at_processes(node, state, input)
+        let mut outcomes = self.run_at_processes(node, state, input);
+        if self.plan.layout.has_clock {
+            self.complete_timer_changes(node, state, input, &mut outcomes);
+        }
+        outcomes
+    }
+
+    fn can_timer_expire(&self, observer: &[u8], node: usize, key: u64) -> bool {
+        self.decode_zone(observer).can_expire((node as u32, key))
     }
 
     fn observe_event(&self, observer: &[u8], event: &[u8]) -> ObserverOutcome {
         let mut states: Vec<Vec<u8>> = decode(observer).expect("the checker encoded the observer");
         let occurrence = decode(event).expect("the checker encoded the event");
+        if let Occurrence::Timers(change) = &occurrence {
+            return ObserverOutcome {
+                observer: self.apply_timer_change(observer, change),
+                violation: None,
+            };
+        }
         let mut violation = None;
         for (monitor, state) in self.scenario.monitors.iter().zip(&mut states) {
             if violation.is_none() && (monitor.is_interested)(&occurrence) {

@@ -124,6 +124,14 @@ impl Plan {
     /// `scenario` has one size for each group.
     pub fn new(system: &System, scenario: &Scenario) -> Result<Self, String> {
         system.validate_parameters(&scenario.parameters)?;
+        if let Some(limit) = scenario.drift_limit
+            && !(0.0..=0.5).contains(&limit.rate_error)
+        {
+            return Err(format!(
+                "`limit_clock_drift` has a rate_error of {}, expected 0 to 0.5",
+                limit.rate_error
+            ));
+        }
         if scenario.goals.len() > 64 {
             return Err(format!(
                 "{} `sometimes` properties, expected at most 64",
@@ -199,6 +207,7 @@ impl Plan {
                     .progress_deadline
                     .unwrap_or(DEFAULT_PROGRESS_DEADLINE)
             }),
+            has_clock: scenario.drift_limit.is_some(),
             default_start_budgets: plan.layout.default_start_budgets,
         };
         Ok(plan)
@@ -467,6 +476,8 @@ impl Plan {
                 .filter(|r| !(r.is_replicated && is_replication_enabled));
             let mut roles = local_roles.flat_map(|role| role.info.list_roles());
             let is_ordered = roles.any(|role| role.family == Family::Ordered)
+                // The zone of the observer identifies a timer by the index of its node.
+                || scenario.drift_limit.is_some()
                 // A sweep addresses the roles by their index.
                 || scenario.limits.collections > Some(0);
             let has_id =

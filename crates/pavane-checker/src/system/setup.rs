@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::MutexGuard;
 
-use pavane_core::{ActionKind, encode};
+use pavane_core::{ActionKind, decode, encode};
 
 use super::SystemMachine;
 use super::encoding::{ClientRequest, Envelope, StateHeader};
@@ -14,7 +14,7 @@ use super::plan::{ProcedureKey, get_procedure_key};
 use super::steps::NodeAction;
 use super::timing::RANKED_PLACEMENT;
 use crate::machine::{InitialState, Machine, NodeInput, Outcome, Readiness, ViewPropertyKind};
-use crate::scenario::SetupStep;
+use crate::scenario::{Occurrence, SetupStep};
 use crate::violation::{Violation, ViolationKind};
 
 /// The most steps, for each node, before the setup counts as endless.
@@ -254,7 +254,11 @@ impl SetupRun<'_> {
                 .map_or(0, |choice| choice % outcomes.len());
             self.option_counts.push(outcomes.len());
         }
-        let outcome = outcomes.swap_remove(index);
+        let mut outcome = outcomes.swap_remove(index);
+        if self.machine.plan.layout.has_clock {
+            // The setup runs in one order, which must not order its timers.
+            (outcome.events).retain(|event| !matches!(decode(event), Ok(Occurrence::Timers(_))));
+        }
         outcome.violation.map(in_setup).map_or(Ok(()), Err)?;
         (self.machine).record_setup_disk(node, &outcome.state, &mut self.disks[node]);
         self.state.nodes[node] = outcome.state;

@@ -242,11 +242,16 @@ impl SystemMachine {
             transmission: Transmission::First,
         };
         node.set_tracing(self.is_tracing);
+        if self.plan.layout.has_clock {
+            node.mark_timers();
+        }
         let result = catch_panic(|| {
             input(&mut step, node);
             step.handle_outputs(node);
             step.outcome.state = step.header.encode_state(node);
         });
+        let is_current_process =
+            !step.is_deposed() && step.header.process_kind != ProcessKind::Replaced;
         let (observations, mut outcome) = (node.take_observations(), step.outcome);
         outcome.is_partial &=
             !step.has_output && observations.sites.is_empty() && !observations.has_ordered_reply;
@@ -268,6 +273,11 @@ impl SystemMachine {
         outcome.excluded_placements = self.find_excluded_placements(index, timing_reads);
         let hints = node.get_hint_values();
         self.record_durations(&observations, node.set_timing(Timing::default()));
+        if is_current_process {
+            outcome
+                .events
+                .extend(self.encode_armed_timers(&observations, timing_reads));
+        }
         outcome.activities = observations.activities;
         (outcome, observations.option_counts, timing_reads, hints)
     }
@@ -316,6 +326,11 @@ impl SystemMachine {
                     false => Readiness::Later,
                 }
             }
+            Envelope::HostCall {
+                restart_count: Some(count),
+                ..
+            } if count != restart_count => Readiness::Never,
+            Envelope::HostCall { .. } => Readiness::Ready,
             Envelope::RefusedRequest(_) => Readiness::Later,
             Envelope::Restore { .. } if is_replaced => Readiness::Never,
             Envelope::Restore { .. } => {
@@ -481,6 +496,10 @@ impl StepBuilder<'_> {
                 self.header.pending_requests.sort();
             }
             Envelope::LateRequest(request) => self.machine.send_request(node, &request),
+            Envelope::HostCall { call, .. } => {
+                let note = self.machine.complete_host_call(node, &call);
+                self.outcome.notes.push(note);
+            }
             Envelope::RefusedRequest(_) => unreachable!("a refused request is never ready"),
             Envelope::Restore { disk, .. } => self.restart_node(node, Disk::Old, Some(&disk)),
         }
@@ -637,7 +656,20 @@ impl StepBuilder<'_> {
                     self.end_request(&request, result.map(Vec::from));
                 }
             }
-            Output::Event(event) => self.observe_occurrence(&Occurrence::Event(event)),
+            Output::Event(event) => {
+                if let Some(call) = event.decode_as() {
+                    let node = Member::from_node(self.index);
+                    // A deposed leader can still get its result.
+                    let restart_count =
+                        (!self.machine.has_failovers(node)).then_some(self.header.restart_count);
+                    self.outcome.messages.push(encode(&Envelope::HostCall {
+                        node,
+                        restart_count,
+                        call,
+                    }));
+                }
+                self.observe_occurrence(&Occurrence::Event(event));
+            }
             Output::Watermark(_) => {}
         }
     }

@@ -2,6 +2,7 @@
 
 mod approximations;
 mod clients;
+mod clock_drift;
 mod collector;
 mod continuation;
 mod coverage;
@@ -10,6 +11,7 @@ mod failover;
 mod groups;
 mod hinted_conditions;
 mod hints;
+mod host_calls;
 mod keyed_calls;
 mod late_requests;
 mod leaks;

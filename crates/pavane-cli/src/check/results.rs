@@ -90,7 +90,8 @@ pub fn list_directories(root: &Path) -> Result<Vec<PathBuf>> {
     Ok(directories)
 }
 
-/// Lists the statements and branches that none of `results` reaches, outside the directories `scenarios`.
+/// Lists the statements and branches that none of `results` reaches, outside the directories `scenarios`
+/// and `pavane::host`.
 pub fn list_unreached_sites(results: &[JobResult]) -> Vec<&str> {
     let list_for_kind = |kind| {
         let collect_sites = |key| {
@@ -102,7 +103,9 @@ pub fn list_unreached_sites(results: &[JobResult]) -> Vec<&str> {
         &collect_sites("unreached") - &collect_sites("reached")
     };
     let sites = ["statement", "branch"].into_iter().flat_map(list_for_kind);
-    sites.filter(|site| !site.contains("/scenarios/")).collect()
+    let is_exempt =
+        |site: &str| site.contains("/scenarios/") || site.starts_with("pavane/src/host.rs:");
+    sites.filter(|site| !is_exempt(site)).collect()
 }
 
 /// Writes one test suite for each package. An incomplete result is an error.

@@ -126,12 +126,7 @@ impl Context<'_> {
         if !environment.is_checked() {
             return environment.draw_number(option_count as u64) as usize;
         }
-        let option_counts = &mut environment.observations.option_counts;
-        option_counts.push(option_count);
-        environment
-            .choices
-            .get(option_counts.len() - 1)
-            .map_or(0, |&choice| choice.min(option_count - 1))
+        environment.take_choice(option_count)
     }
 
     /// Like [`Self::choose`], among `members`.

@@ -6,6 +6,9 @@ use crate::{
 };
 use std::time::Duration;
 
+/// The seconds of the deadlines that [`RoleExecutor::mark_timers`] sets. No duration of a program has them.
+const TIMER_MARK_SECONDS: u64 = u64::MAX - 0x7061_7661;
+
 /// The class of an [`Action`], by which the checker applies budgets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum ActionKind {
@@ -256,13 +259,34 @@ impl RoleExecutor {
         }
     }
 
-    /// Records the timers that the current step has set. Decoding has made all others due.
+    /// Gives the armed timers of each procedure a deadline that identifies it.
+    pub fn mark_timers(&mut self) {
+        for (trigger, index) in self.triggers.iter().zip(0..) {
+            if let TriggerKind::Timer(get_source) = trigger.info.kind {
+                get_source(self.role.get_role(trigger.part))
+                    .replace_deadlines(Duration::new(TIMER_MARK_SECONDS, index));
+            }
+        }
+    }
+
+    /// Records the timers that the current step has set. Decoding has made all others due, unless
+    /// [`Self::mark_timers`] has followed it.
     pub fn observe_timers(&mut self, step_context: &mut StepContext) {
         let environment = &mut step_context.environment;
-        for trigger in &self.triggers {
+        for (trigger, index) in self.triggers.iter().zip(0..) {
             if let TriggerKind::Timer(get_source) = trigger.info.kind {
-                let keys =
-                    get_source(self.role.get_role(trigger.part)).list_keys_after(environment.now);
+                let source = get_source(self.role.get_role(trigger.part));
+                let mut keys = source.list_keys_after(environment.now);
+                if let Some(moved_timers) = &mut environment.observations.moved_timers {
+                    let is_mark = |deadline: &Duration| deadline.as_secs() == TIMER_MARK_SECONDS;
+                    keys.retain(|(_, deadline)| {
+                        !is_mark(deadline) || deadline.subsec_nanos() == index
+                    });
+                    let mut moved_keys = source.list_keys(usize::MAX);
+                    moved_keys.retain(|key| keys.iter().all(|(other, _)| other != key));
+                    moved_timers.extend(moved_keys.into_iter().map(|key| (trigger.part.id, key)));
+                    keys.retain(|(_, deadline)| !is_mark(deadline));
+                }
                 let timers = keys
                     .into_iter()
                     .map(|(key, deadline)| (trigger.part.id, key, deadline));

@@ -156,6 +156,19 @@ impl Node {
         self.take_observations();
     }
 
+    /// Makes a choice among `option_count` options, at least one, as the next one of the current input.
+    pub fn take_choice(&mut self, option_count: usize) -> usize {
+        self.environment.take_choice(option_count)
+    }
+
+    /// Makes the next input fill [`Observations::moved_timers`].
+    pub fn mark_timers(&mut self) {
+        self.environment.observations.moved_timers = Some(Vec::new());
+        for host_index in 0..self.count_hosts() {
+            self.get_host(host_index).0.mark_timers();
+        }
+    }
+
     /// Sets whether the observations list the activities of frames.
     pub fn set_tracing(&mut self, is_tracing: bool) {
         self.environment.is_tracing = is_tracing;

@@ -8,6 +8,7 @@ mod connections;
 mod drain;
 mod fixture;
 mod guards;
+mod host_calls;
 mod legacy_data;
 mod lifecycle;
 mod log_lines;
@@ -36,6 +37,12 @@ macro_rules! list_trials {
 
 fn main() {
     if let Ok(name) = std::env::var(fixture::KIND_VARIABLE) {
+        if name == host_calls::HOST_KIND {
+            let root = std::env::args_os()
+                .nth(1)
+                .expect("the test names a directory");
+            return host_calls::run_host(root.as_ref());
+        }
         if name == "mixed" {
             use unreplicated_data::{describe_system, nodes};
             pavane_runtime::run_main(describe_system(), nodes::mixed());
@@ -82,6 +89,7 @@ fn main() {
             address_outside_loopback_requires_tls,
             moved_node_does_not_start_on_another_machine,
         },
+        host_calls::{durable_caller_completes_after_a_crash_of_its_host},
         legacy_data::{embedded_node_refuses_data_that_no_command_has_compared},
         lifecycle::{
             acknowledged_writes_survive_a_kill_and_compaction,

@@ -1,0 +1,44 @@
+//! What a role, its host application and the checker exchange for a call of the host.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Data, decode};
+
+/// The request that takes [`HostCallEvent::id`] and the encoded result.
+pub const COMPLETION_REQUEST_NAME: &str = "complete_host_call";
+
+/// The arguments of an operation that the host application performs for a role, such as file I/O.
+pub trait HostCall: Data {
+    /// Identifies the operation, also in stored frames. It must be unique in a system.
+    const NAME: &'static str;
+    /// The result of the operation.
+    type Output: Data;
+}
+
+/// The event of one attempt of a call.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HostCallEvent {
+    /// Is equal in all attempts of a call, and differs between calls.
+    pub id: Vec<u8>,
+    /// The value of [`HostCall::NAME`].
+    pub name: String,
+    /// The encoded arguments.
+    pub payload: Vec<u8>,
+}
+
+impl HostCallEvent {
+    /// Returns the arguments if this is a call of `C`.
+    ///
+    /// # Panics
+    /// If the call has the name of `C` and another encoding.
+    pub fn decode_as<C: HostCall>(&self) -> Option<C> {
+        (self.name == C::NAME).then(|| {
+            decode(&self.payload).unwrap_or_else(|error| {
+                panic!(
+                    "the arguments of the host call `{}` have another type: {error}",
+                    C::NAME
+                )
+            })
+        })
+    }
+}

@@ -222,7 +222,10 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
         }
     };
     std::thread::scope(|scope| {
-        (0..options.thread_count).for_each(|_| _ = crate::search::spawn_worker(scope, run_worker))
+        let threads = Vec::from_iter(
+            (0..options.thread_count).map(|_| crate::search::spawn_worker(scope, run_worker)),
+        );
+        threads.into_iter().for_each(crate::search::join_worker);
     });
     let mut result = totals
         .into_inner()

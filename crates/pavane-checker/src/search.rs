@@ -118,8 +118,10 @@ pub struct Progress {
     pub depth: AtomicU64,
     /// The least allocation that would pass the memory limit, or 0 without a limit.
     pub unavailable_bytes: AtomicUsize,
-    /// Set once the engine has returned. The time limit does not cancel the work on its result.
+    /// Set once the engine has returned. The time limit does not cancel the report of its result.
     pub has_search_ended: AtomicBool,
+    /// Set at the time limit or a signal, which also end the minimization of a trace.
+    pub is_minimization_stopped: AtomicBool,
     state_limit: Option<u64>,
     is_stopped: AtomicBool,
     stop_reason: OnceLock<String>,
@@ -351,6 +353,13 @@ pub(crate) fn spawn_worker<'scope, R: Send + 'scope>(
 
 /// Runs user code outside a search, where the caller's stack may be small.
 pub(crate) fn run_on_worker<R: Send>(run: impl FnOnce() -> R + Send) -> R {
-    std::thread::scope(|scope| spawn_worker(scope, run).join())
+    std::thread::scope(|scope| join_worker(spawn_worker(scope, run)))
+}
+
+/// Returns the result of `thread`, or continues its unwinding. A cancellation unwinds without a message,
+/// whereas the end of the scope would print a panic.
+pub(crate) fn join_worker<R>(thread: std::thread::ScopedJoinHandle<'_, R>) -> R {
+    thread
+        .join()
         .unwrap_or_else(|payload| std::panic::resume_unwind(payload))
 }

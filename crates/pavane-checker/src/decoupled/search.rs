@@ -71,10 +71,13 @@ pub struct Search<'a> {
 fn run_workers(workers: &mut [Worker], run: impl Fn(&mut Worker) + Sync) {
     let (first, others) = workers.split_first_mut().expect("there is a worker");
     std::thread::scope(|scope| {
-        for worker in others {
-            crate::search::spawn_worker(scope, || run(worker));
-        }
+        let threads = Vec::from_iter(
+            others
+                .iter_mut()
+                .map(|worker| crate::search::spawn_worker(scope, || run(worker))),
+        );
         run(first);
+        threads.into_iter().for_each(crate::search::join_worker);
     });
 }
 

@@ -273,7 +273,16 @@ fn run_search(
         .as_mut()
         .filter(|found| has_trace(found.violation.kind))
     {
-        *found = trace::minimize_counterexample(transitions, found);
+        let is_stopped = || {
+            options
+                .progress
+                .is_minimization_stopped
+                .load(Ordering::Relaxed)
+        };
+        *found = trace::minimize_counterexample(transitions, found, is_stopped);
+        if is_stopped() {
+            exploration.notes.push("the time limit or a signal ended the minimization, so the trace may have needless steps".to_owned());
+        }
         let steps = trace::record_steps(transitions, &found.steps);
         let execution = trace::replay_steps(transitions, &steps).execution;
         counterexample = Some((steps, execution));

@@ -160,7 +160,11 @@ impl Supervision {
                 self.memory_bytes >> 20
             ));
         }
-        is_cancelled || has_stop_signal() || time_limit.is_some() || remaining_bytes == 0
+        let is_stopped = has_stop_signal() || time_limit.is_some();
+        progress
+            .is_minimization_stopped
+            .store(is_stopped, Ordering::Relaxed);
+        is_cancelled || is_stopped || remaining_bytes == 0
     }
 }
 

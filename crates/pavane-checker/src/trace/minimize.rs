@@ -39,11 +39,16 @@ fn is_same_failure(left: &Violation, right: &Violation) -> bool {
     left.kind == right.kind && get_name(left) == get_name(right)
 }
 
-/// Returns a schedule with the same failure from which no step could be removed.
+/// Returns a schedule with the same failure from which no step could be removed, or the shortest one
+/// so far once `is_stopped` returns true.
 pub fn minimize_counterexample(
     transitions: &Transitions,
     original: &Counterexample,
+    is_stopped: impl Fn() -> bool,
 ) -> Counterexample {
+    if is_stopped() {
+        return original.clone();
+    }
     let semantics = Semantics::new(transitions);
     let Ok(initial) = semantics.create_initial_state() else {
         return original.clone();
@@ -66,7 +71,7 @@ pub fn minimize_counterexample(
     let mut chunk_length = steps.len().div_ceil(2);
     while chunk_length > 0 {
         let (initial_length, mut end) = (steps.len(), steps.len());
-        while end > 0 && minimizer.work < WORK_LIMIT {
+        while end > 0 && minimizer.work < WORK_LIMIT && !is_stopped() {
             let start = end.saturating_sub(chunk_length);
             let kept = steps[..start]
                 .iter()

@@ -180,16 +180,33 @@ fn c5_an_invariant_over_commuting_steps_is_violated() {
 }
 
 #[test]
+fn a_stopped_minimization_leaves_a_trace_that_replays() {
+    let transitions = create_lease_holders(12).create_transitions();
+    let result = check_machine(&transitions, Engine::Random, &SearchOptions::default());
+    let found = result.counterexample.expect("two nodes hold the lease");
+    let lengths = [0, 1, 2, usize::MAX].map(|poll_limit| {
+        let poll_count = std::cell::Cell::new(0);
+        let is_stopped = || poll_count.replace(poll_count.get() + 1) >= poll_limit;
+        let shorter = minimize_counterexample(&transitions, &found, is_stopped);
+        let replay = replay_steps(&transitions, &record_steps(&transitions, &shorter.steps));
+        assert_eq!(replay.end, ReplayEnd::Violation(shorter.violation));
+        shorter.steps.len()
+    });
+    assert!(
+        lengths[1] == found.steps.len() && lengths[1] > lengths[3],
+        "{lengths:?}"
+    );
+}
+
+#[test]
 fn c6_a_violation_found_under_symmetry_replays_on_concrete_ids() {
     let machine = create_lease_holders(6);
     for engine in [Engine::Stateful, Engine::Dpor] {
         let transitions = machine.create_transitions();
         let result = check_machine(&transitions, engine, &SearchOptions::default());
         assert!(result.reductions.contains(&"symmetry"));
-        let minimal = minimize_counterexample(
-            &transitions,
-            &result.counterexample.expect("two nodes hold the lease"),
-        );
+        let found = result.counterexample.expect("two nodes hold the lease");
+        let minimal = minimize_counterexample(&transitions, &found, || false);
         assert_eq!(minimal.steps.len(), 4);
         let replay = replay_steps(
             &machine.create_transitions(),

@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -13,6 +14,69 @@ use crate::transitions::{Cause, MessageId, StateId, Transition, Transitions};
 
 const MAGIC: [u8; 8] = *b"pavaneck";
 const FORMAT_VERSION: u32 = 3;
+
+/// A large file leaves this much of its file system free, for the results and traces of all searches.
+const RESERVED_BYTES: u64 = 512 << 20;
+/// The bytes between two tests of the free space.
+const SPACE_TEST_INTERVAL_BYTES: usize = 32 << 20;
+
+/// The file of an unfinished checkpoint. An error or a cancellation removes it.
+struct PartialFile {
+    file: File,
+    path: PathBuf,
+    reserved_bytes: u64,
+    untested_bytes: usize,
+}
+
+impl PartialFile {
+    fn create(path: PathBuf) -> io::Result<Self> {
+        Ok(Self {
+            file: File::create(&path)?,
+            path,
+            reserved_bytes: RESERVED_BYTES,
+            untested_bytes: 0,
+        })
+    }
+}
+
+impl Write for PartialFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.untested_bytes >= SPACE_TEST_INTERVAL_BYTES {
+            self.untested_bytes = 0;
+            let space = rustix::fs::fstatvfs(&self.file)?;
+            // Some file systems report no size.
+            if space.f_blocks > 0
+                && space.f_bavail.saturating_mul(space.f_frsize) < self.reserved_bytes
+            {
+                let message = format!(
+                    "less than {} MiB of the disk would remain free",
+                    self.reserved_bytes >> 20
+                );
+                return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+            }
+        }
+        let length = self
+            .file
+            .write(&bytes[..bytes.len().min(SPACE_TEST_INTERVAL_BYTES)])?;
+        self.untested_bytes += length;
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl Drop for PartialFile {
+    /// After a rename, nothing has this path.
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.path);
+    }
+}
+
+fn get_partial_path(options: &CheckpointOptions) -> PathBuf {
+    options.path.with_extension("partial")
+}
 
 /// Hashes the bytes that pass through a reader or writer.
 struct Hashed<T>(T, Xxh3);
@@ -41,7 +105,10 @@ pub(crate) fn save_checkpoint(
         return remove_checkpoint(Some(options));
     }
     if let Err(error) = write_file(options, transitions, write_search) {
-        notes.push(format!("cannot save {}: {error}", options.path.display()));
+        let note = format!("cannot save {}: {error}", options.path.display());
+        if !notes.contains(&note) {
+            notes.push(note);
+        }
     }
 }
 
@@ -67,6 +134,8 @@ pub(crate) fn resume_checkpoint<T>(
 pub(crate) fn remove_checkpoint(options: Option<&CheckpointOptions>) {
     if let Some(options) = options {
         let _ = fs::remove_file(&options.path);
+        // A killed process can have left it.
+        let _ = fs::remove_file(get_partial_path(options));
     }
 }
 
@@ -106,8 +175,8 @@ fn write_file(
     write_search: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> io::Result<()> {
     options.path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    let temporary_path = options.path.with_extension("partial");
-    let mut output = BufWriter::new(Hashed(File::create(&temporary_path)?, Xxh3::new()));
+    let partial = PartialFile::create(get_partial_path(options))?;
+    let mut output = BufWriter::new(Hashed(partial, Xxh3::new()));
     (MAGIC, FORMAT_VERSION, options.key).serialize(&mut output)?;
     let counts = transitions.count_interned().map(|count| count as u32);
     counts.serialize(&mut output)?;
@@ -135,12 +204,12 @@ fn write_file(
     (taken, transitions.get_reached_goals()).serialize(&mut output)?;
     transitions.write_coverage(&mut output)?;
     write_search(&mut output)?;
-    let Hashed(mut file, hasher) = output
+    let Hashed(mut partial, hasher) = output
         .into_inner()
         .map_err(io::IntoInnerError::into_error)?;
-    hasher.digest().serialize(&mut file)?;
-    file.sync_all()?;
-    fs::rename(temporary_path, &options.path)
+    hasher.digest().serialize(&mut partial)?;
+    partial.file.sync_all()?;
+    fs::rename(&partial.path, &options.path)
 }
 
 fn verify_file(file: &mut File, key: u128) -> io::Result<()> {
@@ -199,4 +268,42 @@ fn read_layer(
     transitions.record_goals(goals);
     transitions.read_coverage(input)?;
     Ok(reader)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_save_keeps_only_the_previous_checkpoint() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = CheckpointOptions {
+            path: directory.path().join("search.checkpoint"),
+            interval: Default::default(),
+            key: 1,
+        };
+        let machine = std::sync::Arc::new(crate::testing::specifications::create_two_phase(2));
+        let transitions = Transitions::with_watchdog(machine, Default::default(), 0);
+        let mut notes = Vec::new();
+        save_checkpoint(&options, &transitions, &mut notes, |_| Ok(()));
+        save_checkpoint(&options, &transitions, &mut notes, |_| {
+            Err(io::ErrorKind::StorageFull.into())
+        });
+        assert_eq!(notes.len(), 1);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+        verify_file(&mut File::open(&options.path).unwrap(), options.key).unwrap();
+    }
+
+    #[test]
+    fn a_large_file_leaves_the_reserved_space() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut partial = PartialFile::create(directory.path().join("search.partial")).unwrap();
+        partial.reserved_bytes = u64::MAX;
+        partial.write_all(b"small").unwrap();
+        partial.untested_bytes = SPACE_TEST_INTERVAL_BYTES;
+        assert_eq!(
+            partial.write(b"large").unwrap_err().kind(),
+            io::ErrorKind::StorageFull
+        );
+    }
 }

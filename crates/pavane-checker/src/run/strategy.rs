@@ -211,10 +211,16 @@ impl Strategy<'_> {
         let reason = progress
             .get_stop_reason()
             .expect("a limit cancelled the job");
+        let detail = match reason.starts_with(MEMORY_REASON_PREFIX) {
+            true => {
+                ", so the search was cancelled without its coverage; one step of user code can also allocate that much"
+            }
+            false => {
+                " while user code was running; a shorter `--step-timeout` finds a step that never returns"
+            }
+        };
         let exploration = Exploration {
-            incomplete_reason: Some(format!(
-                "{reason} while user code was running; a shorter `--step-timeout` finds a step that never returns"
-            )),
+            incomplete_reason: Some(format!("{reason}{detail}")),
             state_count: progress.state_count.load(Ordering::Relaxed),
             transition_count: progress.transition_count.load(Ordering::Relaxed),
             ..Exploration::default()

@@ -28,7 +28,7 @@ import time
 import uuid
 import weakref
 from collections.abc import Callable, Container, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import Enum
 from functools import partial
 from http.client import HTTPConnection
@@ -42,6 +42,8 @@ if sys.platform != "win32":
 ASSIGNMENT_PROCEDURES = frozenset({"assign_leases", "release_assigned_leases"})
 RETRIABLE_STATUS_CODES = frozenset({408, 429, 500, 503, 504})
 MAX_FORK_DELAY_SECONDS = 30.0
+# The least time between two requests for the list of gateways.
+DISCOVERY_INTERVAL_SECONDS = 3.0
 
 # The policy and its constants are those of crates/metastore-client/src/balancer.
 REQUESTS_PER_PROBE = 64
@@ -121,6 +123,8 @@ class _Gateway:
     """What one process knows about a gateway. Times are those of `time.monotonic`."""
 
     address: str
+    # The cluster that the node must belong to. A discovered gateway always has one.
+    cluster_id: str | None = None
     idle_connections: list[HTTPConnection] = field(default_factory=list)
     # The process uses the gateway while its relative weight exceeds this.
     threshold: float = field(default_factory=random.SystemRandom().random)
@@ -463,16 +467,73 @@ class _Response:
     is_history_lost: bool = False
 
 
+@dataclass(frozen=True)
+class _Endpoint:
+    """How to reach one gateway. The rules are those of crates/metastore-client/src/discovery.rs."""
+
+    address: str
+    cluster_id: str | None
+    # These three are set once a list has named the address.
+    listed_cluster_id: str | None = None
+    name: str | None = None
+    generation: int = 0
+
+    def create_gateway(self) -> _Gateway:
+        return _Gateway(self.address, self.cluster_id)
+
+
+def _merge_node_list(
+    endpoints: Sequence[_Endpoint], source_address: str, node_list: Any
+) -> list[_Endpoint]:
+    """A list without `source_address` is ignored, since the client is then behind a proxy or a NAT."""
+    merged, cluster_id = list(endpoints), node_list["cluster_id"]
+    if all(node["address"] != source_address for node in node_list["nodes"]):
+        return merged
+    indices = {one.name or one.address: index for index, one in enumerate(endpoints)}
+    for node in node_list["nodes"]:
+        listed = _Endpoint(
+            node["address"], cluster_id, cluster_id, node["name"], node["generation"]
+        )
+        if (index := indices.get(node["name"], indices.get(listed.address))) is None:
+            merged.append(listed)
+            continue
+        known = merged[index]
+        if known.address == listed.address and not known.cluster_id:
+            listed = replace(listed, cluster_id=None)
+        # A gateway that is cut off may not know of a move.
+        if known.listed_cluster_id != cluster_id or known.generation < listed.generation:
+            merged[index] = listed
+    return merged
+
+
 class _Process:
     """The state of a client in one process. A child process never uses that of its parent."""
 
-    def __init__(self, addresses: Sequence[str]) -> None:
-        shuffled = random.SystemRandom().sample(addresses, len(addresses))
-        gateways = [_Gateway(address) for address in sorted(shuffled, key=_is_remote)]
-        self.balancer = _Balancer(gateways, time.monotonic())
+    def __init__(self, endpoints: Sequence[_Endpoint], given_count: int) -> None:
+        """The first `given_count` of `endpoints` are preferred to the discovered ones."""
+        shuffled = random.SystemRandom().sample(range(given_count), given_count)
+        indices = sorted(shuffled, key=lambda index: _is_remote(endpoints[index].address))
+        # The gateway of each index of `endpoints`, in the order of preference.
+        self._gateways = {index: endpoints[index].create_gateway() for index in indices}
+        self.balancer = _Balancer([], time.monotonic())
+        self.update_gateways(endpoints)
+        # The time from which an attempt first requests the list of gateways.
+        self.discovery_time = -math.inf
         self.lock = threading.Lock()
         # Each is a client id and its last request id.
         self.idle_identities: list[tuple[str, int]] = []
+
+    def update_gateways(self, endpoints: Sequence[_Endpoint]) -> set[_Gateway]:
+        """Return the gateways that are no longer used. An unchanged one keeps its state."""
+        for index in random.SystemRandom().sample(range(len(endpoints)), len(endpoints)):
+            known, listed = self._gateways.get(index), endpoints[index]
+            if not known or (known.address, known.cluster_id) != (
+                listed.address,
+                listed.cluster_id,
+            ):
+                self._gateways[index] = listed.create_gateway()
+        previous, self.balancer.gateways = self.balancer.gateways, list(self._gateways.values())
+        return set(previous) - set(self.balancer.gateways)
 
 
 def _decode_bytes(value: Any) -> Any:
@@ -480,11 +541,11 @@ def _decode_bytes(value: Any) -> Any:
     return bytes(value) if isinstance(value, list) else value
 
 
-def _format_request(gateway: _Gateway, name: str, body: bytes, cluster_id: str | None) -> bytes:
+def _format_request(gateway: _Gateway, method: str, path: str, body: bytes) -> bytes:
     """`HTTPConnection.request` would send the head and the body in separate packets."""
-    head = f"POST /v1/{quote(name)} HTTP/1.1\r\nHost: {gateway.address}\r\n"
-    if cluster_id:
-        head += f"Pavane-Cluster-Id: {quote(cluster_id)}\r\n"
+    head = f"{method} {path} HTTP/1.1\r\nHost: {gateway.address}\r\n"
+    if gateway.cluster_id:
+        head += f"Pavane-Cluster-Id: {quote(gateway.cluster_id)}\r\n"
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
 
@@ -679,18 +740,21 @@ class MetastoreClient:
         timeout_seconds: float = 30.0,
         attempt_timeout_seconds: float = 5.0,
         cluster_id: str | None = None,
+        uses_discovery: bool = True,
     ) -> None:
         """Create a client of the gateways at `addresses`, each `host:port`. It connects lazily.
 
         With `cluster_id`, the nodes of any other cluster refuse its requests, and the client keeps
-        its watermark between runs.
+        its watermark between runs. With `uses_discovery`, it follows gateways that move, and learns
+        the others as fallbacks.
         """
         if not addresses:
             raise ValueError("`addresses` must name at least one gateway")
         if isinstance(addresses, str):
             raise TypeError(f"`addresses` must be a sequence of addresses, such as [{addresses!r}]")
-        self._addresses = [_parse_address(address) for address in addresses]
-        self._cluster_id = cluster_id
+        self._endpoints = [_Endpoint(_parse_address(address), cluster_id) for address in addresses]
+        self._given_count = len(addresses)
+        self._uses_discovery = uses_discovery
         self._tls_context = tls_context
         # The source of `_tls_context`, which cannot be pickled.
         self._tls_directory: Path | None = None
@@ -745,6 +809,10 @@ class MetastoreClient:
             for gateway in process.balancer.gateways:
                 for connection in gateway.idle_connections:
                     connection.close()
+
+    def list_gateways(self) -> list[str]:
+        """Return the current addresses of the given and the discovered gateways."""
+        return [endpoint.address for endpoint in self._endpoints]
 
     def read_keys(self, keys: Sequence[ByteString]) -> list[Item]:
         """Return the items of `keys`, in order, from one point of the log."""
@@ -845,7 +913,10 @@ class MetastoreClient:
         def run_attempt(gateway: _Gateway, transfer: _Transfer) -> None:
             start_time = time.monotonic()
             try:
-                response = self._post_verified_request(process, gateway, name, body, transfer)
+                failure = self._discover_gateways(process, gateway)
+                response = failure or self._post_verified_request(
+                    process, gateway, name, body, transfer
+                )
             except ValueError as error:
                 response = _Response(None, f"malformed response: {error}")
             if self._watermark_file:
@@ -916,7 +987,37 @@ class MetastoreClient:
         for inherited in set(self._processes) - {workers}:
             self._close_process(inherited)
         process = self._processes.get(workers)
-        return process or self._processes.setdefault(workers, _Process(self._addresses))
+        return process or self._processes.setdefault(
+            workers, _Process(self._endpoints, self._given_count)
+        )
+
+    def _discover_gateways(self, process: _Process, gateway: _Gateway) -> _Response | None:
+        """Request the list of gateways if that is due. Return None, or the connection's failure."""
+        with process.lock:
+            if not self._uses_discovery or time.monotonic() < process.discovery_time:
+                return None
+            process.discovery_time = time.monotonic() + DISCOVERY_INTERVAL_SECONDS
+        request = _format_request(gateway, "GET", "/nodes/gateway", b"")
+        response = self._send_request(process, gateway, request, _Transfer())
+        if response.status != http.client.OK:
+            return None if response.status else response
+        with process.lock:
+            try:
+                merged = _merge_node_list(
+                    self._endpoints, gateway.address, json.loads(response.text)
+                )
+            except (ValueError, KeyError, TypeError):
+                # A proxy may answer the path itself.
+                return None
+            if merged == self._endpoints:
+                return None
+            self._endpoints = merged
+            removed_gateways = process.update_gateways(merged)
+        for removed in removed_gateways:
+            with contextlib.suppress(IndexError):
+                while True:
+                    self._close_connection(removed.idle_connections.pop())
+        return None
 
     def _create_connection(self, address: str) -> HTTPConnection:
         timeout = self._attempt_timeout_seconds
@@ -1006,13 +1107,18 @@ class MetastoreClient:
     def _post_request(
         self, process: _Process, gateway: _Gateway, name: str, body: bytes, transfer: _Transfer
     ) -> _Response:
+        request = _format_request(gateway, "POST", f"/v1/{quote(name)}", body)
+        return self._send_request(process, gateway, request, transfer)
+
+    def _send_request(
+        self, process: _Process, gateway: _Gateway, request: bytes, transfer: _Transfer
+    ) -> _Response:
         while True:
             try:
                 connection, is_reused = gateway.idle_connections.pop(), True
             except IndexError:
                 connection, is_reused = self._create_connection(gateway.address), False
             try:
-                request = _format_request(gateway, name, body, self._cluster_id)
                 for start in range(0, len(request), MIN_TRANSFER_BYTES):
                     if start:
                         transfer.record_chunk()

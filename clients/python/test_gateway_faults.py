@@ -43,15 +43,24 @@ atexit.register(registration.client.commit_writes, {"key": "value"})
 """
 
 
-def format_response(status: int) -> bytes:
-    body = b'{"status": "committed", "position": 7}'
+def format_response(status: int, body: bytes = b'{"status": "committed", "position": 7}') -> bytes:
     return b"HTTP/1.1 %d Status\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body)
+
+
+def create_node_list(*nodes: tuple[str, int]) -> dict[str, object]:
+    """Each of `nodes` is an address and a generation."""
+    entries = [
+        {"name": f"gateway-{index}", "address": address, "generation": generation}
+        for index, (address, generation) in enumerate(nodes)
+    ]
+    return {"cluster_id": "1", "nodes": entries}
 
 
 class GatewayFaultTest(unittest.TestCase):
     def setUp(self) -> None:
         self.bodies: list[bytes] = []
         self.client_ports: list[int] = []
+        self.node_list = b"<html>"
 
     def start_gateway(
         self, respond: Callable[[BufferedIOBase], object], host: str = "127.0.0.1"
@@ -61,6 +70,9 @@ class GatewayFaultTest(unittest.TestCase):
 
         class Handler(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
+
+            def do_GET(self) -> None:
+                self.wfile.write(format_response(200, test.node_list))
 
             def do_POST(self) -> None:
                 test.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
@@ -103,6 +115,23 @@ class GatewayFaultTest(unittest.TestCase):
             self.assertEqual(self.create_client(*addresses).commit_writes({"key": "value"}), 7)
         with self.assertRaisesRegex(RequestRefusedError, "status 404"):
             self.create_client(addresses[0], addresses[2]).commit_writes({"key": "value"})
+
+    def test_list_from_behind_a_proxy_is_ignored(self) -> None:
+        proxy, gateway = (self.start_constant_gateway(200) for _ in range(2))
+        self.node_list = json.dumps(create_node_list((gateway, 0))).encode()
+        client = self.create_client(proxy)
+        self.assertEqual(client.commit_writes({"key": "value"}), 7)
+        self.assertEqual(client.list_gateways(), [proxy])
+
+    def test_discovered_addresses_require_their_cluster_and_a_stale_list_undoes_no_move(
+        self,
+    ) -> None:
+        endpoints = [metastore_client._Endpoint("b:1", None)]
+        for node, expected in ((("a:1", 0), "a:1"), (("c:1", 1), "c:1"), (("a:1", 0), "c:1")):
+            node_list = create_node_list(node, ("b:1", 0))
+            endpoints = metastore_client._merge_node_list(endpoints, "b:1", node_list)
+            targets = [(endpoint.address, endpoint.cluster_id) for endpoint in endpoints]
+            self.assertEqual(targets, [("b:1", None), (expected, "1")])
 
     def test_stalled_response_is_hedged(self) -> None:
         test_end, stall_ends = threading.Event(), []
@@ -186,7 +215,7 @@ class GatewayFaultTest(unittest.TestCase):
         self.assertLessEqual(len(self.bodies), 2)
 
     def test_timeout_does_not_mark_a_gateway_that_answers_other_calls_as_down(self) -> None:
-        client = MetastoreClient(["127.0.0.1:1"], None, TIMEOUT_SECONDS, 0.0)
+        client = MetastoreClient(["127.0.0.1:1"], None, TIMEOUT_SECONDS, 0.0, uses_discovery=False)
         names = []
 
         def answer_request(*arguments: Any) -> metastore_client._Response:
@@ -270,7 +299,7 @@ class RestoreTest(unittest.TestCase):
         self.delay_start, self.delay_end = threading.Event(), threading.Event()
         self.executor = self.enterContext(ThreadPoolExecutor())
         self.addCleanup(self.delay_end.set)
-        self.client = MetastoreClient(["127.0.0.1:1"], None, TIMEOUT_SECONDS)
+        self.client = MetastoreClient(["127.0.0.1:1"], None, TIMEOUT_SECONDS, uses_discovery=False)
         self.enterContext(mock.patch.object(self.client, "_post_request", self.answer_request))
         self.enterContext(mock.patch("metastore_client.MAX_HEDGE_SECONDS", TIMEOUT_SECONDS))
 
@@ -332,7 +361,7 @@ class RollbackTest(unittest.TestCase):
                 names.append(arguments[2])
                 return metastore_client._Response(200, '{"status": "lost"}', watermark)
 
-            client = MetastoreClient(["127.0.0.1:1"], cluster_id=cluster_id)
+            client = MetastoreClient(["127.0.0.1:1"], cluster_id=cluster_id, uses_discovery=False)
             with mock.patch.object(client, "_post_request", answer_request):
                 client.call_procedure("scan", {})
 

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -42,7 +43,7 @@ class ConfigurationTest(unittest.TestCase):
         for address in ("db1", "http://db1:7000", "a:1,b:2", "db1:70000"):
             self.assertRaisesRegex(ValueError, "HOST:PORT", MetastoreClient, [address])
         self.assertRaises(TypeError, MetastoreClient, "db1:7000")
-        self.assertEqual(MetastoreClient([" [::1]:7000"])._addresses, ["[::1]:7000"])
+        self.assertEqual(MetastoreClient([" [::1]:7000"]).list_gateways(), ["[::1]:7000"])
 
     def test_intermediate_authority_is_a_trust_anchor(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -138,6 +139,23 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(first.value, "é")
         self.assertIsNotNone(self.client.commit_writes({"b": None}, {"a": first.version}))
         self.assertEqual(self.client.read_keys(["b", "a"]), [Item("b", None, None), first])
+
+    def test_client_of_one_gateway_continues_at_a_discovered_one(self) -> None:
+        addresses, context = self.client.list_gateways(), self.client._tls_context
+        client = self.enterContext(
+            closing(MetastoreClient(addresses[:1], context, TIMEOUT_SECONDS))
+        )
+        fixed_client = MetastoreClient(
+            addresses[:1], context, TIMEOUT_SECONDS, uses_discovery=False
+        )
+        self.enterContext(closing(fixed_client)).read_keys(["key"])
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while client.list_gateways() != addresses and time.monotonic() < deadline:
+            client.read_keys(["key"])
+        self.assertEqual(fixed_client.list_gateways(), addresses[:1])
+        self.assertEqual(client.list_gateways(), addresses)
+        self.run_cluster_command("kill", "gateway-0")
+        self.assertIsNotNone(client.commit_writes({"discovered": "value"}))
 
     def test_invalid_request_is_not_retried(self) -> None:
         with self.assertRaisesRegex(RequestRefusedError, "status 400"):

@@ -46,6 +46,9 @@ pub struct ConnectionArguments {
         env = "METASTORE_ENDPOINTS"
     )]
     pub endpoints: Vec<String>,
+    /// Uses only the given gateways, and does not ask them for the others.
+    #[arg(long, global = true)]
+    pub no_discovery: bool,
     /// The directory of ca.pem, client.pem and client.key.
     #[arg(long, global = true, value_name = "DIR")]
     pub tls_dir: Option<PathBuf>,

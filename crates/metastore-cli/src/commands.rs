@@ -53,6 +53,7 @@ async fn run_store_command(
     json: bool,
 ) -> Result<ExitCode> {
     let mut client = StoreClient::new(gateways.clone())
+        .with_discovery(!connection.no_discovery)
         .with_timeout(Duration::from_secs(connection.timeout.into()));
     if let Some((client_id, request_id)) = connection.client_id.zip(connection.request_id) {
         client = client.with_identity(client_id.into(), request_id);

@@ -18,7 +18,7 @@ use metastore::{
     get_assignment_generation, get_lease, read, read_log, release_assigned_leases, renew_lease,
 };
 use pavane::runtime::client::{
-    Client, ClientConfig, ClientError, is_unknown_procedure, query_status,
+    Client, ClientConfig, ClientError, NodeList, is_unknown_procedure, query_status,
 };
 use pavane::runtime::config::ClusterDirectory;
 use pavane::{Call, Refusal, RefusalKind, Watermark};
@@ -26,6 +26,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::balancer::{Balancer, Decision, Duplication};
+use crate::discovery::{Endpoint, merge_node_list};
 use crate::open_attempts::{ClientCell, OpenAttempts, get_transfer, is_progressing};
 use crate::watermark_file::get_default_directory;
 use crate::witness::Witness;
@@ -38,6 +39,9 @@ const TRANSFER_POLL_INTERVAL_US: u64 = 20_000;
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(200);
 /// A connection is replaced if it has answered and transferred nothing for this long after a request.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least time between two requests for the list of gateways.
+const DISCOVERY_INTERVAL_US: u64 = 3_000_000;
+const GATEWAY_KIND: &str = "gateway";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of failures that a timeout lists.
 const MAX_CAUSE_COUNT: usize = 3;
@@ -57,7 +61,7 @@ impl Gateways {
         let directory = ClusterDirectory::new(data_directory);
         let manifest = directory.load_manifest()?;
         let addresses: Vec<_> = manifest
-            .list_nodes("gateway")
+            .list_nodes(GATEWAY_KIND)
             .map(|node| node.address.clone())
             .collect();
         ensure!(
@@ -86,10 +90,6 @@ impl Gateways {
             .ok()?
             .0
             .problem
-    }
-
-    fn get_host(&self, index: usize) -> Option<&str> {
-        Some(self.get_address(index).rsplit_once(':')?.0)
     }
 
     /// Returns the indices of the gateways on this machine.
@@ -147,6 +147,7 @@ pub enum StoreError {
 
 /// A client with one id. Concurrent calls are pipelined to one gateway, on this machine if there
 /// is one, for as long as it answers as fast as the others.
+/// It follows gateways that move, and learns the others as fallbacks for the given ones.
 ///
 /// Every request of the store is idempotent under its ids or its generation, so all are retried.
 pub struct StoreClient {
@@ -154,6 +155,7 @@ pub struct StoreClient {
     client_id: ClientId,
     next_request_id: AtomicU64,
     uses_timestamps: bool,
+    uses_discovery: bool,
     timeout: Duration,
     /// `None` gives each call another gateway.
     affinity: Option<u32>,
@@ -173,12 +175,16 @@ impl Drop for PoolOwner {
     }
 }
 
-/// The state that attempts share. An attempt may outlast its call.
+/// The state that attempts share. An attempt may outlast its call. The mutexes are locked in their order here.
 struct Pool {
-    gateways: Gateways,
+    config: ClientConfig,
     origin: Instant,
     balancer: Mutex<Balancer>,
-    connections: Vec<Mutex<Connection>>,
+    endpoints: Mutex<Vec<Endpoint>>,
+    /// One for each endpoint.
+    connections: Mutex<Vec<Connection>>,
+    /// The time from which an attempt also requests the list of gateways.
+    discovery_time_us: AtomicU64,
     witness: Arc<Witness>,
 }
 
@@ -198,9 +204,49 @@ impl Pool {
         self.origin.elapsed().as_micros() as u64
     }
 
+    fn count_gateways(&self) -> usize {
+        lock_mutex(&self.connections).len()
+    }
+
+    fn get_endpoint(&self, gateway: usize) -> Endpoint {
+        lock_mutex(&self.endpoints)[gateway].clone()
+    }
+
+    /// Requests the list of gateways from `gateway` in the background, if that is due.
+    fn start_discovery(self: &Arc<Self>, gateway: usize, client: &Client) {
+        let now_us = self.get_time_us();
+        let postpone = |time_us| (time_us <= now_us).then_some(now_us + DISCOVERY_INTERVAL_US);
+        if self
+            .discovery_time_us
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, postpone)
+            .is_err()
+        {
+            return;
+        }
+        let (pool, client, source) = (self.clone(), client.clone(), self.get_endpoint(gateway));
+        tokio::spawn(timeout(SILENCE_TIMEOUT, async move {
+            // After a failure, the next interval repeats the request.
+            if let Ok(list) = client.list_nodes(GATEWAY_KIND).await {
+                pool.update_endpoints(&source.address, list);
+            }
+        }));
+    }
+
+    fn update_endpoints(&self, source_address: &str, list: NodeList) {
+        let mut balancer = lock_mutex(&self.balancer);
+        let mut endpoints = lock_mutex(&self.endpoints);
+        let moved_gateways = merge_node_list(&mut endpoints, source_address, list);
+        let mut connections = lock_mutex(&self.connections);
+        connections.resize_with(endpoints.len(), Connection::default);
+        for &gateway in &moved_gateways {
+            connections[gateway] = Connection::default();
+        }
+        balancer.update_gateways(endpoints.len(), &moved_gateways);
+    }
+
     /// Returns the connection for a new attempt at `gateway`.
     fn select_connection(&self, gateway: usize) -> ClientCell {
-        let mut connection = lock_mutex(&self.connections[gateway]);
+        let connection = &mut lock_mutex(&self.connections)[gateway];
         let is_closed = (connection.client.get())
             .is_some_and(|result| result.as_ref().map_or(true, Client::is_closed));
         let is_silent = (connection.silence_start)
@@ -216,16 +262,24 @@ impl Pool {
     }
 
     fn close_connection(&self, gateway: usize, client: &ClientCell) {
-        let mut connection = lock_mutex(&self.connections[gateway]);
+        let connection = &mut lock_mutex(&self.connections)[gateway];
         if Arc::ptr_eq(&connection.client, client) {
             *connection = Connection::default();
         }
     }
 
     async fn get_client(&self, gateway: usize, cell: &ClientCell) -> Result<Client, ClientError> {
-        let address = self.gateways.get_address(gateway);
         let connect = || async {
-            Client::connect(&self.gateways.config, address)
+            let Endpoint {
+                address,
+                cluster_id,
+                ..
+            } = self.get_endpoint(gateway);
+            let config = ClientConfig {
+                cluster_id,
+                ..self.config.clone()
+            };
+            Client::connect(&config, &address)
                 .await
                 .map_err(|error| match error {
                     ClientError::Connect { error, .. } => error.to_string(),
@@ -236,7 +290,7 @@ impl Pool {
             .await
             .clone()
             .map_err(|cause| ClientError::Connect {
-                address: address.to_owned(),
+                address: self.get_endpoint(gateway).address,
                 error: std::io::Error::other(cause),
             })
     }
@@ -251,7 +305,10 @@ impl Pool {
         request: Arc<[u8]>,
     ) -> (usize, ClientCell, Result<Option<Vec<u8>>, ClientError>) {
         let result = match self.get_client(gateway, &cell).await {
-            Ok(client) => self.witness.run_call::<C>(&client, &request).await,
+            Ok(client) => {
+                self.start_discovery(gateway, &client);
+                self.witness.run_call::<C>(&client, &request).await
+            }
             Err(error) => Err(error),
         };
         let (mut balancer, now_us) = (lock_mutex(&self.balancer), self.get_time_us());
@@ -264,7 +321,7 @@ impl Pool {
             Err(error) if !is_permanent(error) => balancer.record_refusal(id, gateway, now_us),
             _ => balancer.record_answer(id, gateway, now_us),
         }
-        lock_mutex(&self.connections[gateway]).silence_start = None;
+        lock_mutex(&self.connections)[gateway].silence_start = None;
         (gateway, cell, result)
     }
 }
@@ -277,6 +334,7 @@ impl StoreClient {
             client_id: format!("{:016x}", rand::random::<u64>()).into(),
             next_request_id: AtomicU64::new(1),
             uses_timestamps: true,
+            uses_discovery: true,
             timeout: DEFAULT_TIMEOUT,
             affinity: Some(rand::random()),
             near_gateways: None,
@@ -287,12 +345,32 @@ impl StoreClient {
     }
 
     /// Spreads the calls over the healthy `preferred_gateways`, or over all gateways if it is empty.
+    /// The indices refer to the given gateways, so this turns discovery off.
     #[doc(hidden)]
     pub fn with_round_robin(self, preferred_gateways: Vec<usize>) -> Self {
         Self {
             affinity: None,
             near_gateways: Some(preferred_gateways),
+            uses_discovery: false,
             ..self
+        }
+    }
+
+    /// Sets whether the client learns further gateways from the given ones. The default is `true`.
+    pub fn with_discovery(self, uses_discovery: bool) -> Self {
+        Self {
+            uses_discovery,
+            ..self
+        }
+    }
+
+    /// Returns the current addresses of the given and the discovered gateways.
+    pub fn list_gateways(&self) -> Vec<String> {
+        match self.pool.get() {
+            Some(PoolOwner(pool)) => (lock_mutex(&pool.endpoints).iter())
+                .map(|endpoint| endpoint.address.clone())
+                .collect(),
+            None => self.gateways.addresses.clone(),
         }
     }
 
@@ -428,13 +506,14 @@ impl StoreClient {
         let (mut other_kinds, mut other_clusters) = (BTreeSet::new(), BTreeSet::new());
         while Instant::now() < deadline {
             let allows_attempt = open_attempts
-                .limit_attempts(pool.connections.len(), |gateway, cell| {
+                .limit_attempts(pool.count_gateways(), |gateway, cell| {
                     pool.close_connection(gateway, cell)
                 });
-            let has_slow_host = |gateway| {
-                let mut others = open_attempts.transfer_gateways.iter();
-                others
-                    .any(|&other| self.gateways.get_host(other) == self.gateways.get_host(gateway))
+            let has_slow_host = |gateway: usize| {
+                open_attempts.transfer_gateways.iter().any(|&other| {
+                    let endpoints = lock_mutex(&pool.endpoints);
+                    endpoints[other].get_host() == endpoints[gateway].get_host()
+                })
             };
             let decision = match allows_attempt {
                 true => lock_mutex(&pool.balancer).decide_attempt_with_hosts(
@@ -473,13 +552,13 @@ impl StoreClient {
                 }
                 Err(error) => {
                     other_kinds.extend(is_from_other_kind(&error).then_some(gateway));
-                    if is_permanent(&error) || other_kinds.len() == pool.connections.len() {
+                    if is_permanent(&error) || other_kinds.len() == pool.count_gateways() {
                         return Err(StoreError::Permanent(error));
                     }
                     if is_from_other_cluster(&error) {
                         other_clusters.insert(gateway);
                         // The balancer would not retry a gateway that is down while others reject.
-                        match (0..pool.connections.len())
+                        match (0..pool.count_gateways())
                             .find(|other| !other_clusters.contains(other))
                         {
                             None => return Err(StoreError::OtherCluster(error)),
@@ -496,13 +575,13 @@ impl StoreClient {
         }
         Err(StoreError::Timeout {
             timeout: self.timeout,
-            last_error: self.describe_failures(&errors, &open_attempts),
+            last_error: Self::describe_failures(pool, &errors, &open_attempts),
         })
     }
 
     /// A gateway that has received the request precedes an unreachable one, which is rarely the cause.
     fn describe_failures(
-        &self,
+        pool: &Pool,
         errors: &BTreeMap<usize, ClientError>,
         open_attempts: &OpenAttempts,
     ) -> String {
@@ -512,7 +591,7 @@ impl StoreClient {
                 1,
                 format!(
                     "the gateway did not answer ({})",
-                    self.gateways.get_address(gateway)
+                    pool.get_endpoint(gateway).address
                 ),
             ));
         }
@@ -532,12 +611,16 @@ impl StoreClient {
             Some(indices) => indices.clone(),
             None => self.gateways.list_local_gateways().await,
         };
-        let gateway_count = self.gateways.addresses.len();
+        let Gateways { addresses, config } = &self.gateways;
+        let create_endpoint = |address: &String| Endpoint::new(address.clone(), config.cluster_id);
+        let gateway_count = addresses.len();
         PoolOwner(Arc::new(Pool {
-            gateways: self.gateways.clone(),
+            config: config.clone(),
+            endpoints: Mutex::new(addresses.iter().map(create_endpoint).collect()),
+            discovery_time_us: AtomicU64::new(if self.uses_discovery { 0 } else { u64::MAX }),
             origin: Instant::now(),
             balancer: Mutex::new(Balancer::new(gateway_count, &near_gateways, rand::random())),
-            connections: (0..gateway_count).map(|_| Mutex::default()).collect(),
+            connections: Mutex::new(addresses.iter().map(|_| Connection::default()).collect()),
             witness: Witness::new(self.watermark_directory.clone()).into(),
         }))
     }

@@ -7,6 +7,7 @@
 #[doc(hidden)]
 pub mod balancer;
 mod client;
+mod discovery;
 mod log_reader;
 mod open_attempts;
 mod watermark_file;

@@ -9,6 +9,8 @@ use crate::wire::WireVersions;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum AdminRequest {
     GetStatus,
+    /// Asks for the `NodeList` of a node kind.
+    ListNodes(String),
     SetPartition(PartitionRequest),
 }
 
@@ -99,6 +101,26 @@ pub struct NodeStatus {
     /// The peers that it sends to, and that do not answer directly.
     #[serde(default)]
     pub broken_links: Vec<BrokenLink>,
+}
+
+/// The nodes of one kind, as `GET /nodes/KIND` returns them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeList {
+    /// Their cluster.
+    pub cluster_id: ClusterId,
+    /// The nodes, in the order of the manifest.
+    pub nodes: Vec<NodeAddress>,
+}
+
+/// The address of one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddress {
+    /// The node's name.
+    pub name: String,
+    /// `host:port`.
+    pub address: String,
+    /// Of two addresses of a node, that with the higher generation is the newer one.
+    pub generation: u64,
 }
 
 /// A peer that does not answer a node directly.

@@ -160,6 +160,7 @@ pub async fn run_bench(
         .transpose()?;
     raise_file_limit();
     let store = StoreClient::new(gateways.clone())
+        .with_discovery(false)
         .call(&describe_store::Request {})
         .await?;
     let lease_id = RunId(lease_ids[0][..].try_into()?);
@@ -286,7 +287,9 @@ pub async fn run_bench(
         tokio::task::block_in_place(|| load.run_threads(&mut environment, &mut group))?;
 
     if let Some(totals) = &lease_totals {
-        let client = StoreClient::new(gateways.clone()).with_timeout(LEASE_REPORT_TIMEOUT);
+        let client = StoreClient::new(gateways.clone())
+            .with_timeout(LEASE_REPORT_TIMEOUT)
+            .with_discovery(false);
         leases::stop_leases(&run, totals, &client, &mut environment).await;
     }
     // A failure must not discard the violations of the load.

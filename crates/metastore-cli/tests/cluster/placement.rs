@@ -140,7 +140,9 @@ impl Machines {
     fn create_client(&self) -> StoreClient {
         let mut gateways = Gateways::load(&self.get_path(OPERATOR)).unwrap();
         gateways.addresses = Vec::from_iter(gateways.addresses.pop());
-        StoreClient::new(gateways).with_timeout(TIMEOUT)
+        StoreClient::new(gateways)
+            .with_timeout(TIMEOUT)
+            .with_discovery(false)
     }
 
     pub(crate) fn commit_keys(&self, count: usize) {

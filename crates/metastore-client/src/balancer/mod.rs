@@ -161,6 +161,19 @@ impl Balancer {
         }
     }
 
+    /// Grows to `gateway_count` gateways, and resets the health of `moved_gateways`. No added one becomes a home gateway.
+    pub fn update_gateways(&mut self, gateway_count: usize, moved_gateways: &[usize]) {
+        assert!(
+            gateway_count >= self.gateways.len(),
+            "attempts refer to gateways by index"
+        );
+        self.gateways.resize_with(gateway_count, Health::default);
+        for &gateway in moved_gateways {
+            self.gateways[gateway] = Health::default();
+        }
+        self.update_max_weight();
+    }
+
     /// Returns the gateway of the requests with `affinity` while all gateways are healthy.
     pub fn get_home_gateway(&self, affinity: u32) -> usize {
         self.home_gateways[affinity as usize % self.home_gateways.len()]

@@ -25,7 +25,7 @@ use pavane_core::{Call, Refusal, Watermark};
 use serde::de::DeserializeOwned;
 
 use crate::admin::AdminRequest;
-pub use crate::admin::{BrokenLink, NodeStatus, Partition, StuckInstance};
+pub use crate::admin::{BrokenLink, NodeAddress, NodeList, NodeStatus, Partition, StuckInstance};
 pub use crate::channel::{Channel, ReadState};
 pub use crate::wire::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, WireError, WireVersions};
 use crate::wire::{Packet, UNKNOWN_PROCEDURE_TEXT, encode_packet};
@@ -155,6 +155,12 @@ impl Client {
     /// Returns the wire version that the connection negotiated.
     pub fn get_wire_version(&self) -> u8 {
         self.connection.wire_version
+    }
+
+    /// Returns the addresses of all nodes of `kind`, as far as this node knows them.
+    pub async fn list_nodes(&self, kind: &str) -> Result<NodeList, ClientError> {
+        self.call_admin(&AdminRequest::ListNodes(kind.to_owned()))
+            .await
     }
 
     /// Returns the state of the node.

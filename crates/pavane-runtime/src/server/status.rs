@@ -6,7 +6,9 @@ use foldhash::HashSet;
 use pavane_core::{FrameStatus, Member, Refusal, RefusalKind, Wait};
 
 use super::Server;
-use crate::admin::{AdminRequest, BrokenLink, NodeStatus, PartitionRequest, StuckInstance};
+use crate::admin::{
+    AdminRequest, BrokenLink, NodeAddress, NodeList, NodeStatus, PartitionRequest, StuckInstance,
+};
 use crate::wire::WireVersions;
 
 /// A frame counts as stuck after this long without a step.
@@ -23,6 +25,7 @@ impl Server {
     ) -> Result<Vec<u8>, Refusal> {
         let json = match request {
             AdminRequest::GetStatus => serde_json::to_vec(&self.get_status()),
+            AdminRequest::ListNodes(kind) => serde_json::to_vec(&self.list_nodes(&kind)),
             AdminRequest::SetPartition(partition) => {
                 serde_json::to_vec(&self.set_partition(&partition)?)
             }
@@ -41,6 +44,19 @@ impl Server {
 
     pub(super) fn is_serving(&self) -> bool {
         self.get_problem().is_none() && self.node.get_voting() != Some(false)
+    }
+
+    fn list_nodes(&self, kind: &str) -> NodeList {
+        let nodes = self.deployment.manifest.list_nodes(kind);
+        let nodes = nodes.map(|node| NodeAddress {
+            name: node.name.clone(),
+            address: node.address.clone(),
+            generation: node.generation,
+        });
+        NodeList {
+            cluster_id: self.cluster_id,
+            nodes: nodes.collect(),
+        }
     }
 
     fn get_status(&self) -> NodeStatus {

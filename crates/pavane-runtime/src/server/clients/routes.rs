@@ -13,9 +13,13 @@ use crate::network::http::{HttpError, JSON_CONTENT_TYPE, Request, Response, crea
 use crate::network::{ConnectionId, Connections};
 use crate::server::{Server, metrics};
 
+/// A node kind follows it.
+const NODES_PREFIX: &str = "/nodes/";
+
 #[derive(Clone, Copy)]
 enum Route {
     Status,
+    Nodes,
     Metrics,
     Partition,
     Procedure(usize),
@@ -24,7 +28,7 @@ enum Route {
 impl Route {
     fn get_allowed_methods(self) -> &'static str {
         match self {
-            Self::Status | Self::Metrics => "GET, HEAD",
+            Self::Status | Self::Nodes | Self::Metrics => "GET, HEAD",
             Self::Partition | Self::Procedure(_) => "POST",
         }
     }
@@ -166,6 +170,7 @@ impl Server {
             "/status" => return Ok(Route::Status),
             "/metrics" => return Ok(Route::Metrics),
             "/partition" => return Ok(Route::Partition),
+            _ if path.starts_with(NODES_PREFIX) => return Ok(Route::Nodes),
             _ => {}
         }
         let (name, mut procedures) = (path.strip_prefix("/v1/"), self.clients.procedures.iter());
@@ -216,6 +221,7 @@ impl Server {
         }
         let admin_request = match route {
             Route::Status => AdminRequest::GetStatus,
+            Route::Nodes => AdminRequest::ListNodes(path[NODES_PREFIX.len()..].to_owned()),
             Route::Partition => AdminRequest::SetPartition(parse_json(body)?),
             Route::Metrics => {
                 let text = self.format_metrics();

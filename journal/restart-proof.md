@@ -22,8 +22,18 @@ until an operator replaced both. etcd serves 0.16 s after such a restart.
 
 **A proof can be outdated.** An operator may give a member's address to another machine without `move`, and later give it back to the first, which has not rebooted.
 The rejoin covered that. A replica therefore first asks half of its group for the commit that it last announced, and rejoins if its log lacks that one.
-This misses a successor none of whose announcements reached those replicas; each is sent within a second of a commit.
-A generation for each rejoin would close that gap, but each cold start would then need several attempts to spread them.
+That missed a successor none of whose announcements had reached those replicas. So each disk now also stores the entry that admitted it, and votes only after
+f + 1 of the other 2f replicas have stored that entry. `resume` asks f of them, so the two sets intersect.
+
+| Option | Result |
+|---|---|
+| A generation for each rejoin | Each cold start would need several attempts to spread them |
+| An acknowledged announcement of the admitting entry | The outdated disk could copy that entry from the leader and restart, while it lacks the successor's later promises |
+| **A map of admissions** | One more round in a rejoin. A recovery needs none, since each voter derives the entry from the ballot |
+
+A responder may itself be outdated, or lose its disk during the round. Each therefore reports its own admission too, and the round is repeated if another knows a later one.
+That rule is reasoned: no scenario has two outdated proofs. Scenarios without `Disk::Proven` have no `continuity_id`, and omit the round, which only delays an admission.
+The announcements stay, because they also expose some resumed snapshots of memory, which have the latest admission.
 
 **Wrong guess.** The first scenario for a restart during a rejoin had no heartbeat, so the joining replica wrote nothing, and its mutation survived.
 

@@ -12,7 +12,7 @@ use crate::messages::{
     Generations, LeaderMessage, Pull, RecoveryProposal, Term, TermEnds, VoteRequest,
 };
 use crate::quorum::{FullReplicaProgress, RoundQuorum};
-use crate::replica::{Adoption, AdoptionReply};
+use crate::replica::{AdmissionReport, Admissions, Adoption, AdoptionReply};
 use crate::replica::{
     Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, Pin, PullBackoff, Rebuild, Restore,
     VotingStatus,
@@ -75,6 +75,8 @@ choreography! {
         epoch: Epoch,
         /// Lets the next process vote without a rejoin.
         durable voter_record: Cell<Option<VoterRecord>>,
+        /// Exposes the `voter_record` of a disk whose member has voted with another disk since.
+        durable admissions: Cell<Admissions>,
         /// [`Recovery::continuity_id`] of this node.
         continuity_id: Option<RecoveryId>,
         /// Present while `resume` is due.
@@ -538,9 +540,10 @@ choreography! {
     /// Lets a replica with a proven disk vote again, beside any replicas with which it has a majority.
     on condition resume at replica: Replica when (self.is_resuming()) interval (HINT_INTERVAL) {
         let peers: [Replica] = replica.(context.list_group().exclude(replica));
-        peers.(Max(self.stored_commits.get(replica).copied().unwrap_or_default())) -> replica.commits: join Max<EntryId>
+        replica.((*self.admissions).clone()) -> peers.admissions: Admissions;
+        peers.(self.answer_resumption(replica, admissions, context))? -> replica.reports: join (Max<EntryId>, AdmissionReport)
             until count(context.get_group_size() / 2) or timeout (self.get_resumption_timeout());
-        replica.{ self.end_resumption(commits.into_value(), context); }
+        replica.{ self.end_resumption(reports.into_value(), context); }
     }
 
     /// Admits a restarted replica once it holds an entry that was created after its restart and
@@ -556,6 +559,22 @@ choreography! {
         leaders.(self.has_committed(entry).then_some(Min(entry)))? -> joiner.admission: join Min<EntryId>
             until count(1) or timeout (self.quorum_timeout);
         if let Some(Min(entry)) = joiner.(admission.into_value()) {
+            if joiner.(self.must_register_admission()) {
+                let admitting_entry: EntryId = joiner.(entry);
+                call register_joiner(admitting_entry) at joiner;
+            } else {
+                joiner.{ self.admit(entry, context); }
+            }
+        }
+    }
+
+    /// Admits a joiner once a majority of the others would refuse the `resume` of its member's earlier disks.
+    procedure register_joiner(entry: EntryId) at joiner: Replica {
+        let peers: [Replica] = joiner.(context.list_group().exclude(joiner));
+        joiner.(self.propose_admission(entry, context)) -> peers.admissions: Admissions;
+        peers.(self.register_admission(admissions, context))? -> joiner.reports: join AdmissionReport
+            until count(context.get_group_size() / 2 + 1) or timeout (self.quorum_timeout);
+        if joiner.(self.end_registration(entry, reports.into_value(), context)) {
             joiner.{ self.admit(entry, context); }
         }
     }
@@ -588,7 +607,7 @@ choreography! {
         let ballot: Ballot = candidate.(self.begin_epoch(ballot, disks.expect("all replicas replied"), context));
         let ballot: Ballot = candidate.(self.begin_campaign(ballot, context));
         candidate.(self.create_vote_request(ballot)) -> voters.request: VoteRequest;
-        voters.(self.grant_vote(request, candidate, context))? -> candidate.votes: join ()
+        voters.(self.grant_recovery_vote(request, candidate, context))? -> candidate.votes: join ()
             until all or timeout (self.quorum_timeout);
         if candidate.(!votes.is_met() || *self.term != ballot.term) {
             return;
@@ -622,7 +641,7 @@ choreography! {
         let ballot: Ballot = candidate.(campaign.0);
         candidate.((self.create_vote_request(ballot), campaign.1)) -> members.request: (VoteRequest, Quorum)
             when (request.1.contains(context.get_member()));
-        members.(self.grant_vote(request.0, candidate, context))? -> candidate.votes: join ()
+        members.(self.grant_recovery_vote(request.0, candidate, context))? -> candidate.votes: join ()
             until count(context.get_group_size() - 1) or timeout (self.quorum_timeout);
         if candidate.(*self.term != ballot.term || !votes.is_met()) {
             return;

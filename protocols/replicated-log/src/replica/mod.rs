@@ -1,5 +1,6 @@
 //! The local code of the [`Replica`](crate::Replica) role.
 
+mod admission;
 mod adoption;
 mod announcement;
 mod backup;
@@ -22,6 +23,7 @@ mod resumption;
 mod summary;
 mod witness;
 
+pub use admission::{AdmissionReport, Admissions};
 pub use adoption::{Adoption, AdoptionReply};
 pub use backup::Pin;
 pub use catch_up::{Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PullBackoff};

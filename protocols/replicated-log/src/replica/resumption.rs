@@ -4,7 +4,7 @@
 
 use crate::Replica;
 use crate::messages::{EntryId, Epoch};
-use crate::replica::VotingStatus;
+use crate::replica::{AdmissionReport, VotingStatus};
 use pavane::prelude::*;
 
 const MAX_TIMEOUT_EXPONENT: u8 = 4;
@@ -67,9 +67,13 @@ impl Replica {
         self.heartbeat_interval * (1 << self.resumption.map_or(0, |state| state.timeout_count))
     }
 
-    /// `commit` is the latest that half of the group has heard from this member, unless it has not answered. If the log lacked
-    /// that, another machine has had this member's address without a move, and the proof of this machine is outdated.
-    pub(crate) fn end_resumption(&mut self, commit: Option<Max<EntryId>>, context: &mut Context) {
+    /// `reports` has the last commit that half of the group has heard from this member, and the admissions that it knows, unless it
+    /// has not answered. If this disk lacks either, the member has run on another disk since, and the proof is outdated.
+    pub(crate) fn end_resumption(
+        &mut self,
+        reports: Option<(Max<EntryId>, AdmissionReport)>,
+        context: &mut Context,
+    ) {
         let Some(Resumption {
             last,
             timeout_count,
@@ -77,7 +81,7 @@ impl Replica {
         else {
             return;
         };
-        let Some(Max(announced_commit)) = commit else {
+        let Some((Max(announced_commit), report)) = reports else {
             let timeout_count = MAX_TIMEOUT_EXPONENT.min(timeout_count + 1);
             self.resumption = Some(Resumption {
                 last,
@@ -85,7 +89,14 @@ impl Replica {
             });
             return;
         };
-        if announced_commit <= last {
+        if announced_commit <= last && !self.is_superseded(&report, context) {
+            if self.accept_admission_report(report, context).is_none() {
+                self.resumption = Some(Resumption {
+                    last,
+                    timeout_count,
+                });
+                return;
+            }
             // A replica that rebuilds its role starts no election, so it displaces no leader that could serve at once.
             self.commit_index = self.commit_index.max(self.find_proven_commit().index);
             self.voting_status = VotingStatus::Voting;

@@ -44,15 +44,42 @@ fn create_outdated_proof(bounds: Bounds) -> Scenario {
     };
     let scenario = create_written_group("outdated-proof", bounds)
         .add_setup(Setup::start("send_heartbeat", KIND));
-    (0..3)
-        .fold(scenario, announce_commit)
-        .map_recoveries(KIND, |_, recovery| {
-            vec![Recovery {
-                continuity_id: Some(RecoveryId::default()),
-                has_lost_disk: false,
-                ..recovery
-            }]
+    prove_every_disk((0..3).fold(scenario, announce_commit))
+}
+
+fn prove_every_disk(scenario: Scenario) -> Scenario {
+    scenario.map_recoveries(KIND, |_, recovery| {
+        vec![Recovery {
+            continuity_id: Some(RecoveryId::default()),
+            has_lost_disk: false,
+            ..recovery
+        }]
+    })
+}
+
+/// The machine proves a disk although the member has voted in a recovery elsewhere since, and has announced nothing.
+fn create_proof_before_recovery(bounds: Bounds) -> Scenario {
+    const INVARIANT: &str = "a voter has the term of the second recovery";
+
+    prove_every_disk(create_scenario("proof-before-recovery", 3, bounds))
+        .add_setup(super::bootstrap_log(Target::node(KIND, 1)))
+        .add_node_invariant(INVARIANT, |node| {
+            node.get_role::<Replica>()
+                .is_none_or(|replica| !replica.is_voting() || *replica.term == 2)
         })
+        .defer_invariant(INVARIANT)
+}
+
+/// Of three replicas, either peer alone answers a `resume`.
+fn create_registered_admission(bounds: Bounds) -> Scenario {
+    create_scenario("registered-admission", 3, bounds).add_pair_invariant(
+        "each voter knows the admission of every other",
+        |node| {
+            let replica = node.get_role::<Replica>()?;
+            (replica.is_voting()).then(|| (node.get_member(), (*replica.admissions).clone()))
+        },
+        |(member, own), (_, known)| known.get_entry(*member) >= own.get_entry(*member),
+    )
 }
 
 #[rustfmt::skip]
@@ -71,6 +98,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 node.get_role::<Replica>().is_none_or(|replica| !replica.is_voting() || replica.epoch.term >= replica.get_last().term)
             }),
         create_outdated_proof(Bounds { restarts: 1, disks: &[Disk::Old], ..NONE }),
+        create_proof_before_recovery(Bounds { restarts: 1, disks: &[Disk::Old], ..NONE }),
+        create_registered_admission(Bounds { restarts: 1, rejoins: 1, disks, ..NONE }),
         omit_timeouts(create_lost_majority("resumption-and-rejoin", 3, Bounds { rejoins: 1, ..failover })),
         omit_timeouts(create_lost_majority("resumption-and-recovery", 3, Bounds { recoveries: 1, disks: &[Disk::Proven, Disk::Empty], ..failover }))
             .add_node_invariant("no replica diverges", |node| !has_diverged(node)),

@@ -7,8 +7,7 @@ fn set_continuity_id(cluster: &mut Cluster, index: usize, boot_count: u32) {
     cluster.machines[index].recovery.continuity_id = Some(RecoveryId::hash_parts(&boot_count));
 }
 
-/// Returns the group after the death of a minority, and the indices of the others from its leader on.
-fn start_bare_majority(size: usize, seed: u64) -> (Cluster, Vec<usize>) {
+fn start_proven_group(size: usize, seed: u64) -> Cluster {
     let mut cluster = Cluster::start(size, seed, &[]);
     for index in 0..size {
         set_continuity_id(&mut cluster, index, 0);
@@ -17,6 +16,12 @@ fn start_bare_majority(size: usize, seed: u64) -> (Cluster, Vec<usize>) {
     cluster.run_until(2 * SECOND, |cluster| {
         cluster.find_leader().is_some() && cluster.are_all_voting()
     });
+    cluster
+}
+
+/// Returns the group after the death of a minority, and the indices of the others from its leader on.
+fn start_bare_majority(size: usize, seed: u64) -> (Cluster, Vec<usize>) {
+    let mut cluster = start_proven_group(size, seed);
     let leader = cluster.find_leader().unwrap().1;
     let mut indices = Vec::from_iter((leader..leader + size).map(|index| index % size));
     for index in indices.split_off(size / 2 + 1) {
@@ -59,5 +64,34 @@ fn replica_does_not_vote_after_a_reboot_however_often_it_restarts() {
         cluster.run_for(5 * SECOND);
         assert!(!cluster.get_replica(indices[1]).is_voting());
         assert_eq!(cluster.find_leader(), None);
+    }
+}
+
+#[test]
+fn proven_disk_does_not_vote_after_its_member_has_voted_on_another_machine() {
+    for (size, is_cold_start) in [(3, false), (3, true), (5, false), (5, true)] {
+        let mut cluster = start_proven_group(size, 0);
+        let leader = cluster.find_leader().unwrap().1;
+        let member = (leader + 1) % size;
+        cluster.run_for(SECOND);
+        cluster.kill_node(member);
+        let first_disk = cluster.machines[member].copy_disk();
+        for index in (0..size).filter(|&index| is_cold_start || index == member) {
+            set_continuity_id(&mut cluster, index, 1);
+            cluster.restart_node(index);
+        }
+        cluster.run_until(5 * SECOND, |cluster| cluster.are_all_voting());
+
+        // The second machine has announced no commit. A rejoin would need one more replica.
+        (0..=size / 2).for_each(|offset| cluster.kill_node((member + offset) % size));
+        cluster.machines[member].replace_disk(first_disk);
+        set_continuity_id(&mut cluster, member, 0);
+        for _ in 0..2 {
+            cluster.start_node(member);
+            cluster.run_for(3 * SECOND);
+            let is_voting = cluster.get_replica(member).is_voting();
+            assert!(!is_voting, "size {size}, is_cold_start {is_cold_start}");
+            cluster.kill_node(member);
+        }
     }
 }

@@ -152,22 +152,26 @@ impl DiskHistory {
             self.record_refusal(can_rejoin)?;
         }
         if self.durability.has_peers {
-            recovery.continuity_id = self.begin_restart_proof(proven_id)?;
+            recovery.continuity_id = Some(self.begin_restart_proof(proven_id)?);
         }
         Ok(recovery)
     }
 
-    /// Returns `proven_id` or else a new id, unless the machine has no shared memory for this node.
+    /// Returns `proven_id` or else a new id. Without shared memory for this node, every start has a new id.
     fn begin_restart_proof(
         &mut self,
         proven_id: Option<RecoveryId>,
-    ) -> Result<Option<RecoveryId>, ConfigError> {
-        let id = proven_id.unwrap_or_else(|| RecoveryId::hash_parts(&rand::random::<u64>()));
+    ) -> Result<RecoveryId, ConfigError> {
+        let draw_id = || RecoveryId::hash_parts(&rand::random::<u64>());
+        let id = proven_id.unwrap_or_else(draw_id);
         self.restart_proof = RestartProof::create(&self.disk, id)
             .inspect_err(|error| tracing::warn!(%error, "cannot create the restart proof, so the next start must rejoin"))
             .ok();
         self.update_restart_proof()?;
-        Ok(self.restart_proof.as_ref().map(|proof| proof.continuity_id))
+        Ok(self
+            .restart_proof
+            .as_ref()
+            .map_or_else(draw_id, |proof| proof.continuity_id))
     }
 
     fn update_restart_proof(&self) -> Result<(), ConfigError> {

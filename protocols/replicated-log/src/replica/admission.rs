@@ -97,7 +97,9 @@ impl Replica {
         admissions: Admissions,
         context: &Context,
     ) -> Option<(Max<EntryId>, AdmissionReport)> {
-        (self.is_voting() || self.is_resuming()).then(|| {
+        let own_member = context.get_member();
+        let is_current = admissions.get_entry(own_member) <= self.admissions.get_entry(own_member);
+        (self.is_voting() || self.is_resuming() && is_current).then(|| {
             self.store_admissions(admissions, context);
             let commit = self.stored_commits.get(member).copied().unwrap_or_default();
             (Max(commit), self.create_admission_report(context))

@@ -28,7 +28,9 @@ Only the chosen options were built. The others were rejected by argument.
 - The checker must keep the kind of a node in its state, or symmetry would exchange a witness and a full replica. It shares a byte with an older flag, so stored traces keep their hashes.
 
 The checker found no bug in the design. Its first counterexample was a wrong invariant: a role's first record is a checkpoint, so a full replica may begin at index 1.
-No mutation covers three rules of adoption: the refusal of a chunk that contradicts a known commit, the copy of the epoch, and that of the generations.
+Scenarios for three rules of adoption came later, and one of them exposed [a bug](bugs/adoption-replaces-acknowledged-entry.md). `witness-adopted-epoch-3` covers the copy of the epoch,
+and `witness-replacement-3` that of the generations. No mutation covers the refusal of a chunk that contradicts a known commit, without which an assertion stops the replica.
+That needs five replicas, a write, three candidates, two catch-ups and a heartbeat. Even without the heartbeat, the search was at depth 10 after 100 s on four threads.
 A mutation that disables adoption survived `witness-failover` and `witness-failed-minority`. The first checks no progress, and only misses a reachability goal.
 In the second the group does progress: the witness proposes a recovery, and `pull_from_candidate` makes the full replica catch up. With that call disabled too, the checker
 reports no progress. That path needs entries of the current term, so it does not replace adoption. `witness-adoption-progress` excludes `recover` from the fair procedures.

@@ -53,6 +53,10 @@ impl Replica {
         if (pull.term, pull.term_ends[0]) != (*self.term, self.get_last()) || self.has_leader() {
             return false;
         }
+        // Between the pre-vote and the pull, this replica may have acknowledged an entry of a later leader.
+        if self.get_last() >= adoption.last {
+            return false;
+        }
         let reply =
             (replies.list_members().get_single()).and_then(|witness| replies.remove(witness));
         self.update_backoff(reply.as_ref().map(|reply| &reply.0), context);

@@ -8,7 +8,7 @@ use crate::replica::EntryDiscarded;
 use pavane::Recovery;
 use pavane::checker::prelude::*;
 
-fn allow_damage(scenario: Scenario, damage_count: usize) -> Scenario {
+pub fn allow_damage(scenario: Scenario, damage_count: usize) -> Scenario {
     scenario
         .limit_starts("detect_damage", damage_count)
         .limit_starts("repair_entries", damage_count)

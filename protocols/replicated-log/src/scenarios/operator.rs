@@ -125,14 +125,14 @@ fn create_partial_checkpoint() -> Scenario {
 /// The term and the epoch of a leader, and those of a voting replica's last entry.
 type EpochView = (Option<(Term, Term)>, Option<(Term, Term)>);
 
-fn get_epochs(node: &NodeView) -> Option<EpochView> {
+pub fn get_epochs(node: &NodeView) -> Option<EpochView> {
     let (leader, replica) = (node.get_role::<Leader>()?, node.get_role::<Replica>()?);
     let leadership = (leader.get_epoch()).map(|epoch| (leader.get_term(), epoch.term));
     let log = (replica.is_voting()).then(|| (replica.get_last().term, replica.epoch.term));
     Some((leadership, log))
 }
 
-fn is_epoch_inherited((leadership, _): &EpochView, (_, log): &EpochView) -> bool {
+pub fn is_epoch_inherited((leadership, _): &EpochView, (_, log): &EpochView) -> bool {
     (leadership.zip(*log))
         .is_none_or(|(leader, replica)| leader.0 != replica.0 || leader.1 <= replica.1)
 }

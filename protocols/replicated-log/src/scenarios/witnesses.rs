@@ -2,9 +2,12 @@
 
 use super::bounds::{Bounds, KIND, NONE, create_compacted_scenario, create_scenario, create_write};
 use super::catch_up::test_replica;
+use super::damage::allow_damage;
 use super::failed_minority::{create_failure_scenario, create_minority_scenario};
 use super::lost_disks::{create_lost_majority, has_diverged};
-use crate::messages::EntriesAdopted;
+use super::operator::{get_epochs, is_epoch_inherited};
+use super::properties::{are_replaced_processes_excluded, get_voter_generations};
+use crate::messages::{EntriesAdopted, Generations};
 use crate::{EntryId, Leader, Replica};
 use pavane::checker::prelude::*;
 
@@ -136,6 +139,64 @@ fn list_emptied_replicas() -> [Scenario; 3] {
     ]
 }
 
+/// A candidate adopts the first entry of a recovery.
+#[rustfmt::skip]
+fn create_adopted_epoch() -> Scenario {
+    let scenario = create_scenario("witness-adopted-epoch", 3, Bounds { recoveries: 1, ..NONE });
+    allow_adoptions(add_witnesses(scenario, 3), 1)
+        .limit_starts("elect", 1)
+        .add_pair_invariant("a replica knows the epoch of its last entry", get_epochs, is_epoch_inherited)
+}
+
+/// Any replica moves to another machine. Its old process keeps running, and may adopt the entry that admits the new one.
+#[rustfmt::skip]
+fn create_replacement() -> Scenario {
+    const ADMITTING_ENTRY: EntryId = EntryId { term: 1, index: 3 };
+
+    let bounds = Bounds { writes: 1, restarts: 1, disks: &[Disk::Replaced], rejoins: 1, catch_ups: 1, ..NONE };
+    allow_adoptions(add_witnesses(create_scenario("witness-replacement", 3, bounds), 3), 1)
+        .limit_starts("elect", 1)
+        .limit_abandonments(0)
+        .limit_timeouts(0)
+        .add_global_invariant(
+            "a replaced process has no majority once its successor votes",
+            get_voter_generations,
+            |voters: &[_]| are_replaced_processes_excluded(voters, 3),
+        )
+        .add_node_invariant("a replica with the admitting entry knows the new generation", test_replica(|replica| {
+            replica.get_last() != ADMITTING_ENTRY || *replica.generations != Generations::default()
+        }))
+}
+
+/// The payload of a write is damaged on any one replica, while a candidate may need it from a witness.
+#[rustfmt::skip]
+fn create_damaged_replica() -> Scenario {
+    let scenario = create_lost_majority("witness-damage", 3, Bounds { elections: 1, writes: 1, ..NONE });
+    allow_damage(allow_adoptions(add_witnesses(scenario, 3), 1), 1)
+        .limit_starts("elect", 2)
+        .expect_node("a witness repairs an entry", test_replica(|replica| {
+            replica.is_witness && !replica.repaired_payloads.get_range().is_empty()
+        }))
+}
+
+fn get_commit_and_log_end(node: &NodeView) -> Option<(Option<EntryId>, EntryId)> {
+    let commit = node.get_role::<Leader>()?.get_committed_entry();
+    Some((commit, node.get_role::<Replica>()?.get_last()))
+}
+
+/// A witness keeps the first entry of term 2, which the leader of term 3 lacks. Between its pre-vote and its pull,
+/// a candidate may receive entries of that leader.
+#[rustfmt::skip]
+fn create_superseded_adoption() -> Scenario {
+    let scenario = create_scenario("witness-superseded-adoption", 5, Bounds { elections: 2, ..NONE });
+    allow_adoptions(add_witnesses(scenario, 5), 1)
+        .limit_starts("elect", 3)
+        .add_global_invariant("a majority keeps each commit", get_commit_and_log_end, |nodes: &[_]| {
+            let commit = nodes.iter().filter_map(|node| node.0).max().unwrap_or_default();
+            nodes.iter().filter(|node| node.1 >= commit).count() >= 3
+        })
+}
+
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     let mut nightly = Vec::from_iter([5, 13].into_iter().flat_map(list_hazards));
@@ -160,6 +221,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
         }), 3), 2)
             .limit_starts("elect", 2)
             .set_parameter("chunk_entry_count", 1),
+        create_adopted_epoch(),
+        create_replacement(),
+        create_damaged_replica(),
+        create_superseded_adoption(),
     ]);
     let nightly = nightly.into_iter().map(|scenario| scenario.set_suite(Suite::Nightly));
     list_hazards(3).into_iter().chain(list_emptied_replicas()).chain([3, 5].map(create_failed_minority))

@@ -60,6 +60,11 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
+    /// Whether the runtime holds the messages to `member`.
+    pub fn is_held(&self, member: Member) -> bool {
+        (member.get_group_index()).is_some_and(|index| self.held_groups.get(index) == Some(&true))
+    }
+
     /// Returns the signal to notify, if the hold ends.
     pub fn set_held(&mut self, group_index: usize, is_held: bool) -> Option<Signal> {
         if group_index >= self.held_groups.len() {
@@ -116,9 +121,8 @@ impl Context<'_> {
         if let Some(index) = self.environment.read_hint(Hint::BatchDue(member), 2) {
             return (index == 0).into();
         }
-        let held_groups = &self.environment.pacing.held_groups;
-        let is_held = |&index: &usize| held_groups.get(index) == Some(&true);
-        let held_index = member.get_group_index().filter(is_held);
+        let is_held = self.environment.pacing.is_held(member);
+        let held_index = member.get_group_index().filter(|_| is_held);
         held_index.map_or(Condition::Ready, |index| {
             BATCH_DUE.with(&index).until(false)
         })

@@ -22,6 +22,8 @@ const MAX_BYTES: usize = 256 << 10;
 const MAX_UNANSWERED_BYTES: usize = 4 << 20;
 /// The reads for which a batch first allocates, and twice the commits.
 const INITIAL_CAPACITY: usize = 16;
+/// With more requests in progress, a gateway expects further cuts of each shard.
+const MAX_IDLE_PERMIT_COUNT: usize = 256;
 
 /// A batch, and its requests that have no answer yet.
 #[pavane::data]
@@ -248,6 +250,14 @@ impl Gateway {
             requests.commits.push_back((index, responder));
         }
         (awaited_count < u64::MAX).then_some(awaited_count)
+    }
+
+    /// Ends the wait for a cut when the sequencer fails over, which can lose the cut's notification. Under load
+    /// the next cut of the shard ends it, and a retry of every waiting batch would delay the new leader.
+    pub(crate) fn watch_lost_cut(&self, context: &mut Context) {
+        if context.get_total_load().count <= MAX_IDLE_PERMIT_COUNT {
+            self.coordinator.subscriber.watch_sequencer(context);
+        }
     }
 
     /// Answers the prepared commits of `requests` that have committed, by their `verdicts`.

@@ -245,6 +245,7 @@ choreography! {
         }
         while let Some(count) = gateway.(self.answer_requests(shard, &mut requests, &mut reply, context)) {
             let awaited_count: u64 = gateway.(count);
+            gateway.{ self.watch_lost_cut(context); }
             wait gateway.(self.coordinator.subscriber.is_covered(shard, reply.session, awaited_count))
                 timeout (self.coordinator.subscriber.cut_timeout) else { break; }
         }

@@ -86,6 +86,13 @@ impl Coordinator {
         self.part_replies.insert(header.id.number, replies);
     }
 
+    /// Ends the wait for the verdict of a direct attempt at a failover of the sequencer or of a shard of `plan`.
+    /// A shard's leader that has answered the batch can still lose its vote, or a part that waits for a lock.
+    pub(crate) fn watch_leaders(&self, plan: &Plan, context: &mut Context) {
+        self.subscriber.watch_sequencer(context);
+        context.watch_known_leaders(&plan.list_shards());
+    }
+
     /// Removes the parts of `batch`, and counts their answers. An empty `reply` stands for a lost one.
     pub(crate) fn add_part_replies(
         &mut self,

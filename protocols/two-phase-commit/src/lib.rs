@@ -316,6 +316,7 @@ choreography! {
                 }
                 continue;
             }
+            coordinator.{ self.subscriber.watch_sequencer(context); }
             wait coordinator.(self.subscriber.is_covered(shard, reply.session, reply.get_required_count()))
                 timeout (self.subscriber.cut_timeout) else { continue; }
             if let Some(outcome) = coordinator.(reply.commits[0].and_then(|answer| self.find_outcome(shard, reply.session, answer))) {
@@ -348,7 +349,7 @@ choreography! {
             let mut vote: Option<Vote> = coordinator.(None);
             if coordinator.(direct_header.is_some()) {
                 // The caller has sent the parts to `exchange_batch`, and the shards vote in their reports.
-                coordinator.{ self.subscriber.watch_sequencer(context); }
+                coordinator.{ self.watch_leaders(&plan, context); }
                 wait coordinator.(self.subscriber.has_verdict(header.id)) timeout (self.reply_timeout) else {}
                 coordinator.{ (verdict, vote) = self.end_direct_attempt(header.id, context); }
             } else {

@@ -1,13 +1,13 @@
 //! The replicated roles whose change of leader ends the timeout that a frame waits under.
 
-use crate::{Context, Header, Member, Wait};
+use crate::{Context, Header, Member, MemberSet, Wait};
 use smallvec::SmallVec;
 
 /// What one step, or the steps of a frame since it last sent to a group, await.
 #[derive(Default)]
 pub(super) struct AwaitedGroups {
     /// Each group with the index of the part that was sent to, or `None` if the group is watched.
-    groups: SmallVec<[(Member, Option<u8>); 2]>,
+    groups: SmallVec<[(Member, Option<u8>); 3]>,
     /// The index of the part whose message the frame waits for with a timeout.
     sender: Option<u8>,
     /// The number of changes of leader that the role had heard of when it set `groups`.
@@ -19,6 +19,16 @@ impl Context<'_> {
     /// leader. Use it where another frame receives the awaited answer. The checker fires timeouts at any time.
     pub fn watch_leader(&mut self, member: Member) {
         self.services.awaited_groups.groups.push((member, None));
+    }
+
+    /// Calls [`Self::watch_leader`] for those of `members` that have a known leader. Use it for requests that
+    /// are sent after this step: those to the other members go to their next leaders.
+    pub fn watch_known_leaders(&mut self, members: &MemberSet) {
+        for member in members.iter_by_id() {
+            if !self.environment.pacing.is_held(member) {
+                self.watch_leader(member);
+            }
+        }
     }
 
     /// States that the step ends in a receive or gather with a timeout, from the part with `index`.

@@ -8,6 +8,7 @@ mod cluster;
 mod contact;
 mod contention;
 mod deposed_leaders;
+mod failover_latency;
 mod history;
 mod hot_keys;
 mod large_commits;

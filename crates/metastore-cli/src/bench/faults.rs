@@ -91,9 +91,11 @@ impl FaultSchedule {
             nodes = directory.load_manifest()?.nodes;
         }
         let mut inactive_nodes = Vec::new();
-        if (faults.iter())
-            .any(|fault| matches!(fault.action, FaultAction::Kill | FaultAction::Pause))
-        {
+        let stops_nodes = |fault: &Fault| {
+            use FaultAction::{Kill, Pause, Restart};
+            matches!(fault.action, Kill | Pause | Restart)
+        };
+        if faults.iter().any(stops_nodes) {
             inactive_nodes = list_inactive_nodes(&directory)?;
         }
         let faults = faults.iter().map(|fault| {
@@ -193,7 +195,7 @@ impl FaultSchedule {
         match action {
             FaultAction::Mark => {}
             FaultAction::Wipe => self.wipe_replicas(&nodes).await?,
-            FaultAction::Start | FaultAction::Resume => {
+            FaultAction::Start | FaultAction::Restart | FaultAction::Resume => {
                 _ = self.run_command(action, &[], &nodes)?
             }
             FaultAction::Kill | FaultAction::Pause => {
@@ -408,8 +410,8 @@ fn is_applicable(action: FaultAction, node: &String, records: &[FaultRecord]) ->
             last_action,
             Partition | PartitionOutbound | PartitionInbound
         ),
-        Pause | Partition | PartitionOutbound | PartitionInbound => {
-            matches!(last_action, Start | Wipe | Resume | Heal)
+        Restart | Pause | Partition | PartitionOutbound | PartitionInbound => {
+            matches!(last_action, Start | Restart | Wipe | Resume | Heal)
         }
     }
 }

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub enum FaultAction {
     Kill,
     Start,
+    /// Stops and starts the nodes gracefully, one at a time. Later faults wait until all of them serve.
+    Restart,
     Pause,
     Resume,
     /// Kills replicas, deletes their stored data, and starts them.
@@ -30,6 +32,7 @@ impl FaultAction {
         match self {
             Self::Kill => "kill",
             Self::Start => "start",
+            Self::Restart => "restart",
             Self::Pause => "pause",
             Self::Resume => "resume",
             Self::Wipe => "wipe",

@@ -14,6 +14,8 @@
 #![deny(unsafe_code)]
 #![warn(missing_docs)]
 
+#[cfg(target_os = "linux")]
+mod address_space_holder;
 mod admin;
 mod allocator;
 pub mod backup;

@@ -60,6 +60,11 @@ fn measure_cgroup(directory: &Path, state_bytes: usize) -> Option<ShortageLevel>
     ))
 }
 
+/// Returns the anonymous memory of this process.
+pub(crate) fn measure_resident_bytes() -> usize {
+    parse_memory_bytes(&read_file("/proc/self/status"), "RssAnon:").unwrap_or(0)
+}
+
 /// The limits on the memory of this process.
 pub(crate) struct MemoryLimits {
     /// The setting `memory_limit_bytes`.
@@ -86,9 +91,7 @@ impl MemoryLimits {
     }
 
     /// Returns the level of the nearest limit.
-    pub fn measure_shortage(&self) -> ShortageLevel {
-        let resident_bytes =
-            parse_memory_bytes(&read_file("/proc/self/status"), "RssAnon:").unwrap_or(0);
+    pub fn measure_shortage(&self, resident_bytes: usize) -> ShortageLevel {
         let state_bytes = resident_bytes * self.sharing_count;
         let text = read_file("/proc/meminfo");
         let [total, available] =

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use pavane_core::{Shortage, ShortageLevel};
 
 use super::Server;
-use crate::memory_limits::MemoryLimits;
+use crate::memory_limits::{MemoryLimits, measure_resident_bytes};
 use crate::wire::Packet;
 
 /// The state grows only with the log, so an idle replica without a shortage measures nothing.
@@ -76,8 +76,13 @@ impl Server {
         if is_due {
             (monitor.measurement_time, monitor.measured_log_bytes) =
                 (self.now, self.metrics.log_bytes);
+            let resident_bytes = measure_resident_bytes();
+            #[cfg(target_os = "linux")]
+            if self.control.owns_process {
+                crate::address_space_holder::hold_address_space(resident_bytes);
+            }
             monitor.own_shortage = Shortage {
-                memory: monitor.memory_limits.measure_shortage(),
+                memory: monitor.memory_limits.measure_shortage(resident_bytes),
                 disk: self.node.measure_disk_shortage(),
             };
         }

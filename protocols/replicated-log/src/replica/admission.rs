@@ -97,10 +97,14 @@ impl Replica {
         admissions: Admissions,
         context: &Context,
     ) -> Option<(Max<EntryId>, AdmissionReport)> {
+        if !self.is_voting() && !self.is_resuming() {
+            return None;
+        }
         let own_member = context.get_member();
-        let is_current = admissions.get_entry(own_member) <= self.admissions.get_entry(own_member);
-        (self.is_voting() || self.is_resuming() && is_current).then(|| {
-            self.store_admissions(admissions, context);
+        let known_entry = admissions.get_entry(own_member);
+        self.store_admissions(admissions, context);
+        // `member` would discard the answer of a superseded disk, and ask again at once.
+        (known_entry <= self.admissions.get_entry(own_member)).then(|| {
             let commit = self.stored_commits.get(member).copied().unwrap_or_default();
             (Max(commit), self.create_admission_report(context))
         })

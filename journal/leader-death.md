@@ -1,0 +1,42 @@
+# The waits after a leader's process dies
+
+## Problem
+
+At peak, the slowest commit after SIGKILL of a leader took 0.3 to 1 s. The target is 250 ms. The election itself needs the successor's rank delay of 25 to 56 ms,
+and three rounds with two syncs.
+
+## Waits for a timeout
+
+`tests/simulation/failover_latency.rs` of the store kills a leader with 24 seeds: two groups of shards and the sequencer, with three replicas each, 1 ms messages,
+and 2,000 requests a second on 600 keys. The figures are the worst of all seeds, in simulated time.
+
+| Dead leader | Cause | Change | Before | After |
+|---|---|---|---|---|
+| A shard, loaded | It had answered a part as prepared or waiting, and then lost its vote. The gateway watched only the sequencer | It also watches the leaders of the transaction's shards | 2,013 ms | 149 ms |
+| The sequencer, idle | A committed cut's notification was lost, and no later cut covered the entry | A gateway with at most 256 permits retries at the change of leader | 510 ms | 78 ms |
+
+A transaction does not watch a shard that has no known leader. Its part is held for the next one, and a retry would overtake it. A loaded gateway does not watch for a lost cut:
+the next cut ends that wait, and a retry of every batch would double the new leader's first load. Both exceptions are reasoned, not measured.
+
+**Wrong guess.** Waits of 420 ms looked like split votes. The test had announced the disconnection before the dead leader's last messages, which revoked the hint. TCP does not reorder them.
+
+## The exit of a large process
+
+On a cluster, a shard's failover took 160 ms longer than the sequencer's. Linux frees a process's pages before it closes its sockets, so the followers learned of the death late.
+A Python process on a loaded 32-core AMD EPYC virtual machine gave these times from SIGKILL to the end of its socket:
+
+| Memory | Small pages | Huge pages |
+|---|---|---|
+| 10 MiB | 2 ms | |
+| 500 MiB | 104 and 114 ms | 4 ms |
+| 2,000 MiB | 354 ms | 13 ms |
+
+| Option | Result |
+|---|---|
+| Huge pages | Their faults stall the event loop ([page-faults.md](page-faults.md)) |
+| A robust futex, which the kernel releases first | Only peers on the same machine can see it |
+| A thread without descriptors that exits last | The order of the threads' exits cannot be controlled |
+| **A second process that shares the address space** | The node only drops a reference. The second process waits for the end of a pipe, and then frees the pages |
+
+A replica starts that process at 128 MiB, under the name `pavane-memory`. The cost is that `ps` lists the memory twice. If both are killed at once, as by the OOM killer,
+either may free the pages, and the failover is at worst as slow as before.

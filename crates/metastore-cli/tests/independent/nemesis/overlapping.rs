@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
@@ -18,6 +19,8 @@ const STEPS_PER_ROUND: usize = 24;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The `--timeout` of an operator's command, which the other faults may keep from completing.
 const COMMAND_TIMEOUT_ARGUMENT: &str = "--timeout=5";
+/// A command is then killed. The backup of a large group with slow disks would take many minutes.
+const MAX_COMMAND_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
@@ -315,7 +318,14 @@ impl Nemesis<'_> {
 
     fn attempt_command(&self, action: &str, targets: &[Node], argument: &str) {
         let mut command = self.run.cluster.create_action(action, targets);
-        let output = command.arg(argument).output().unwrap();
+        command.arg(argument).stdout(Stdio::null());
+        let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+        let deadline = Instant::now() + MAX_COMMAND_DURATION;
+        while process.try_wait().unwrap().is_none() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        _ = process.kill();
+        let output = process.wait_with_output().unwrap();
         let error = String::from_utf8_lossy(&output.stderr);
         assert!(!error.contains("panicked"), "{command:?}: {error}");
         let result = if output.status.success() {

@@ -31,7 +31,9 @@ f + 1 of the other 2f replicas have stored that entry. `resume` asks f of them, 
 | An acknowledged announcement of the admitting entry | The outdated disk could copy that entry from the leader and restart, while it lacks the successor's later promises |
 | **A map of admissions** | One more round in a rejoin. A recovery needs none, since each voter derives the entry from the ballot |
 
-A responder may itself be outdated, or lose its disk during the round. Each therefore reports its own admission too, and the round is repeated if another knows a later one.
+A responder may itself be outdated, or lose its disk during the round. A request therefore carries the known admissions, a superseded disk does not answer it, and `resume` repeats
+its round until that finds no later one. The first version had each responder report its own admission, as `register_joiner` still does. Those replies all differ, so `resumption-13`
+did not finish in 400 s, and a discarded round was repeated without a timeout, so `resumption-after-recovery-3` never finished.
 That rule is reasoned: no scenario has two outdated proofs. Scenarios without `Disk::Proven` have no `continuity_id`, and omit the round, which only delays an admission.
 The announcements stay, because they also expose some resumed snapshots of memory, which have the latest admission.
 

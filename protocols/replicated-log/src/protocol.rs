@@ -540,8 +540,8 @@ choreography! {
     /// Lets a replica with a proven disk vote again, beside any replicas with which it has a majority.
     on condition resume at replica: Replica when (self.is_resuming()) interval (HINT_INTERVAL) {
         let peers: [Replica] = replica.(context.list_group().exclude(replica));
-        replica.((*self.admissions).clone()) -> peers.admissions: Admissions;
-        peers.(self.answer_resumption(replica, admissions, context))? -> replica.reports: join (Max<EntryId>, AdmissionReport)
+        replica.(self.list_known_admissions()) -> peers.admissions: Admissions;
+        peers.(self.answer_resumption(replica, admissions, context))? -> replica.reports: join (Max<EntryId>, Admissions)
             until count(context.get_group_size() / 2) or timeout (self.get_resumption_timeout());
         replica.{ self.end_resumption(reports.into_value(), context); }
     }

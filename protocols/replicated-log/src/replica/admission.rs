@@ -60,7 +60,11 @@ impl Replica {
 
     /// Returns whether it has stored all of `admissions`. It omits those after `term`, so that any recovery
     /// with this disk supersedes the stored ones. Only a voting replica knows that its own disk is the latest.
-    fn store_admissions(&mut self, mut admissions: Admissions, context: &Context) -> bool {
+    pub(super) fn store_admissions(
+        &mut self,
+        mut admissions: Admissions,
+        context: &Context,
+    ) -> bool {
         let entry_count = admissions.0.len();
         admissions.0.retain(|_, entry| entry.term <= *self.term);
         let is_complete = admissions.0.len() == entry_count;
@@ -90,34 +94,34 @@ impl Replica {
             .then(|| self.create_admission_report(context))
     }
 
-    /// Answers the `resume` of `member`, unless this disk may have lost an admission.
+    /// Answers the `resume` of `member` with the admissions that are later than those in its request, unless this disk may
+    /// have lost one or is superseded. The answers of a healthy group are equal, so the checker only counts them.
     pub(crate) fn answer_resumption(
         &mut self,
         member: Member,
         admissions: Admissions,
         context: &Context,
-    ) -> Option<(Max<EntryId>, AdmissionReport)> {
+    ) -> Option<(Max<EntryId>, Admissions)> {
         if !self.is_voting() && !self.is_resuming() {
             return None;
         }
-        let own_member = context.get_member();
-        let known_entry = admissions.get_entry(own_member);
-        self.store_admissions(admissions, context);
-        // `member` would discard the answer of a superseded disk, and ask again at once.
-        (known_entry <= self.admissions.get_entry(own_member)).then(|| {
+        self.store_admissions(admissions.clone(), context);
+        (!self.is_superseded(&admissions, context)).then(|| {
+            let mut later = (*self.admissions).clone();
+            (later.0).retain(|member, entry| *entry > admissions.get_entry(member));
             let commit = self.stored_commits.get(member).copied().unwrap_or_default();
-            (Max(commit), self.create_admission_report(context))
+            (Max(commit), later)
         })
     }
 
-    /// Whether another disk of this member was admitted after this one.
-    pub(super) fn is_superseded(&self, report: &AdmissionReport, context: &Context) -> bool {
+    /// Whether `admissions` has another disk of this member that was admitted after this one.
+    pub(super) fn is_superseded(&self, admissions: &Admissions, context: &Context) -> bool {
         let member = context.get_member();
-        report.known.get_entry(member) > self.admissions.get_entry(member)
+        admissions.get_entry(member) > self.admissions.get_entry(member)
     }
 
     /// Stores what `report` knows. Returns `None` if a responder's disk is superseded, and otherwise whether it has stored all.
-    pub(super) fn accept_admission_report(
+    fn accept_admission_report(
         &mut self,
         report: AdmissionReport,
         context: &Context,

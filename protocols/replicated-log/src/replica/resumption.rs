@@ -4,7 +4,7 @@
 
 use crate::Replica;
 use crate::messages::{EntryId, Epoch};
-use crate::replica::{AdmissionReport, VotingStatus};
+use crate::replica::{Admissions, VotingStatus};
 use pavane::prelude::*;
 
 const MAX_TIMEOUT_EXPONENT: u8 = 4;
@@ -20,12 +20,13 @@ pub struct VoterRecord {
 
 /// The state of `resume`.
 #[pavane::data]
-#[derive(Copy)]
 pub struct Resumption {
     /// The end of the log at the start.
     last: EntryId,
     /// The attempts that have timed out, up to [`MAX_TIMEOUT_EXPONENT`].
     timeout_count: u8,
+    /// Those that earlier attempts have found. The disk stores none after its term.
+    admissions: Admissions,
 }
 
 impl Replica {
@@ -38,6 +39,7 @@ impl Replica {
             self.resumption = Some(Resumption {
                 last: self.get_last(),
                 timeout_count: 0,
+                admissions: Admissions::default(),
             });
         }
     }
@@ -64,37 +66,37 @@ impl Replica {
     }
 
     pub(crate) fn get_resumption_timeout(&self) -> Duration {
-        self.heartbeat_interval * (1 << self.resumption.map_or(0, |state| state.timeout_count))
+        let exponent = (self.resumption.as_ref()).map_or(0, |state| state.timeout_count);
+        self.heartbeat_interval * (1 << exponent)
     }
 
-    /// `reports` has the last commit that half of the group has heard from this member, and the admissions that it knows, unless it
-    /// has not answered. If this disk lacks either, the member has run on another disk since, and the proof is outdated.
+    pub(crate) fn list_known_admissions(&self) -> Admissions {
+        let found = self.resumption.clone().map(|state| state.admissions);
+        found.unwrap_or_default().join((*self.admissions).clone())
+    }
+
+    /// `reports` has the last commit that half of the group has heard from this member, and the admissions that the request lacked,
+    /// unless it has not answered. If this disk lacks that commit or its own latest admission, the member has run on another disk since.
     pub(crate) fn end_resumption(
         &mut self,
-        reports: Option<(Max<EntryId>, AdmissionReport)>,
+        reports: Option<(Max<EntryId>, Admissions)>,
         context: &mut Context,
     ) {
-        let Some(Resumption {
-            last,
-            timeout_count,
-        }) = self.resumption.take()
-        else {
+        let Some(mut state) = self.resumption.take() else {
             return;
         };
-        let Some((Max(announced_commit), report)) = reports else {
-            let timeout_count = MAX_TIMEOUT_EXPONENT.min(timeout_count + 1);
-            self.resumption = Some(Resumption {
-                last,
-                timeout_count,
-            });
+        let Some((Max(announced_commit), later_admissions)) = reports else {
+            state.timeout_count = MAX_TIMEOUT_EXPONENT.min(state.timeout_count + 1);
+            self.resumption = Some(state);
             return;
         };
-        if announced_commit <= last && !self.is_superseded(&report, context) {
-            if self.accept_admission_report(report, context).is_none() {
-                self.resumption = Some(Resumption {
-                    last,
-                    timeout_count,
-                });
+        let last = state.last;
+        if announced_commit <= last && !self.is_superseded(&later_admissions, context) {
+            if later_admissions != Admissions::default() {
+                // One of them may supersede a responder, which then does not answer the next attempt.
+                self.store_admissions(later_admissions.clone(), context);
+                state.admissions = state.admissions.join(later_admissions);
+                self.resumption = Some(state);
                 return;
             }
             // A replica that rebuilds its role starts no election, so it displaces no leader that could serve at once.

@@ -225,6 +225,22 @@ impl Plan {
         Ok(())
     }
 
+    /// Whether a role that runs with its log takes part in a durable procedure with messages.
+    fn has_replicated_channels(&self) -> bool {
+        let programs = self.groups.iter().flat_map(|group| group.0.programs.iter());
+        let parts = programs
+            .filter(|program| program.role.is_replicated)
+            .flat_map(|program| &program.parts);
+        let has_receive = |key| {
+            (self.parts.values())
+                .any(|part| get_procedure_key(part) == key && !part.points.is_empty())
+        };
+        self.membership.is_replication_enabled()
+            && parts
+                .map(|part| get_procedure_key(part))
+                .any(|key| self.procedures[&key].can_be_durable && has_receive(key))
+    }
+
     /// Duplicates, flow control and the collector need the nodes' own channels of durable messages.
     fn resolve_channels(
         &mut self,
@@ -238,9 +254,13 @@ impl Plan {
         let collection_limit = limits.collections.unwrap_or(0);
         self.collection_budgets = budgets.add_budget("collections", collection_limit)?;
         let names = ["mailbox_limit", "unacknowledged_limit", "frame_limit"];
+        // A change of leader discards held messages and undoes receives. Only retransmissions repair that.
+        let is_replicated = self.has_replicated_channels();
         // A disk that is not intact has forgotten which messages its node has taken.
-        let duplicate_limit = limits.duplicates.unwrap_or(self.has_disk_faults.into());
+        let duplicate_limit =
+            (limits.duplicates).unwrap_or((self.has_disk_faults || is_replicated).into());
         let has_channels = duplicate_limit > 0
+            || is_replicated
             || collection_limit > 0
             || names.iter().any(|name| has_node_parameter(scenario, name));
         let mask = budgets.add_budget("duplicates", duplicate_limit)?;

@@ -23,6 +23,7 @@ mod own_messages;
 mod permanent_failures;
 mod renamings;
 mod renewed_waits;
+mod replicated_channels;
 mod reports;
 mod request_names;
 mod retries;

@@ -46,6 +46,8 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Properties that were not decided](undecided-properties.md)
 - [A verdict claims only what was explored](explored-verdicts.md)
 - [A virtual clock in the continuation, and permanent failures](virtual-clock.md)
+- [A bound on clock drift, by zones](clock-drift.md)
+- [Calls of the host application](host-calls.md)
 - [What a pass still does not cover](checker-exceptions.md)
 - [The counterexample viewer](counterexample-viewer.md)
 - [Generated mutants](generated-mutants.md)

@@ -29,7 +29,7 @@ step is constrained. Forgetting a timer, or one of its two bounds, only adds exe
 | `stale-messages`, `dead-messages` | Unchanged: a delivery that arms a timer has an effect |
 | `symmetry` | Off. The zone names nodes by index |
 | `dpor`, `decoupled` | Refused, as incomplete. Both assume that no step of another node enables an action |
-| Quiescence | A `sleep` is no longer mandatory, since an earlier timer whose budget is spent can block it. The continuation stops checking invariants at its first premature timer |
+| Quiescence | A `sleep` is no longer mandatory, since an earlier timer, which need not fire, can block it. The continuation stops checking invariants at its first premature timer |
 
 ## What the first version got wrong
 
@@ -41,6 +41,7 @@ Each of these fails a test in `parity/clock_drift.rs` when its fix is removed.
 | A crash and its restart are one step, so a node was never down | False pass: a holder that stores its lease and arms 1 s again at its start. A timer that the restart arms now has no upper bound |
 | `mem::swap` of two `Timer` fields kept the old ranges | False pass. Each step now marks the deadlines first, and forgets a timer whose mark has changed |
 | A hint in the condition of an `on timer` can delay it for ever | False pass. Such a timer is not tracked |
+| A short timer whose budget was spent stopped the time | False pass: with a heartbeat of 100 ms and two starts, no lease ever expired. I first kept this as a documented bound, expecting false violations otherwise. A model that wrote none of the code showed the pass. Such a timer now loses its upper bound, and the observer counts the budgets of timers |
 | The gather reduction took premature timeouts | States that the oracle lacks |
 
 ## Results
@@ -51,5 +52,4 @@ Each of these fails a test in `parity/clock_drift.rs` when its fix is removed.
 - Each combination of the stateful engine's reductions agrees with the oracle on 600 seeds (`PAVANE_DRIFT_SEEDS`; the test runs 12). The seeds
   vary durations, drift, restarts and the kind of timer in one protocol. They are not random programs.
 
-Not done: inclusion between zones, symmetry, and periodic timers. A short timer whose budget is spent stops the time, so the search
-never reaches a longer one. Treating it as unbounded was rejected, since every renewed lease would then fail at its last renewal.
+Not done: inclusion between zones, symmetry, and periodic timers.

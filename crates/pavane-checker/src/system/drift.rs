@@ -1,21 +1,22 @@
 //! The orders in which timers can expire under a bounded clock drift (docs/guide/time-and-io.md).
 //!
 //! Each step that arms, cancels or fires a timer emits a [`TimerChange`]. The observer folds those into
-//! a [`Zone`], which follows the states of the monitors unless it is empty.
+//! a [`ClockState`], which follows the states of the monitors unless it is empty.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{ActionKind, Observations, Timing, TimingReads, decode, encode};
+use pavane_core::{ActionKind, Observations, Timing, TimingReads, TriggerKind, decode, encode};
 
 use super::SystemMachine;
 use super::durations::{TimerKey, list_started_timers};
 use super::encoding::StateHeader;
+use super::plan::get_procedure_key;
 use super::steps::NodeAction;
 use super::timing::visit_timings;
 use super::zone::{ExpiryRange, Zone};
-use crate::machine::{COUNTED_BUDGET_LIMIT, Machine, NodeInput, Outcome, TimerInfo, TimerKind};
+use crate::machine::{BudgetMask, Machine, NodeInput, Outcome, TimerInfo, TimerKind};
 use crate::scenario::Occurrence;
 
 /// The arguments of [`Scenario::limit_clock_drift`](crate::Scenario::limit_clock_drift).
@@ -35,6 +36,7 @@ impl DriftLimit {
         ExpiryRange {
             earliest_ns: (scaled_ns / (SCALE + error)).cast_signed(),
             latest_ns: Some(latest_ns.cast_signed()),
+            budgets: 0,
         }
     }
 }
@@ -47,6 +49,16 @@ pub(crate) struct TimerChange {
     /// The timers that lose their previous range.
     removed: BTreeSet<u64>,
     started: BTreeMap<u64, ExpiryRange>,
+    /// The budgets of timers that the step spends.
+    spent_budgets: BudgetMask,
+}
+
+/// What the observer knows of time.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct ClockState {
+    pub zone: Zone,
+    /// The spent units of the budgets of timers, by index. The observer cannot read those of the search.
+    spent_counts: BTreeMap<usize, u16>,
 }
 
 impl SystemMachine {
@@ -124,6 +136,16 @@ impl SystemMachine {
             .collect()
     }
 
+    /// Returns the budgets that an action of a tracked timer can have.
+    fn list_timer_budgets(&self) -> BudgetMask {
+        self.plan.parts.values().fold(0, |mask, part| {
+            let rule = &self.plan.procedures[&get_procedure_key(part)];
+            let has_timer =
+                (part.trigger).is_some_and(|trigger| matches!(trigger.kind, TriggerKind::Timer(_)));
+            mask | rule.timeout_budgets | rule.start_budgets.filter(|_| has_timer).unwrap_or(0)
+        })
+    }
+
     /// Adds the timers that `input` fires or cancels in `state` to the last event of each outcome.
     pub(super) fn complete_timer_changes(
         &self,
@@ -137,6 +159,13 @@ impl SystemMachine {
         let expired = previous.values().find(is_fired).map(|timer| timer.key);
         let has_leader_changes =
             (self.plan.membership.list_groups().iter()).any(|group| group.kind.is_replicated());
+        let get_budgets = |state: &[u8], action: usize| {
+            self.inspect_state(node_index, state).actions[action].budgets
+        };
+        let spent_budgets = match input {
+            NodeInput::Action(action) => get_budgets(state, action) & self.list_timer_budgets(),
+            NodeInput::Message(_) => 0,
+        };
         let count_restarts = |state: &[u8]| StateHeader::split_state(state).0.restart_count;
         for outcome in outcomes
             .iter_mut()
@@ -150,6 +179,7 @@ impl SystemMachine {
                 change = armed;
             }
             (change.node_index, change.expired) = (node_index as u32, expired);
+            change.spent_budgets = spent_budgets;
             let running = self.list_running_timers(node_index, &outcome.state);
             change.removed.extend(expired);
             change
@@ -165,47 +195,48 @@ impl SystemMachine {
                 range
                     .latest_ns
                     .take_if(|_| count_restarts(&outcome.state) != count_restarts(state));
-                // A timer with a budget of 0 would block each longer one in every execution.
-                let budgets =
-                    self.inspect_node(node_index, &outcome.state).actions[timer.action].budgets;
-                range
-                    .latest_ns
-                    .take_if(|_| budgets >> COUNTED_BUDGET_LIMIT != 0);
+                range.budgets = get_budgets(&outcome.state, timer.action);
             }
-            if !change.removed.is_empty() {
+            if !change.removed.is_empty() || spent_budgets != 0 {
                 outcome.is_partial = false;
                 outcome.events.push(encode(&Occurrence::Timers(change)));
             }
         }
     }
 
-    fn split_observer(&self, observer: &[u8]) -> (Vec<Vec<u8>>, Zone) {
+    /// Returns the states of the monitors in `observer`, and that of the clock.
+    pub(super) fn split_observer(&self, observer: &[u8]) -> (Vec<Vec<u8>>, ClockState) {
         let mut states: Vec<Vec<u8>> = decode(observer).expect("the checker encoded the observer");
-        let zone = states.split_off(self.scenario.monitors.len()).pop();
-        let zone = zone.map(|bytes| decode(&bytes).expect("the checker encoded the zone"));
-        (states, zone.unwrap_or_default())
-    }
-
-    pub(super) fn decode_zone(&self, observer: &[u8]) -> Zone {
-        self.split_observer(observer).1
+        let clock = states.split_off(self.scenario.monitors.len()).pop();
+        let clock = clock.map(|bytes| decode(&bytes).expect("the checker encoded the clock"));
+        (states, clock.unwrap_or_default())
     }
 
     /// Returns `observer` after `change`.
     pub(super) fn apply_timer_change(&self, observer: &[u8], change: &TimerChange) -> Vec<u8> {
-        let (mut states, mut zone) = self.split_observer(observer);
-        match change.expired.map(|key| (change.node_index, key)) {
-            Some(id) if zone.can_expire(id) => zone.require_expiry(id),
-            // Only the continuation takes a premature timer, and it then ignores the observer.
-            Some(_) | None => {}
+        let (mut states, mut clock) = self.split_observer(observer);
+        let ClockState { zone, spent_counts } = &mut clock;
+        // Only the continuation takes a premature timer, and it then ignores the observer.
+        let expired = change.expired.map(|key| (change.node_index, key));
+        if let Some(id) = expired.filter(|&id| zone.can_expire(id)) {
+            zone.require_expiry(id);
+        }
+        let mut exhausted_budgets = 0;
+        for (index, budget) in self.plan.layout.budgets.iter().enumerate() {
+            let mut count = spent_counts.get(&index).copied().unwrap_or(0);
+            if change.spent_budgets >> index & 1 == 1 && count < budget.limit {
+                count += 1;
+                spent_counts.insert(index, count);
+            }
+            exhausted_budgets |= BudgetMask::from(count == budget.limit) << index;
         }
         zone.replace_timers(
             |(node_index, key)| node_index == change.node_index && change.removed.contains(&key),
-            change
-                .started
-                .iter()
-                .map(|(&key, &range)| ((change.node_index, key), range)),
+            (change.started.iter()).map(|(&key, &range)| ((change.node_index, key), range)),
+            exhausted_budgets,
         );
-        states.extend((!zone.is_empty()).then(|| encode(&zone)));
+        let is_empty = zone.is_empty() && spent_counts.is_empty();
+        states.extend((!is_empty).then(|| encode(&clock)));
         encode(&states)
     }
 }

@@ -466,7 +466,10 @@ impl Machine for SystemMachine {
     }
 
     fn can_timer_expire(&self, observer: &[u8], node: usize, key: u64) -> bool {
-        self.decode_zone(observer).can_expire((node as u32, key))
+        self.split_observer(observer)
+            .1
+            .zone
+            .can_expire((node as u32, key))
     }
 
     fn observe_event(&self, observer: &[u8], event: &[u8]) -> ObserverOutcome {

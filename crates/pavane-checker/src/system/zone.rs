@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::machine::BudgetMask;
+
 /// The index of a node, and the [`TimerInfo::key`](crate::machine::TimerInfo::key) of a timer.
 pub(super) type TimerId = (u32, u64);
 
@@ -12,6 +14,8 @@ const UNBOUNDED: i128 = i128::MAX;
 pub(super) struct ExpiryRange {
     pub earliest_ns: i128,
     pub latest_ns: Option<i128>,
+    /// The budgets that the expiry spends.
+    pub budgets: BudgetMask,
 }
 
 /// A convex set of ages, closed under the passing of time up to the first [`ExpiryRange::latest_ns`].
@@ -61,10 +65,12 @@ impl Zone {
     }
 
     /// Removes the timers that `is_removed` selects, adds `started` with age 0, and lets time pass.
+    /// A timer with one of `exhausted_budgets` never expires, so it loses its latest age: it would stop the time.
     pub fn replace_timers(
         &mut self,
         is_removed: impl Fn(TimerId) -> bool,
         started: impl Iterator<Item = (TimerId, ExpiryRange)>,
+        exhausted_budgets: BudgetMask,
     ) {
         let kept = self
             .timers
@@ -86,7 +92,10 @@ impl Zone {
         };
         self.bounds = sources.iter().map(copy_row).collect();
         self.timers = timers.into_iter().map(|entry| entry.0).collect();
-        for (row, (_, range)) in self.bounds[1..].iter_mut().zip(&self.timers) {
+        for (row, (_, range)) in self.bounds[1..].iter_mut().zip(&mut self.timers) {
+            range
+                .latest_ns
+                .take_if(|_| range.budgets & exhausted_budgets != 0);
             row[0] = range.latest_ns.unwrap_or(UNBOUNDED);
         }
         self.extrapolate_ages();
@@ -173,13 +182,22 @@ mod tests {
                 let range = ExpiryRange {
                     earliest_ns,
                     latest_ns,
+                    budgets: 1 << draw_number(24),
                 };
+                let exhausted_budgets = 1 << draw_number(24);
                 zone.replace_timers(
                     |id| id == removed || id == started,
                     [(started, range)].into_iter(),
+                    exhausted_budgets,
                 );
                 ranges.remove(&removed);
                 ranges.insert(started, range);
+                for range in ranges
+                    .values_mut()
+                    .filter(|range| range.budgets == exhausted_budgets)
+                {
+                    range.latest_ns = None;
+                }
                 for mut ages in std::mem::take(&mut valuations) {
                     ages.remove(&removed);
                     ages.insert(started, 0);

@@ -21,6 +21,8 @@ choreography! {
     role Master {
         is_granted: bool,
         expiry: Timer,
+        heartbeat: Timer,
+        parameter has_heartbeat: bool = false,
         parameter master_ms: u64 = 60_000,
         parameter extension_ms: u64 = 0,
         parameter uses_timer: bool = false,
@@ -81,6 +83,10 @@ choreography! {
         }
     }
 
+    on timer send_heartbeat at master: Master from self.heartbeat {
+        master.{ self.heartbeat.set(Duration::from_millis(100), context); }
+    }
+
     on start resume_lease at holder: Holder {
         holder.{
             self.has_lease = *self.has_stored_lease;
@@ -107,6 +113,11 @@ choreography! {
 
     procedure grant_lease() -> bool at master: Master {
         if master.(std::mem::replace(&mut self.is_granted, true)) { return master.(false); }
+        master.{
+            if self.has_heartbeat {
+                self.heartbeat.set(Duration::from_millis(100), context);
+            }
+        }
         if master.(self.uses_timer) { master.{ self.arm_expiry(context); } } else { spawn await_expiry() at master; }
         return master.(true);
     }
@@ -264,6 +275,21 @@ fn an_invalid_rate_error_is_refused() {
 }
 
 #[test]
+fn a_timer_whose_budget_is_spent_does_not_stop_the_time() {
+    let add_heartbeat = |scenario: Scenario| {
+        scenario
+            .set_parameter("has_heartbeat", true)
+            .limit_starts("send_heartbeat", 2)
+            .allow_deadlock()
+    };
+    assert_passes(
+        describe_system(),
+        add_heartbeat(create_scenario(1_000, 60_000)),
+    );
+    assert_has_two_holders(add_heartbeat(create_scenario(600_000, 60_000)));
+}
+
+#[test]
 fn a_leak_after_a_sleep_is_found() {
     let scenario = create_scenario(1_000, 60_000)
         .limit_timeouts(1)
@@ -322,6 +348,8 @@ fn each_reduction_agrees_with_the_oracle_on_random_durations() {
             .set_parameter("master_ms", draw_number(1, 3_000))
             .set_parameter("extension_ms", draw_number(2, 3_000))
             .set_parameter("uses_timer", draw_number(3, 2) == 0)
+            .set_parameter("has_heartbeat", seed % 4 == 3)
+            .limit_starts("send_heartbeat", 1)
             .set_parameter("stores_lease", draw_number(5, 2) == 0)
             .limit_clock_drift(
                 draw_number(6, 20) as f64 / 100.0,

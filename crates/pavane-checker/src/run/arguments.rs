@@ -114,7 +114,7 @@ pub struct CheckArguments {
     #[arg(long, value_name = "DIRECTORY")]
     pub checkpoint: Option<PathBuf>,
     /// The time between two checkpoints [default: 600]
-    #[arg(long, value_name = "SECONDS", value_parser = CheckArguments::parse_seconds, requires = "checkpoint")]
+    #[arg(long, value_name = "SECONDS", value_parser = CheckArguments::parse_seconds)]
     pub checkpoint_interval: Option<Duration>,
     /// Writes traces to this directory [default: $PAVANE_TRACE_DIRECTORY, or target/pavane/traces]
     #[arg(long, value_name = "DIRECTORY")]

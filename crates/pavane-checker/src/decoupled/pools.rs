@@ -163,7 +163,12 @@ impl Engine<'_> {
             has_twin: index > 0,
         });
         let offers = named_offers.chain(anonymous_offers).collect();
-        (values.len() == pools.len()).then_some(Pooling {
+        // A value becomes the token of a constraint, which stays as it is when a member gets a name.
+        let is_symmetric = |&value: &MessageId| {
+            self.symmetry
+                .is_message_symmetric(&self.sets, &state.center, value, None)
+        };
+        (values.len() == pools.len() && values.iter().all(is_symmetric)).then_some(Pooling {
             named,
             pools,
             offers,

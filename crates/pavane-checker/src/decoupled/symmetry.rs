@@ -138,6 +138,16 @@ impl Symmetry {
             if anonymous.len() == range.len() {
                 continue;
             }
+            debug_assert!(
+                draft.state.center.constraints.iter().all(|constraint| {
+                    let mut swaps =
+                        (range.clone()).map(|member| sets.model.intern_swap(member, range.end - 1));
+                    swaps.all(|swap| {
+                        sets.model.rename_item(constraint.token, swap) == constraint.token
+                    })
+                }),
+                "the token of a constraint distinguishes anonymous members"
+            );
             let named = range
                 .clone()
                 .rev()

@@ -133,6 +133,20 @@ choreography! {
         }
     }
 
+    /// Each reply names all backups, and a step after the gather distinguishes one of them.
+    on request write_with_groups() at primary: Primary {
+        let version: u8 = primary.(self.assign_version());
+        let backups: [Backup] = primary.(context.list_members::<Backup>());
+        primary.(version) -> backups.version: u8;
+        backups.{ store_if_newer(&mut self.stored, version); }
+        backups.(context.list_members::<Backup>()) -> primary.replies: MemberSet until count(2);
+        primary.{ self.seen_version = replies.len() as u8; }
+        yield primary;
+        let backup: Backup = primary.(context.choose_member(&backups));
+        primary.(()) -> backup._: ();
+        backup.{ self.heartbeat_count = 1; }
+    }
+
     /// Only some orders pass a subset that satisfies the predicate.
     on request sum_ranks(expected_sum: u8, forbidden_sum: u8) at primary: Primary {
         let backups: [Backup] = primary.(context.list_members::<Backup>());
@@ -273,6 +287,17 @@ fn decoupled_search_reaches_exactly_the_states_of_each_variation() {
                 "variation {index}: {result:?}"
             );
         }
+    }
+}
+
+#[test]
+fn decoupled_search_reaches_exactly_the_states_after_replies_that_name_other_members() {
+    for backup_count in [3, 4] {
+        let scenario =
+            create_nodes(backup_count).add_request("primary", write_with_groups::Request {});
+        let machine = SystemMachine::new(&describe_system(), &scenario.limit_abandonments(0), &[]);
+        let result = compare_with_reference(Arc::new(machine.unwrap()), 500_000);
+        assert!(matches!(result, Ok(Some(_))), "{result:?}");
     }
 }
 

@@ -251,21 +251,25 @@ fn a_full_disk_shortens_the_log_and_its_published_start() {
     assert!((2000..3980).contains(&cluster.verify_log()));
 }
 
+fn create_put(request_id: u64, value: &str) -> commit::Request {
+    commit::Request {
+        client_id: "client".into(),
+        request_id,
+        conditions: Vec::new(),
+        writes: vec![Write {
+            key: "key".into(),
+            value: Some(value.into()),
+        }],
+    }
+}
+
 #[test]
 fn more_readers_than_the_queue_of_spans_takes_are_served() {
     let mut cluster = Cluster::start(&[]);
     // Each commit fills a span of the same shard.
     let value = "x".repeat(256 << 10);
     for request_id in 1..=300 {
-        let request = commit::Request {
-            client_id: "client".into(),
-            request_id,
-            conditions: Vec::new(),
-            writes: vec![Write {
-                key: "key".into(),
-                value: Some(value.as_str().into()),
-            }],
-        };
+        let request = create_put(request_id, &value);
         let token = cluster.simulation.send_request(GATEWAY, &request);
         cluster.wait_for_response::<commit::Request>(token).unwrap();
     }
@@ -326,15 +330,7 @@ fn a_page_has_the_entry_of_a_slice_that_arrives_while_the_archive_loads() {
     ]);
     let commit_puts = |cluster: &mut Cluster, request_ids: Range<u64>| {
         for request_id in request_ids {
-            let request = commit::Request {
-                client_id: "client".into(),
-                request_id,
-                conditions: Vec::new(),
-                writes: vec![Write {
-                    key: "key".into(),
-                    value: Some("value".into()),
-                }],
-            };
+            let request = create_put(request_id, "value");
             cluster.simulation.send_request(GATEWAY, &request);
         }
         cluster.run_for(20 * TICK);

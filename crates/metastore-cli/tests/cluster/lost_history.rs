@@ -1,11 +1,11 @@
 //! Empty and old data directories, backups, and the ways out of each refusal.
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use serde_json::{Value, json};
 
+use crate::placement::copy_path;
 use crate::support::{
     Cluster, call_gateway, expect_success, list_keys_by_shard, post_json, wait_until,
 };
@@ -183,13 +183,7 @@ impl Store {
 fn replace_directory(source: &Path, destination: &Path) {
     _ = std::fs::remove_dir_all(destination);
     std::fs::create_dir_all(destination).unwrap();
-    expect_success(
-        Command::new("cp")
-            .arg("-aT")
-            .args([source, destination])
-            .output()
-            .unwrap(),
-    );
+    copy_path(source, destination);
 }
 
 #[test]

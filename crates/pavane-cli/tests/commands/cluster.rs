@@ -9,6 +9,20 @@ use crate::*;
 const UP_ARGUMENTS: &str = "cluster up --topology topologies/local.toml --data-dir data";
 
 impl Project {
+    /// Makes the next build incompatible with the running one.
+    pub fn change_update_message(&self) {
+        self.replace_text(
+            "src/lib.rs",
+            "primary.(update) -> backups.update: Versioned",
+            "primary.((update, 0)) -> backups.update: (Versioned, u8)",
+        );
+        self.replace_text(
+            "src/lib.rs",
+            "self.stored, update)",
+            "self.stored, update.0)",
+        );
+    }
+
     fn call_primary(&self, procedure: &str, body: Value) -> Value {
         self.call_node("primary-0", procedure, &body)
     }
@@ -246,16 +260,7 @@ fn incompatible_build_is_reported_before_any_node_stops() {
     let is_old_build_installed =
         || fs::read(get_path("data/bin/primary")).unwrap() == old_executable;
 
-    project.replace_text(
-        "src/lib.rs",
-        "primary.(update) -> backups.update: Versioned",
-        "primary.((update, 0)) -> backups.update: (Versioned, u8)",
-    );
-    project.replace_text(
-        "src/lib.rs",
-        "self.stored, update)",
-        "self.stored, update.0)",
-    );
+    project.change_update_message();
     assert_contains(&project.run_pavane(INIT_ARGUMENTS, 2).stderr, EXPECTED);
     assert!(is_old_build_installed());
     assert_contains(

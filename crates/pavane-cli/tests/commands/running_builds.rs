@@ -107,16 +107,7 @@ fn start_compares_a_deployed_build_with_the_running_ones() {
     run_cluster(&project, "down", 0);
     exchange_builds();
 
-    project.replace_text(
-        "src/lib.rs",
-        "primary.(update) -> backups.update: Versioned",
-        "primary.((update, 0)) -> backups.update: (Versioned, u8)",
-    );
-    project.replace_text(
-        "src/lib.rs",
-        "self.stored, update)",
-        "self.stored, update.0)",
-    );
+    project.change_update_message();
     run_cluster(&project, UP, 0);
     run_cluster(&project, "kill backup-0 backup-1", 0);
     exchange_builds();

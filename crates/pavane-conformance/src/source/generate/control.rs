@@ -31,6 +31,17 @@ fn is_simple(statement: &Statement) -> bool {
     )
 }
 
+pub(super) fn declare_counter(owner: Name, variable: Variable) -> Statement {
+    Statement::Local {
+        name: owner,
+        target: Target::Declare {
+            variable,
+            is_mutable: true,
+        },
+        value: Expression::Constant(0),
+    }
+}
+
 impl Generator {
     pub(super) fn add_jump(&mut self, scope: &Scope, block: &mut Block) {
         let label = scope.loops.choose(&mut self.random).copied();
@@ -164,15 +175,7 @@ impl Generator {
             self.allocate_id(),
             self.allocate_id(),
         );
-        let target = Target::Declare {
-            variable: counter,
-            is_mutable: true,
-        };
-        block.push(Statement::Local {
-            name: owner,
-            target,
-            value: Expression::Constant(0),
-        });
+        block.push(declare_counter(owner, counter));
         let (mut inner, mut body) = (scope.enter_block(owner), Vec::new());
         self.add_statements(&mut inner, &mut body, &[4, 2, 1]);
         inner.loops.push(label);

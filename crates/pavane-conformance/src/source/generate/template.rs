@@ -1,5 +1,6 @@
 //! Combinations of statements that independent choices would rarely produce.
 
+use super::control::declare_counter;
 use super::{Generator, Scope};
 use pavane_semantics::program::*;
 
@@ -108,15 +109,7 @@ impl Generator {
     /// Adds a loop in which the other names act only in some iterations.
     fn add_skipping_loop(&mut self, owner: Name, scope: &Scope, block: &mut Block) {
         let (label, counter) = (self.allocate_id(), self.allocate_id());
-        let target = Target::Declare {
-            variable: counter,
-            is_mutable: true,
-        };
-        block.push(Statement::Local {
-            name: owner,
-            target,
-            value: Expression::Constant(0),
-        });
+        block.push(declare_counter(owner, counter));
         let create_branch = |value, arm| Statement::Branch {
             decider: owner,
             value,

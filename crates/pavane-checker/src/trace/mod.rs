@@ -18,7 +18,7 @@ use crate::transitions::Transitions;
 use crate::violation::Violation;
 
 /// The version of the trace format. Earlier versions hashed messages or states differently.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 /// The value of [`Trace::model_version`] in new traces.
 pub const MODEL_VERSION: u16 = 2;
 

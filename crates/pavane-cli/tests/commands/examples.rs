@@ -73,7 +73,13 @@ fn every_example_answers_requests() {
 #[test]
 fn traces_of_earlier_versions_reproduce_their_violations() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR"));
-    for (version, expected) in [("0.1.0", "right: Some(2)"), ("0.2.0", "right: Some(1)")] {
+    for (version, expected) in [
+        ("0.1.0", "right: Some(2)"),
+        ("0.2.0", "right: Some(1)"),
+        ("0.3.0", "right: Some(2)"),
+        ("0.4.0", "right: Some(1)"),
+        ("0.5.0", "right: Some(1)"),
+    ] {
         let arguments = format!("replay --no-html tests/fixtures/trace-{version}.json");
         let output = run_command(&mut create_command(directory, &arguments), 1);
         assert_contains(&output.stdout, expected);

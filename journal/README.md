@@ -125,6 +125,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Refusing other local users without a credential](local-users.md)
 - [One spelling for each name](spelling-of-names.md)
 - [Installation, bad input and CI](first-use.md)
+- [Wire versions and the list of gateways](wire-versions.md)
 
 ## Measurements
 

@@ -73,3 +73,20 @@ with one target directory, and 292 s and 1,568 s with four. They use one for eac
 
 Conformance must exit with 0. Accepting 3, for undecided instances, also accepted a checker that a signal had ended, and
 no quick scenario has an undecided instance.
+
+## The first command of 0.6.0
+
+The README's command ran the whole quick suite of the replicated log: 6 minutes and 47 processor minutes. It now
+builds the nodes first, which also compiles the checker's library, and then checks Paxos. On 32 cores at a load average of 70:
+
+| Step | Time |
+|---|---|
+| `cargo build`, `pavane build -p metastore` | 20 and 11 processor minutes. They resolve other features, so the libraries compile twice |
+| `pavane check -p paxos`, including its harness | 8.7 s |
+| `cluster up`, most of it cargo's check that nothing changed | 4.3 s |
+| `metastore commit` | 0.1 s |
+
+One scenario of the log was the alternative, but its harness takes 50 processor seconds to compile, and one scenario is no check of a protocol.
+
+The variants of a topology (28) and of a workload (29) were run again. None was misread. A no-break space after a key gets
+the parser's "string values must be quoted" with the right line, which was left.

@@ -36,7 +36,7 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SECTOR_BYTES = 512
 SAMPLE_INTERVAL_SECONDS = 2.0
-PROBE_COUNT = 3
+PROBE_COUNT = 4
 WORST_SECOND_COUNT = 4
 BUCKET = re.compile(r'pavane_(wal_sync|turn)_seconds_bucket\{le="(.+)"\}')
 LOG_EVENTS = {
@@ -61,6 +61,7 @@ class Sample:
     counters: Counter[str]
     resident_bytes: Counter[str]
     intervals_ms: dict[str, list[float]]
+    deferred_bytes: list[float]
 
 
 def run_pavane(*arguments: str | Path) -> str:
@@ -90,6 +91,8 @@ def add_metrics(sample: Sample, node: dict[str, Any]) -> None:
             sample.counters[f"{classify_node(node)} {name}"] += round(
                 float(value) * METRIC_SCALES[name]
             )
+        elif name == "pavane_wal_deferred_bytes":
+            sample.deferred_bytes.append(float(value))
         elif name == "pavane_flush_interval_seconds":
             sample.intervals_ms.setdefault(classify_node(node), []).append(
                 round(float(value) * 1000, 1)
@@ -116,7 +119,7 @@ def describe_metrics(rates: dict[str, float], name: str, node_count: int) -> str
 
 
 def take_sample(classes: dict[int, str], probes: list[dict[str, Any]], directory: Path) -> Sample:
-    sample = Sample(time.monotonic(), Counter(), Counter(), {})
+    sample = Sample(time.monotonic(), Counter(), Counter(), {}, [])
     for node in probes:
         add_metrics(sample, node)
     for pid, name in classes.items():
@@ -217,6 +220,12 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
             for before, after in pairwise(samples)
             for second in range(int(before.time - start), int(after.time - start))
         }
+    # Of the sampled followers, the one that has delayed the most writes for the congested disk.
+    report["deferred_mib_by_second"] = {
+        int(sample.time - start): round(max(sample.deferred_bytes, default=0) / 2**20, 1)
+        for sample in samples
+        if sample.time >= start
+    }
     report["log_events"] = count_log_events(directory, time.time() - time.monotonic() + start)
     terms = {node["group"]: node["term"] for node in nodes if node["is_leader"]}
     leaders = [node for node in list_nodes(directory) if node["is_leader"]]

@@ -80,7 +80,7 @@ struct Arguments {
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../hand-written-log/topology.toml"))]
     log_topology: PathBuf,
     /// The cargo profile of Pavane's nodes.
-    #[arg(long, default_value = "production")]
+    #[arg(long, default_value = "release")]
     profile: String,
     /// Where Pavane's executables are put.
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/target/programs"))]

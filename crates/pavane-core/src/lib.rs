@@ -65,7 +65,7 @@ pub use byte_string::ByteString;
 pub use codec::{
     Codec, Data, MissingEncoding, Value, decode, encode, encode_into, read_slice, write_slice,
 };
-pub use context::hints::MachinePressure;
+pub use context::hints::{LogProgress, MachinePressure};
 pub use context::{Context, DamageReport};
 pub use credits::{CreditLimit, CreditPool, Load};
 pub use deque::find_partition_point;

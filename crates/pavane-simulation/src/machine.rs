@@ -1,7 +1,7 @@
 //! One node and its disk.
 
 use bytes::Bytes;
-use pavane_core::{Disk, Message, Node, Output, Recovery, Watermark};
+use pavane_core::{Disk, Message, Node, Output, Recovery, Watermark, Write};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::{io, ops::Range, time::Duration};
@@ -60,6 +60,8 @@ pub struct Machine {
     pub inbox: VecDeque<Message>,
     /// The time of a sync, which takes at least one tick.
     pub sync_latency: Duration,
+    /// The records that may wait behind the one in progress, as on a follower that defers its writes.
+    pub max_queued_write_count: usize,
     /// The rank in its group with which the node starts.
     pub rank: Option<u32>,
     /// What the node knows about its disk when it starts.
@@ -75,6 +77,7 @@ pub struct Machine {
     last_sync_duration: Duration,
     /// The time at which the current sync ends, and the offset and bytes of its record.
     write: Option<(Duration, u64, Bytes)>,
+    queued_writes: VecDeque<Write>,
 }
 
 impl Machine {
@@ -140,6 +143,7 @@ impl Machine {
 
     pub(crate) fn kill_node(&mut self) {
         (self.node, self.write, self.is_paused) = (None, None, false);
+        self.queued_writes.clear();
     }
 
     pub(crate) fn get_next_deadline(&self) -> Option<Duration> {
@@ -171,8 +175,11 @@ impl Machine {
             let _ = node.handle_message(message);
         }
         node.run_ready();
+        if self.queued_writes.len() < self.max_queued_write_count {
+            self.queued_writes.extend(node.take_write());
+        }
         if self.write.is_none()
-            && let Some(write) = node.take_write()
+            && let Some(write) = (self.queued_writes.pop_front()).or_else(|| node.take_write())
         {
             self.write = Some((now + self.sync_latency, write.offset, write.bytes.into()));
             self.sync_start = now;

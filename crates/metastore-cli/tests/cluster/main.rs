@@ -11,6 +11,7 @@ mod combined_procedures;
 mod commands;
 mod contact;
 mod damaged_logs;
+mod deferred_writes;
 mod discovery;
 mod disk_evidence;
 mod durability;

@@ -16,8 +16,18 @@ pub struct MachinePressure {
     pub retransmission_permille: u32,
 }
 
+/// How far a replica's copy of its group's log extends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogProgress {
+    /// The last entry that the replica has accepted, which may not be synced yet.
+    pub last_index: u64,
+    /// The last entry that it knows to be committed.
+    pub commit_index: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Hints {
+    pub log_progress: LogProgress,
     pub rank: Option<u32>,
     pub is_stopping: bool,
     /// See [`crate::Node::set_paused_triggers`].
@@ -37,6 +47,12 @@ pub(crate) struct Hints {
 }
 
 impl Context<'_> {
+    /// Tells the runtime that the log has accepted an append of its leader. While its group commits
+    /// without it, a follower's writes may yield to those of other nodes on a congested disk.
+    pub fn announce_log_progress(&mut self, progress: LogProgress) {
+        self.environment.hints.log_progress = progress;
+    }
+
     /// A guard may only delay a step, so the timing with which the checker lists steps gives true.
     pub(super) fn read_flag(&self, hint: Hint, value: bool) -> bool {
         let index = self.environment.read_hint(hint, 2);

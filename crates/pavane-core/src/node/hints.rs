@@ -1,7 +1,9 @@
 //! The runtime's side of `context/hints.rs`.
 
 use super::Node;
-use crate::{MachinePressure, Member, ReplicatedStateMachine, Shortage, ShortageLevel};
+use crate::{
+    LogProgress, MachinePressure, Member, ReplicatedStateMachine, Shortage, ShortageLevel,
+};
 use std::time::Duration;
 
 impl Node {
@@ -27,6 +29,18 @@ impl Node {
             .iter()
             .chain(self.port.as_ref().map(|port| &port.host));
         hosts.map(|host| host.count_held_events()).sum()
+    }
+
+    /// Returns what the log last passed to `Context::announce_log_progress`.
+    pub fn get_log_progress(&self) -> LogProgress {
+        self.environment.hints.log_progress
+    }
+
+    /// Like [`Self::get_log_progress`], but `None` unless this replica votes and no peer of its group is disconnected.
+    pub fn get_follower_progress(&self) -> Option<LogProgress> {
+        let hints = &self.environment.hints;
+        (self.get_voting() == Some(true) && hints.disconnected_peers.is_empty())
+            .then_some(hints.log_progress)
     }
 
     /// Excludes `duration` from `Context::get_idle_time`.

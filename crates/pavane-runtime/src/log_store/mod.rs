@@ -1,6 +1,7 @@
 //! The event loop's handle to the write-ahead log. Other threads make the calls that wait for the file system.
 
 mod background_reader;
+mod deferral;
 mod log_disk;
 mod read_ahead;
 mod recovery;
@@ -9,6 +10,7 @@ mod scrubber;
 mod unhandled_damage;
 mod writer_thread;
 
+use std::collections::VecDeque;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -18,9 +20,23 @@ use pavane_wal::Writer;
 use crate::NodeError;
 use crate::config::DiskHistory;
 use crate::network::Waker;
+pub(crate) use deferral::Deferral;
 pub(crate) use recovery::recover_node;
 use writer_thread::{Append, Job, JobResult, WriterThread};
 pub(crate) use writer_thread::{Completion, DirectoryStatus};
+
+/// A job, with the index of the last entry of the group's log at its creation.
+struct PendingJob {
+    job: Job,
+    last_index: u64,
+    creation_time: Instant,
+}
+
+impl PendingJob {
+    fn count_bytes(&self) -> usize {
+        (self.job.append.as_ref()).map_or(0, |append| append.write.bytes.len())
+    }
+}
 
 /// Appends one record at a time. Changes that the node makes during a sync form the next record,
 /// which is group commit.
@@ -34,6 +50,13 @@ pub(crate) struct Storage {
     /// The start of the job in progress.
     job_start: Option<Instant>,
     last_duration: Duration,
+    /// The `last_index` of the job in progress.
+    job_index: u64,
+    deferral: Deferral,
+    /// The records that `deferral` has delayed, oldest first.
+    deferred_jobs: VecDeque<PendingJob>,
+    /// The start of the current turn.
+    now: Duration,
 }
 
 impl Storage {
@@ -42,6 +65,7 @@ impl Storage {
         writer: Writer,
         history: DiskHistory,
         has_only_copy: bool,
+        deferral: Deferral,
         waker: Waker,
     ) -> io::Result<Self> {
         Ok(Self {
@@ -52,14 +76,45 @@ impl Storage {
             thread: WriterThread::spawn(writer, history, has_only_copy, waker)?,
             job_start: None,
             last_duration: Duration::ZERO,
+            job_index: 0,
+            deferral,
+            deferred_jobs: VecDeque::new(),
+            now: Duration::ZERO,
         })
     }
 
-    /// Starts writing the changes of `node`, unless a record is in progress.
-    pub fn submit_changes(&mut self, node: &mut Node) {
-        if self.is_writing() {
+    /// Starts writing the changes of `node`, unless a record is in progress, or `may_defer` and the disk is congested.
+    pub fn submit_changes(&mut self, node: &mut Node, may_defer: bool) {
+        let progress = node.get_follower_progress().filter(|_| may_defer);
+        self.deferral.record_progress(progress, self.now);
+        if self.deferral.is_record_due(self.now)
+            && let Some(pending) = self.create_job(node)
+        {
+            self.deferral.add_record(pending.count_bytes(), self.now);
+            self.deferred_jobs.push_back(pending);
+        }
+        if self.job_start.is_some() || self.get_pause_end().is_some() {
             return;
         }
+        let deferred = (self.deferred_jobs.pop_front())
+            .inspect(|pending| self.deferral.remove_record(pending.count_bytes()));
+        if let Some(pending) = deferred.or_else(|| self.create_job(node)) {
+            (self.job_start, self.job_index) = (Some(Instant::now()), pending.last_index);
+            self.thread.submit_job(pending.job);
+        }
+    }
+
+    /// Returns the time at which [`Self::submit_changes`] stops deferring, if it defers now.
+    pub fn get_pause_end(&self) -> Option<Duration> {
+        self.deferral.get_pause_end(self.now)
+    }
+
+    /// Returns the size of the records that wait for a congested disk.
+    pub fn get_deferred_bytes(&self) -> usize {
+        self.deferral.get_queued_bytes()
+    }
+
+    fn create_job(&self, node: &mut Node) -> Option<PendingJob> {
         let is_voting = node.get_voting() == Some(true) && node.get_port().is_some();
         let is_joining = node.get_voting() == Some(false) && !self.has_unreplicated_data;
         // Read before `take_write`, so that they depend on synced records only.
@@ -73,14 +128,20 @@ impl Storage {
             checkpoint_offset,
             is_joining,
         });
-        if append.is_some() || is_voting && !self.status.has_voted {
-            self.job_start = Some(Instant::now());
-            self.thread.submit_job(Job { append, is_voting });
-        }
+        (append.is_some() || is_voting && !self.status.has_voted).then(|| PendingJob {
+            job: Job { append, is_voting },
+            last_index: node.get_log_progress().last_index,
+            creation_time: Instant::now(),
+        })
     }
 
     /// Tells `node` about the record that has been synced since the last call, if any.
-    pub fn poll_completion(&mut self, node: &mut Node) -> Result<Option<Completion>, NodeError> {
+    pub fn poll_completion(
+        &mut self,
+        node: &mut Node,
+        now: Duration,
+    ) -> Result<Option<Completion>, NodeError> {
+        self.now = now;
         let result = self.thread.poll_result()?;
         Ok(result.and_then(|result| self.handle_result(node, result)))
     }
@@ -88,7 +149,7 @@ impl Storage {
     /// Blocks until all changes of `node` are synced.
     pub fn sync_changes(&mut self, node: &mut Node) -> Result<(), NodeError> {
         loop {
-            self.submit_changes(node);
+            self.submit_changes(node, false);
             if !self.is_writing() {
                 return Ok(());
             }
@@ -101,6 +162,12 @@ impl Storage {
         (self.job_start, self.status) = (None, result.status);
         let completion = result.completion?;
         self.last_duration = completion.duration;
+        (self.deferral).record_sync(
+            self.job_index,
+            completion.byte_count,
+            completion.duration,
+            self.now,
+        );
         node.handle_synced(completion.end_offset);
         Some(completion)
     }
@@ -114,13 +181,18 @@ impl Storage {
         &self.status
     }
 
-    /// Returns the duration of the last sync, or of the one in progress if that is longer.
+    /// Returns the duration of the last sync, or the age of an unsynced record if that is longer.
     pub fn get_sync_delay(&self) -> Duration {
-        let elapsed = self.job_start.map(|start| start.elapsed());
+        let deferred_time = self
+            .deferred_jobs
+            .front()
+            .map(|pending| pending.creation_time);
+        let start = self.job_start.into_iter().chain(deferred_time).min();
+        let elapsed = start.map(|start| start.elapsed());
         self.last_duration.max(elapsed.unwrap_or_default())
     }
 
     pub fn is_writing(&self) -> bool {
-        self.job_start.is_some()
+        self.job_start.is_some() || !self.deferred_jobs.is_empty()
     }
 }

@@ -231,6 +231,11 @@ impl Server {
                     .saturating_sub(self.node.get_retained_offset()) as f64,
             ),
             (
+                "wal_deferred_bytes",
+                "Bytes of the records that this follower delays while its disk is congested",
+                self.storage.get_deferred_bytes() as f64,
+            ),
+            (
                 "applied_index",
                 "The last entry that the replicated role has applied",
                 self.node

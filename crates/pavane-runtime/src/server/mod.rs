@@ -263,7 +263,7 @@ impl Server {
     }
 
     fn poll_storage(&mut self) -> Result<(), NodeError> {
-        if let Some(completion) = self.storage.poll_completion(&mut self.node)? {
+        if let Some(completion) = self.storage.poll_completion(&mut self.node, self.now)? {
             self.connections.pacer.record_sync(completion.duration);
             self.metrics.log_bytes += completion.byte_count as u64;
             self.metrics
@@ -294,7 +294,8 @@ impl Server {
             return;
         }
         if !self.update_record_hold() {
-            self.storage.submit_changes(&mut self.node);
+            let may_defer = self.leadership.is_none() && self.stop_time.is_none();
+            self.storage.submit_changes(&mut self.node, may_defer);
         }
         self.record_rounds();
         self.peers.connect_peers(&mut self.connections, self.now);
@@ -341,6 +342,7 @@ impl Server {
             self.clients.admission.get_next_deadline(),
             self.peers.get_next_deadline(),
             self.backups.get_hold_deadline(),
+            self.storage.get_pause_end(),
             self.get_drain_deadline(),
         ];
         deadlines.into_iter().flatten().min()

@@ -13,7 +13,7 @@ use crate::config::{
     ClusterDirectory, ConfigError, DiskHistory, Durability, Grant, Manifest, get_listen_address,
     is_loopback_host,
 };
-use crate::log_store::{Storage, recover_node};
+use crate::log_store::{Deferral, Storage, recover_node};
 use crate::memory_limits::MemoryLimits;
 use crate::network::{Connections, Peers, Share};
 use crate::replica_group::ReplicaGroup;
@@ -128,12 +128,19 @@ impl Server {
             recovery_ms = recovery_start.elapsed().as_millis(),
             "listening"
         );
+        let deferral = Deferral::new(sharing_count, manifest.count_witnesses(&entry) > 0);
         let metrics = super::Metrics {
             initial_log_offset: writer.get_end_offset(),
             ..Default::default()
         };
         Ok(Self {
-            storage: Storage::spawn(writer, history, !is_replica, control.waker.clone())?,
+            storage: Storage::spawn(
+                writer,
+                history,
+                !is_replica,
+                deferral,
+                control.waker.clone(),
+            )?,
             shortage_monitor: (group.kind.is_replicated()).then(|| {
                 ShortageMonitor::new(MemoryLimits::new(
                     settings.memory_limit_bytes,

@@ -59,6 +59,10 @@ impl Replica {
         self.store_append(append, context);
         self.store_reordered_appends(context);
         self.schedule_announcement(is_idle, context);
+        context.announce_log_progress(pavane::LogProgress {
+            last_index: self.get_last().index,
+            commit_index: self.commit_index,
+        });
         if !is_idle && self.can_defer_entries(context) {
             self.schedule_full_batch(context);
         } else if self.rebuild.is_none() {

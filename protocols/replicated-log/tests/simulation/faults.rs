@@ -91,7 +91,11 @@ impl Schedule {
 }
 
 /// Returns the number of acknowledged writes.
-fn run_schedule(seed: u64, (node_count, witness_count): (usize, usize)) -> usize {
+fn run_schedule(
+    seed: u64,
+    (node_count, witness_count): (usize, usize),
+    max_queued_write_count: usize,
+) -> usize {
     let parameters = [
         ("checkpoint_bytes", ParameterValue::Integer(2000)),
         ("checkpoint_chunk_bytes", ParameterValue::Integer(100)),
@@ -109,6 +113,9 @@ fn run_schedule(seed: u64, (node_count, witness_count): (usize, usize)) -> usize
         old_disks: vec![Records::new(); node_count],
         has_lost_disk: vec![false; node_count],
     };
+    for machine in &mut schedule.cluster.machines {
+        machine.max_queued_write_count = max_queued_write_count;
+    }
     let mut tokens = Vec::new();
     for _ in 0..40 {
         schedule.inject_fault();
@@ -146,11 +153,11 @@ fn run_schedule(seed: u64, (node_count, witness_count): (usize, usize)) -> usize
 }
 
 /// `SEED_COUNT` in the environment runs more schedules.
-fn run_schedules(sizes: [(usize, usize); 4]) {
+fn run_schedules(sizes: [(usize, usize); 4], max_queued_write_count: usize) {
     let seed_count: u64 = std::env::var("SEED_COUNT").map_or(40, |count| count.parse().unwrap());
     let write_count: usize = (0..seed_count)
         .inspect(|seed| println!("seed {seed}"))
-        .map(|seed| run_schedule(seed, sizes[seed as usize % 4]))
+        .map(|seed| run_schedule(seed, sizes[seed as usize % 4], max_queued_write_count))
         .sum();
     println!("{write_count} acknowledged writes");
     assert!(write_count as u64 > 100 * seed_count);
@@ -158,10 +165,15 @@ fn run_schedules(sizes: [(usize, usize); 4]) {
 
 #[test]
 fn acknowledged_writes_survive_random_faults() {
-    run_schedules([(3, 0), (5, 0), (4, 0), (2, 0)]);
+    run_schedules([(3, 0), (5, 0), (4, 0), (2, 0)], 0);
+}
+
+#[test]
+fn acknowledged_writes_survive_random_faults_with_queued_records() {
+    run_schedules([(3, 0), (5, 0), (4, 0), (2, 0)], 8);
 }
 
 #[test]
 fn acknowledged_writes_survive_random_faults_with_witnesses() {
-    run_schedules([(5, 2), (3, 1), (5, 1), (4, 1)]);
+    run_schedules([(5, 2), (3, 1), (5, 1), (4, 1)], 0);
 }

@@ -20,6 +20,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [A durable step that panics](suspended-instances.md)
 - [The reference semantics and its tests](reference-semantics.md)
 - [Enforcing determinism](determinism.md)
+- [Calls of the host application](host-calls.md)
 
 ## Stored types and builds
 
@@ -46,8 +47,6 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Properties that were not decided](undecided-properties.md)
 - [A verdict claims only what was explored](explored-verdicts.md)
 - [A virtual clock in the continuation, and permanent failures](virtual-clock.md)
-- [A bound on clock drift, by zones](clock-drift.md)
-- [Calls of the host application](host-calls.md)
 - [What a pass still does not cover](checker-exceptions.md)
 - [The counterexample viewer](counterexample-viewer.md)
 - [Generated mutants](generated-mutants.md)
@@ -57,6 +56,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Checking the store](store-checking.md)
 - [Checking direct votes](checking-direct-votes.md)
 - [The nightly suite on one commit](nightly-on-one-commit.md)
+- [A bound on clock drift](clock-drift.md)
 
 ## Replicated log and storage
 
@@ -77,6 +77,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [The write-ahead log](write-ahead-log.md)
 - [Checkpoint passes instead of snapshots](checkpoint-passes.md)
 - [The loops in a step of the log](bounded-steps-log.md)
+- [The waits after a leader's process dies](leader-death.md)
 
 ## The store
 
@@ -125,7 +126,6 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Refusing other local users without a credential](local-users.md)
 - [One spelling for each name](spelling-of-names.md)
 - [Installation, bad input and CI](first-use.md)
-- [Wire versions and the list of gateways](wire-versions.md)
 
 ## Measurements
 

@@ -37,3 +37,35 @@ The original case, with a bound of 14 ms, therefore takes 42 ms. The case with e
 | No window | Fails, 2,719 ms | Fails, 2,718 ms |
 | A window that never grows | Fails | Fails |
 | Twice the least window | Passes | Passes; the other two cases fail |
+
+# Tests that changed after 0.5.0
+
+Another model that wrote none of the changes compared the names of all tests and mutations, and each limit in a scenario, with those of f788f010.
+
+## Made stricter
+
+| Change | Result |
+|---|---|
+| The five `partial-recovery*` scenarios allowed no timeout and no abandonment | Four pass with the defaults, in 2 to 14 s on three threads. `partial-recovery-and-elections-5` did not finish in 80 s, and keeps both limits |
+| `partial-recovery-with-lost-disks-5` and `resumption-and-recovery-3` let a replica diverge, although they have no old disk | Both pass with the invariant |
+| The fault test's `ColdRestart` erases the restart proofs, so no history had a kill of all nodes that keeps them | The [overlapping faults](release-check.md) have both |
+
+## Justified
+
+| Change | Reason |
+|---|---|
+| The scenarios with a failed minority allow no abandonment. Those of the store also allow no timeout, loss or catch-up | They are new. The limits bound the search, and the run after the failure fires every timer. Five mutations that need every replica cover them |
+| `handoff-with-failed-*` allows `linearizability` to be unexercised | It has no commit or read |
+| The first of two requests in those scenarios is in the setup | The failure then cannot precede it, but `put-` and `transaction-with-failed-*` have that case |
+| The `absent-writer*` scenarios have no timeout, loss or catch-up | They are new, and test a comparison of stored evidence. They were not run without the limits. `absent-writer-5` has never finished |
+| `no-adoption` was deleted | It survived a scenario that checks no progress. It is back, with `witness-adoption-progress-3` |
+| `witness-old-disk` lets a replica diverge | That hides a bug, but a listed one, with a test that is expected to fail |
+| The whole store has a `window_size` of 1 | That equals the log of 0.5.0, so nothing that was checked is lost. The default of 16 is checked in the store only without a failover, since `pipelined-transaction-with-failover` has never finished. The log's own scenarios and the fault test cover it |
+| `sequencer_that_has_lost_an_acknowledged_cut_does_not_serve` was expected to fail, and now requires only that a client detects the loss | The behaviour is unchanged, and is now part of the stated assumption about a majority's disks |
+| About 40 tests of backups, restores, markers and bootstrap deadlines are deleted | So are those procedures. The commits that delete them test the same mistakes against online backups, permits and superblocks |
+| About 100 tests of reached code, samples and replayed changes are deleted | So are those analyses. Builds are now identified exactly, and types have schemas. These were compared by name only |
+| Two tests of damaged logs, and two of replaced entries in backups, are deleted | Their successors require a repair, or a new version, in place of a refusal or a dropped entry |
+| Two mutations of announced terms are deleted | `renewal-precedes-stored-term` and `conflict-precedes-stored-term` replace them |
+| The test of old disks waits for commit announcements | Its assertions are unchanged. Without the announcements, old disks equal lagging followers, and the group recovers from the newer replica without a loss |
+| The rollback test waits for service records | Its assertions are unchanged, and a missing record still fails it |
+| Four tests of clients turn discovery off | They mock the transport, or test a client with a stale address |

@@ -123,6 +123,7 @@ fn record_history(run: &Run) -> (u64, Option<String>) {
         match run.settings.schedule {
             Schedule::NodeFaults => nemesis.run_faults(deadline),
             Schedule::OverlappingFaults => nemesis.run_overlapping_faults(deadline),
+            Schedule::ReplicaPairs => nemesis.run_pair_faults(),
             Schedule::BrokenLinks => nemesis.run_broken_links(deadline),
         }
         load.and_then(BackgroundLoad::collect_violations)

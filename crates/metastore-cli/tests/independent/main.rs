@@ -50,6 +50,16 @@ fn overlapping_faults_preserve_the_guarantees() {
     });
 }
 
+#[test]
+#[ignore = "takes several minutes"]
+fn failures_of_any_two_replicas_preserve_the_guarantees() {
+    require_guarantees(&Settings {
+        schedule: Schedule::ReplicaPairs,
+        topology_path: settings::get_test_directory().join("topologies/packed.toml"),
+        ..Settings::read_environment()
+    });
+}
+
 fn require_guarantees(settings: &Settings) {
     if let Err(failure) = driver::run_check(settings) {
         panic!(

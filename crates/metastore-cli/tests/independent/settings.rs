@@ -18,6 +18,8 @@ pub enum Schedule {
     BrokenLinks,
     /// Faults that begin and end independently, on a minority or on any number of replicas.
     OverlappingFaults,
+    /// Each pair of replicas fails in each way, in all groups at once. The groups need five replicas.
+    ReplicaPairs,
 }
 
 #[derive(Clone, Debug)]

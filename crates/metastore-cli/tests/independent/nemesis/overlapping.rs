@@ -46,10 +46,12 @@ enum DiskLoss {
     OldCopy,
     /// The progress record returns too, so the node does not detect the loss.
     OldSnapshot,
+    /// Another machine gets the address. It may have run the replica before, in the same boot.
+    OtherMachine,
     Corruption,
 }
 
-const STEP_WEIGHTS: [(Step, u32); 15] = [
+const STEP_WEIGHTS: [(Step, u32); 16] = [
     (Step::Kill, 4),
     (Step::PowerLoss, 3),
     (Step::Pause, 3),
@@ -60,6 +62,7 @@ const STEP_WEIGHTS: [(Step, u32); 15] = [
     (Step::LoseDisk(DiskLoss::Empty), 2),
     (Step::LoseDisk(DiskLoss::OldCopy), 2),
     (Step::LoseDisk(DiskLoss::OldSnapshot), 3),
+    (Step::LoseDisk(DiskLoss::OtherMachine), 4),
     (Step::LoseDisk(DiskLoss::Corruption), 2),
     (Step::Restart, 1),
     (Step::Move, 2),
@@ -80,6 +83,8 @@ struct NodeState {
     outage: Option<Outage>,
     /// Whether the node has not been seen to serve since its last fault.
     is_faulty: bool,
+    /// Whether it has not been seen to serve since it lost its restart proof.
+    must_rejoin: bool,
     /// Whether it has not been seen to serve since it lost its disk.
     has_lost_disk: bool,
     /// Whether its log was corrupted in this round. A replica serves before it has repaired that.
@@ -108,10 +113,12 @@ impl Round<'_> {
         2 * matches.count() < peers.len()
     }
 
-    fn has_serving_majorities(&self) -> bool {
+    /// Returns whether a majority of each group runs, and votes or has a restart proof.
+    fn has_available_majorities(&self) -> bool {
+        let is_unavailable = |_, state: &NodeState| state.outage.is_some() || state.must_rejoin;
         (0..self.nodes.len())
             .filter(|&index| self.states[index].is_faulty)
-            .all(|index| self.is_minority(index, |_, state| state.is_faulty))
+            .all(|index| self.is_minority(index, is_unavailable))
     }
 
     fn can_apply(&self, step: Step, index: usize) -> bool {
@@ -176,6 +183,52 @@ impl Nemesis<'_> {
         assert!(!is_previous_release, "the run ended before its upgrade");
     }
 
+    /// Requires commits while both replicas of each pair are down, and after each has returned.
+    pub fn run_pair_faults(&mut self) {
+        let losses = [
+            DiskLoss::Empty,
+            DiskLoss::OldCopy,
+            DiskLoss::OldSnapshot,
+            DiskLoss::Corruption,
+            DiskLoss::OtherMachine,
+        ];
+        let steps = [Step::Kill, Step::PowerLoss]
+            .into_iter()
+            .chain(losses.map(Step::LoseDisk));
+        for pair in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
+            for step in steps.clone() {
+                let nodes = self.run.cluster.query_status(&["--wait"]);
+                let mut round = Round {
+                    nodes: &nodes,
+                    states: vec![NodeState::default(); nodes.len()],
+                    allows_faulty_majority: false,
+                    is_previous_release: false,
+                };
+                let mut indices = pair.map(|replica_index| {
+                    let suffix = format!("-{replica_index}");
+                    let is_target =
+                        |node: &Node| node.group.is_some() && node.name.ends_with(&suffix);
+                    Vec::from_iter((0..nodes.len()).filter(|&index| is_target(&nodes[index])))
+                });
+                indices.shuffle(&mut self.random);
+                let description = format!("{step:?}");
+                self.print_step(
+                    &description,
+                    &round.select_nodes(&indices.concat(), |_| true),
+                );
+                self.run
+                    .recorder
+                    .add_count(&format!("fault: {description}"), 1);
+                self.apply_step(&mut round, step, &indices.concat());
+                for replica_indices in indices {
+                    self.require_failover();
+                    self.heal_nodes(&mut round, &replica_indices);
+                }
+                self.verify_service();
+            }
+        }
+    }
+
     fn run_step(&mut self, round: &mut Round) {
         self.run.propagate_failure();
         let weighted_step = STEP_WEIGHTS.choose_weighted(&mut self.random, |step| step.1);
@@ -188,13 +241,16 @@ impl Nemesis<'_> {
         self.print_step(&format!("{step:?}"), &targets);
         self.run.recorder.add_count(&format!("fault: {step:?}"), 1);
         self.apply_step(round, step, &indices);
+        if matches!(step, Step::LoseDisk(_)) && self.random.random_bool(0.5) {
+            self.heal_nodes(round, &indices);
+        }
         self.sleep_randomly(0..300);
         self.update_states(round);
         let has_commit_gateway = (round.nodes.iter().zip(&round.states))
             .filter(|(node, _)| node.kind == "gateway")
             .take(self.run.count_commit_gateways())
             .any(|(_, state)| !state.is_faulty);
-        if has_commit_gateway && round.has_serving_majorities() && self.random.random_bool(0.4) {
+        if has_commit_gateway && round.has_available_majorities() && self.random.random_bool(0.4) {
             self.require_failover();
         }
     }
@@ -217,9 +273,9 @@ impl Nemesis<'_> {
         }
         let is_supported = match step {
             Step::Backup => false,
-            Step::LoseDisk(DiskLoss::OldSnapshot | DiskLoss::Corruption) => {
-                !round.is_previous_release
-            }
+            Step::LoseDisk(
+                DiskLoss::OldSnapshot | DiskLoss::OtherMachine | DiskLoss::Corruption,
+            ) => !round.is_previous_release,
             _ => true,
         };
         indices.retain(|&index| is_supported && round.can_apply(step, index));
@@ -242,10 +298,13 @@ impl Nemesis<'_> {
         if max_count == MAX_TARGET_GROUP_COUNT {
             indices.truncate(self.random.random_range(1..=max_count));
         }
+        let clears_proof = round.is_previous_release
+            || matches!(step, Step::PowerLoss | Step::LoseDisk(_) | Step::Move);
         indices.retain(|&index| {
             let is_target = round.can_apply(step, index);
             let state = &mut round.states[index];
             state.is_faulty |= is_target;
+            state.must_rejoin |= is_target && clears_proof;
             state.has_lost_disk |= is_target && matches!(step, Step::LoseDisk(_) | Step::Move);
             is_target
         });
@@ -265,7 +324,10 @@ impl Nemesis<'_> {
             if state.is_faulty && state.outage.is_none() {
                 let status = (self.run.cluster.create_connection(node)).get_status(STATUS_TIMEOUT);
                 if status.is_some_and(|status| status["is_serving"] == true) {
-                    (state.is_faulty, state.has_lost_disk) = (false, false);
+                    *state = NodeState {
+                        is_damaged: state.is_damaged,
+                        ..NodeState::default()
+                    };
                 }
             }
         }
@@ -386,6 +448,10 @@ impl Nemesis<'_> {
             match loss {
                 DiskLoss::OldCopy => cluster.restore_copy(node),
                 DiskLoss::OldSnapshot => cluster.restore_snapshot(node),
+                DiskLoss::OtherMachine => {
+                    cluster.delete_snapshot(node);
+                    cluster.exchange_machine(node);
+                }
                 _ if !node.data_directory.exists() => {}
                 DiskLoss::Empty => fs::remove_dir_all(&node.data_directory).unwrap(),
                 DiskLoss::Corruption => {
@@ -393,9 +459,6 @@ impl Nemesis<'_> {
                     round.states[index].is_damaged = true;
                 }
             }
-        }
-        if self.random.random_bool(0.5) {
-            self.heal_nodes(round, indices);
         }
     }
 

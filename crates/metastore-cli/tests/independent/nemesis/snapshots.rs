@@ -4,6 +4,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use pavane::runtime::config::ClusterDirectory;
+
 use super::disk::replace_directory;
 use crate::cluster::{Cluster, Node};
 
@@ -35,6 +37,31 @@ impl Cluster {
             let snapshot = self.get_snapshot_directory(node).join(name);
             replace_directory(&directory, &snapshot.join("contents"));
             link_files(&directory, &snapshot.join("inodes"));
+        }
+    }
+
+    /// Exchanges the disk and the restart proof of `node` with those of a second machine, which
+    /// starts empty. This stands for an address that is reassigned without `move`.
+    pub(super) fn exchange_machine(&self, node: &Node) {
+        let machine_directory = self.get_directory().join("machines").join(&node.name);
+        fs::create_dir_all(&machine_directory).unwrap();
+        let temporary_path = machine_directory.join("temporary");
+        for (name, directory) in self.list_state_directories(node) {
+            let other_directory = machine_directory.join(name);
+            // Either directory may be absent.
+            _ = fs::rename(&directory, &temporary_path);
+            _ = fs::rename(&other_directory, &directory);
+            _ = fs::rename(&temporary_path, &other_directory);
+        }
+        let manifest = ClusterDirectory::new(self.get_directory()).load_manifest();
+        let cluster_id = manifest.unwrap().cluster_id;
+        let proof_path = PathBuf::from(format!("/dev/shm/pavane-{cluster_id}-{}", node.name));
+        let paths = [proof_path, machine_directory.join("proof")];
+        let proofs = paths
+            .each_ref()
+            .map(|path| fs::read(path).unwrap_or_default());
+        for (path, proof) in paths.iter().zip(proofs.iter().rev()) {
+            fs::write(path, proof).unwrap();
         }
     }
 

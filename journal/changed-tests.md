@@ -68,4 +68,5 @@ Another model that wrote none of the changes compared the names of all tests and
 | Two mutations of announced terms are deleted | `renewal-precedes-stored-term` and `conflict-precedes-stored-term` replace them |
 | The test of old disks waits for commit announcements | Its assertions are unchanged. Without the announcements, old disks equal lagging followers, and the group recovers from the newer replica without a loss |
 | The rollback test waits for service records | Its assertions are unchanged, and a missing record still fails it |
-| Four tests of clients turn discovery off | They mock the transport, or test a client with a stale address |
+| Four tests of clients turn discovery off | They mock the transport, or must use one given gateway |
+| `--require-coverage` ignores `pavane::host` | It is library code that a protocol need not use. Its own tests cover it |

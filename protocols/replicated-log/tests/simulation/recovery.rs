@@ -211,6 +211,26 @@ fn replica_keeps_one_entry_that_the_recovery_lacked() {
     assert_problem(&mut cluster, 2, DIVERGED);
 }
 
+/// An open bug. The replica cannot distinguish this from the previous test, in which its entry was committed.
+#[test]
+#[should_panic(expected = "it has committed entries")]
+fn disk_with_an_uncommitted_entry_rejoins_after_a_recovery_without_it() {
+    let (mut cluster, leader, _) = start_group(3, 0, &[]);
+    write_values(&mut cluster, 1, "a");
+    let followers = (0..3).filter(|&index| index != leader);
+    followers.for_each(|index| cluster.kill_node(index));
+    let value = "b".to_owned();
+    cluster.send_request(leader, &crate::write::Request { key: 0, value });
+    cluster.run_for(50 * TICK);
+    let mut disks = copy_disks(&cluster);
+    let absent_disk = std::mem::take(&mut disks[leader]);
+    restart_group(&mut cluster, &disks, [Recovery::default(); 3]);
+    wait_for_service(&mut cluster);
+    restart_on_disk(&mut cluster, leader, &absent_disk, Recovery::default());
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_node(leader).get_problem(), None);
+}
+
 #[test]
 fn restored_replica_refuses_a_leader_that_was_not_restored() {
     let (mut cluster, _, follower) = start_group(3, 0, &[]);

@@ -87,6 +87,8 @@ struct NodeState {
     must_rejoin: bool,
     /// Whether it has not been seen to serve since it lost its disk.
     has_lost_disk: bool,
+    /// Whether it has also returned to an earlier disk since.
+    has_old_disk: bool,
     /// Whether its log was corrupted in this round. A replica serves before it has repaired that.
     is_damaged: bool,
 }
@@ -178,6 +180,7 @@ impl Nemesis<'_> {
             }
             self.print_step("the end of the round", &[]);
             self.heal_nodes(&mut round, &Vec::from_iter(0..nodes.len()));
+            self.empty_diverged_replicas(&mut round);
             self.verify_service();
         }
         assert!(!is_previous_release, "the run ended before its upgrade");
@@ -225,6 +228,39 @@ impl Nemesis<'_> {
                     self.heal_nodes(&mut round, &replica_indices);
                 }
                 self.verify_service();
+            }
+        }
+    }
+
+    /// Waits for the replicas that have lost a disk in this round. One whose old disk was absent from
+    /// a recovery may stop as diverged, which is a known issue, and then starts again without it.
+    fn empty_diverged_replicas(&mut self, round: &mut Round) {
+        let run = self.run;
+        for index in 0..round.nodes.len() {
+            if !round.states[index].has_lost_disk {
+                continue;
+            }
+            let node = &round.nodes[index];
+            let is_diverged =
+                run.retry_until_success(&format!("the rejoin of {}", node.name), |_| {
+                    let status = run
+                        .cluster
+                        .create_connection(node)
+                        .get_status(STATUS_TIMEOUT)?;
+                    let problem = status["problem"].as_str().unwrap_or_default();
+                    let is_diverged = problem.starts_with("it has committed entries");
+                    (is_diverged || status["is_serving"] == true).then_some(is_diverged)
+                });
+            if is_diverged {
+                assert!(
+                    round.states[index].has_old_disk,
+                    "{} has diverged without an old disk",
+                    node.name
+                );
+                run.recorder
+                    .add_count("known issue: an old disk has diverged", 1);
+                self.lose_disks(round, &[index], DiskLoss::Empty);
+                self.heal_nodes(round, &[index]);
             }
         }
     }
@@ -445,6 +481,8 @@ impl Nemesis<'_> {
         self.kill_nodes(round, indices);
         for &index in indices {
             let node = &round.nodes[index];
+            round.states[index].has_old_disk |=
+                !matches!(loss, DiskLoss::Empty | DiskLoss::Corruption);
             match loss {
                 DiskLoss::OldCopy => cluster.restore_copy(node),
                 DiskLoss::OldSnapshot => cluster.restore_snapshot(node),

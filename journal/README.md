@@ -86,6 +86,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Direct votes](direct-votes.md)
 - [One batch for each gateway, shard and round](batch-schedule.md)
 - [Shards apart from replication groups](shards-and-groups.md)
+- [Moving a shard](shard-moves.md)
 - [A shard's memory layout](store-memory-layout.md)
 - [Deduplication](deduplication.md)
 - [Contended transactions](contention.md)

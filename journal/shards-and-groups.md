@@ -22,6 +22,6 @@ The benchmark already put the keys of a transaction on distinct groups, as far a
 
 ## What a move needs
 
-Moves are not built. With this layout, the source walks its ordered index with a key cursor and selects by hash, as a checkpoint pass does by phase. The
+Moves were [built later](shard-moves.md), partly in another way. With this layout, the source walks its ordered index with a key cursor and selects by hash, as a checkpoint pass does by phase. The
 target must hide the interval from scans in the same way. `OwnedShards` becomes durable, with its absence meaning epoch 0. Gateways must learn a map from a cut, and
 route a retry again: today it keeps its first group. Storage nodes compute their lease's group for epoch 0 (`rotation.rs`), and a renewal is not compared with the map.

@@ -116,6 +116,20 @@ pub enum Command {
     /// Acquire, renew, hand off, release or show a lease.
     #[command(subcommand)]
     Lease(LeaseCommand),
+    /// List the shards, with their groups and the moves in progress.
+    Shards,
+    /// Move a shard to another group while the store serves, and wait for the end.
+    ///
+    /// The move continues if this command ends. To cancel it, name the group that still owns the shard.
+    MoveShard {
+        /// The index of the shard, as `shards` prints it.
+        shard: u32,
+        /// The index of the group: 3 for `shard-3`.
+        group: u32,
+        /// Return once the move has started.
+        #[arg(long)]
+        no_wait: bool,
+    },
     /// Preload a workload's keys, offer its open-loop load, and verify every answer.
     Bench(BenchArguments),
     /// Combine the JSON reports of the `bench` processes of one measurement.

@@ -20,6 +20,7 @@ use crate::arguments::{
     GrantArguments, LeaseCommand,
 };
 use crate::output::{format_field, format_rows, print_error, print_line, print_lines};
+use crate::shards::{print_shards, run_move};
 
 const PAGE_LENGTH: u64 = 4096;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -95,6 +96,12 @@ async fn run_store_command(
             .await
             .map(|()| true)?,
         Command::Lease(command) => session.run_lease_command(command).await?,
+        Command::Shards => print_shards(&session.client, json).await.map(|()| true)?,
+        Command::MoveShard {
+            shard,
+            group,
+            no_wait,
+        } => run_move(&session.client, shard, group, !no_wait, json).await?,
         Command::Bench(arguments) => {
             let report = run_bench(
                 load_workload(&arguments)?,

@@ -3,6 +3,7 @@
 mod arguments;
 mod commands;
 mod output;
+mod shards;
 
 use std::process::ExitCode;
 

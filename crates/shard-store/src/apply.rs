@@ -198,6 +198,7 @@ impl Contents {
                 self.transactions.drop_prefix(position);
             }
             Record::Abort(id) => _ = self.parts.remove(&id),
+            Record::Import { first_index, delta } => self.apply_import(first_index, &delta),
             Record::EndSpan { .. } => {}
             Record::Renumber(_) => unreachable!("apply_change applies it"),
             Record::Compressed

@@ -15,6 +15,8 @@ pub enum Action {
         content_hash: u64,
         /// Whether to record as well that no shard knew of an earlier commit with these ids.
         needs_confirmation: bool,
+        /// A key whose group records the outcome.
+        home_key: crate::Key,
     },
     /// Lock its keys, which are this shard's part of a transaction.
     Prepare(Part),

@@ -104,13 +104,6 @@ pub enum Element {
     Filter(Vec<(u32, Block)>),
 }
 
-fn create_request_key((&client_key, &request_id): (&ClientKey, &u64)) -> RequestKey {
-    RequestKey {
-        client_key,
-        request_id,
-    }
-}
-
 fn convert_legacy_segment(bytes: &[u8]) -> io::Result<Vec<u8>> {
     let mut output = Vec::new();
     for (number, payload) in iter_pairs(bytes) {
@@ -175,7 +168,7 @@ impl Contents {
                 let (index, position) = (self.singles.start, self.transactions.start);
                 encode_into(&Element::HistoryStart { index, position }, output);
                 let forgotten = &self.outcomes.forgotten;
-                let floors = forgotten.shared_floors.iter().map(create_request_key);
+                let floors = forgotten.shared_floors.iter().map(RequestKey::from_pair);
                 encode_into(&Element::SharedFloors(floors.collect()), output);
                 encode_into(&Element::LegacyFloors(forgotten.legacy_floors), output);
                 return true;
@@ -308,7 +301,10 @@ impl Contents {
             }
             Stage::Forgotten { start } => {
                 let mut floors = forgotten.exact_floors.range(start..);
-                let group = floors.by_ref().take(GROUP_LENGTH).map(create_request_key);
+                let group = floors
+                    .by_ref()
+                    .take(GROUP_LENGTH)
+                    .map(RequestKey::from_pair);
                 encode_into(&Element::ExactFloors(group.collect()), output);
                 match floors.next() {
                     Some((&start, _)) => Stage::Forgotten { start },

@@ -103,6 +103,28 @@ impl Clients {
         Some(previous)
     }
 
+    /// Returns the record that covers `other`, which is from another store, and this one's of the same client.
+    pub fn merge_record(&self, other: ClientRecord, last_index: u64) -> ClientRecord {
+        let own = *self
+            .find_record(other.floor.key.client_key)
+            .unwrap_or(&other);
+        let (own_id, other_id) = (own.floor.key.request_id, other.floor.key.request_id);
+        let replaced_end = if own_id == other_id {
+            0
+        } else {
+            own_id.min(other_id) + 1
+        };
+        ClientRecord {
+            floor: if own_id < other_id {
+                other.floor
+            } else {
+                own.floor
+            },
+            expired_end: replaced_end.max(own.expired_end).max(other.expired_end),
+            last_index,
+        }
+    }
+
     pub fn restore_record(&mut self, record: ClientRecord) {
         self.find_entry(record.floor.key.client_key).insert(record);
     }

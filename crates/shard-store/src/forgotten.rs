@@ -57,6 +57,15 @@ pub struct InsertionUndo {
     eviction: Option<(RequestKey, Option<u64>, Option<Block>)>,
 }
 
+/// The values that [`ForgottenClients::merge_shared_floors`] has replaced.
+#[pavane::data]
+pub struct SharedFloorsUndo {
+    class_floors: [u64; CLASS_COUNT],
+    legacy_floors: LegacyFloors,
+    floors: Vec<(ClientKey, Option<u64>)>,
+    blocks: Vec<(u32, Option<Block>)>,
+}
+
 fn restore_value<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
     match value {
         Some(value) => map.insert(key, value),
@@ -144,6 +153,55 @@ impl ForgottenClients {
         }
         restore_value(&mut self.exact_floors, undo.client_key, undo.exact_floor);
         self.class_floors = undo.class_floors;
+    }
+
+    /// Also covers the requests that `shared` covers in another store.
+    pub fn merge_shared_floors(
+        &mut self,
+        shared: &crate::transfer::SharedFloors,
+    ) -> SharedFloorsUndo {
+        let keys = shared
+            .floors
+            .iter()
+            .map(|key| key.client_key % SHARED_FLOOR_COUNT);
+        let undo = SharedFloorsUndo {
+            class_floors: self.class_floors,
+            legacy_floors: self.legacy_floors,
+            floors: Vec::from_iter(keys.map(|key| (key, self.shared_floors.get(&key).copied()))),
+            blocks: Vec::from_iter(
+                shared
+                    .blocks
+                    .iter()
+                    .map(|pair| (pair.0, self.filter.get(&pair.0).copied())),
+            ),
+        };
+        for &key in &shared.floors {
+            self.raise_shared_floor(key);
+        }
+        for &(index, block) in &shared.blocks {
+            self.merge_block(index % BLOCK_COUNT, block)
+                .expect("the index is in the filter");
+        }
+        raise_floor(
+            &mut self.legacy_floors.timestamp,
+            shared.legacy_floors.timestamp,
+        );
+        raise_floor(
+            &mut self.legacy_floors.counter,
+            shared.legacy_floors.counter,
+        );
+        undo
+    }
+
+    /// Reverts the last [`Self::merge_shared_floors`].
+    pub fn revert_merge(&mut self, undo: SharedFloorsUndo) {
+        (self.class_floors, self.legacy_floors) = (undo.class_floors, undo.legacy_floors);
+        for (key, floor) in undo.floors {
+            restore_value(&mut self.shared_floors, key, floor);
+        }
+        for (index, block) in undo.blocks {
+            restore_value(&mut self.filter, index, block);
+        }
     }
 
     pub fn raise_shared_floor(&mut self, key: RequestKey) {

@@ -31,6 +31,7 @@ mod retries;
 mod shard_map;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod types;
 mod undo;
 
@@ -44,7 +45,11 @@ pub use parts::LegacyPart;
 pub use pavane::ByteString;
 pub use record::Payload;
 pub use retries::RetryLimits;
-pub use shard_map::{OwnedShards, ShardMap, compute_shard_index, find_tag};
+pub use shard_map::{
+    HashInterval, MovedShards, OwnedShards, Reassignment, Reassignments, ShardMap,
+    compute_shard_index, find_tag,
+};
+pub use transfer::{Delta, OutcomeCursor};
 pub use types::{
     ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, RefusalReason, Value,
     Write,

@@ -180,6 +180,14 @@ impl OutcomeQueue {
             .map(|(_, element)| element.get_outcome())
     }
 
+    /// Like [`Self::find_outcome`]. After a move, the queue can have the ids that a client has used at two groups.
+    pub fn find_content(&self, key: RequestKey, content_hash: u64) -> Option<RecordedOutcome> {
+        (0..self.tables.len())
+            .flat_map(|table_index| self.iter_bucket(table_index, key))
+            .map(|index| self.get_outcome(index))
+            .find(|outcome| (outcome.key, outcome.content_hash) == (key, content_hash))
+    }
+
     pub fn find_index(&self, key: RequestKey) -> Option<u64> {
         self.find_element(key).map(|(index, _)| index)
     }

@@ -55,6 +55,14 @@ impl RequestKey {
         }
     }
 
+    /// Converts an element of a map of floors.
+    pub fn from_pair((&client_key, &request_id): (&ClientKey, &u64)) -> Self {
+        Self {
+            client_key,
+            request_id,
+        }
+    }
+
     pub fn get_class(self) -> usize {
         self.client_key as usize % CLASS_COUNT
     }

@@ -76,6 +76,11 @@ pub enum Record {
     Renumber(Box<crate::renumbering::Renumbering>),
     /// The remaining changes are packed.
     Packed,
+    /// The outcomes of `delta` get the indices from `first_index` on.
+    Import {
+        first_index: u64,
+        delta: Box<crate::Delta>,
+    },
 }
 
 /// A decoded change.
@@ -320,6 +325,10 @@ pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
         }
         Record::Compressed => Change::Converted(expand_legacy_changes(std::mem::take(input))?),
         Record::Packed => Change::Converted(unpack_changes(std::mem::take(input))?),
+        Record::Import { first_index, delta } => {
+            (delta.items.iter()).try_for_each(|item| check_key(&item.key).map(drop))?;
+            Change::Other(Record::Import { first_index, delta })
+        }
         record => Change::Other(record),
     })
 }

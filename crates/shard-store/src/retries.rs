@@ -61,7 +61,8 @@ impl Store {
             recorded_hash => recorded_hash != content_hash,
         };
         if is_reused {
-            RequestStatus::Reused
+            (outcomes.queue.find_content(outcome.key, content_hash))
+                .map_or(RequestStatus::Reused, |other| other.get_status())
         } else {
             outcome.get_status()
         }

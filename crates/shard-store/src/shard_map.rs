@@ -1,9 +1,11 @@
 //! Which replication group owns a key.
 //!
-//! A *shard* is an interval of the key hash. A group owns any number of them, and each change of the
-//! owners raises the *epoch* of the map. See journal/shards-and-groups.md.
+//! A *shard* is an interval of the key hash. A group owns any number of them, and each move of a shard
+//! raises its *epoch*. See journal/shards-and-groups.md.
 
 use memchr::memchr;
+use pavane::prelude::*;
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of the stored format. It differs from the seed of a group's own hash table.
@@ -29,10 +31,47 @@ pub fn compute_shard_index(key: &[u8], shard_count: usize) -> usize {
 
 /// The hashes of one shard, with both bounds included.
 #[pavane::data]
-#[derive(Copy)]
-struct HashInterval {
+#[derive(Copy, PartialOrd, Ord)]
+pub struct HashInterval {
     first: u64,
     last: u64,
+}
+
+impl HashInterval {
+    /// Whether the hash of `key` is in the interval.
+    pub fn contains_key(self, key: &[u8]) -> bool {
+        (self.first..=self.last).contains(&hash_key(key))
+    }
+
+    /// Whether the intervals share a hash.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+}
+
+/// Returns the element of `elements`, which are in order, whose interval has `hash`.
+#[inline]
+fn find_element<T>(
+    elements: &[T],
+    hash: u64,
+    get_interval: impl Fn(&T) -> HashInterval,
+) -> Option<&T> {
+    let index = elements.partition_point(|element| get_interval(element).last < hash);
+    elements
+        .get(index)
+        .filter(|element| get_interval(element).first <= hash)
+}
+
+/// Joins the adjacent ones of `intervals`, which are in order.
+fn join_intervals(intervals: impl Iterator<Item = HashInterval>) -> Vec<HashInterval> {
+    let mut joined = Vec::<HashInterval>::new();
+    for interval in intervals {
+        match joined.last_mut() {
+            Some(previous) if previous.last + 1 == interval.first => previous.last = interval.last,
+            _ => joined.push(interval),
+        }
+    }
+    joined
 }
 
 /// Iterates over the shards of one group in epoch 0. Their union does not depend on `shards_per_group`,
@@ -52,32 +91,169 @@ fn iter_initial_intervals(
     })
 }
 
+/// The owner of a shard after a number of moves.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Reassignment {
+    /// The shard.
+    pub interval: HashInterval,
+    /// Exceeds the epoch of every earlier owner of these hashes.
+    pub epoch: u64,
+    /// The index of the owner.
+    pub group_index: u32,
+}
+
+/// For each hash that is known to have moved, the reassignment with the highest epoch.
+#[pavane::data]
+#[derive(Default)]
+pub struct Reassignments {
+    /// Disjoint, and in order.
+    shards: Vec<Reassignment>,
+}
+
+impl Reassignments {
+    /// Whether no move is known.
+    pub fn is_empty(&self) -> bool {
+        self.shards.is_empty()
+    }
+
+    /// Returns the highest epoch in `interval`.
+    pub fn find_epoch(&self, interval: HashInterval) -> u64 {
+        let shards = self
+            .shards
+            .iter()
+            .filter(|shard| shard.interval.overlaps(interval));
+        shards.map(|shard| shard.epoch).max().unwrap_or(0)
+    }
+
+    /// Adds `reassignment`, where its epoch is the highest.
+    pub fn add_reassignment(&mut self, reassignment: Reassignment) {
+        self.merge_reassignments(&Self {
+            shards: vec![reassignment],
+        });
+    }
+
+    /// Adds those of `other`. It keeps the bounds of both, which differ if `shards_per_group` has changed.
+    pub fn merge_reassignments(&mut self, other: &Self) {
+        let intervals = self
+            .shards
+            .iter()
+            .chain(&other.shards)
+            .map(|shard| shard.interval);
+        let lasts = BTreeSet::from_iter(
+            intervals.flat_map(|interval| [interval.first.wrapping_sub(1), interval.last]),
+        );
+        let mut next_hash = 0;
+        let select_later = |last: u64| {
+            let first = std::mem::replace(&mut next_hash, last.wrapping_add(1));
+            let candidates = [&*self, other]
+                .into_iter()
+                .filter_map(|known| find_element(&known.shards, last, |shard| shard.interval));
+            let later = candidates.max_by_key(|shard| (shard.epoch, shard.group_index))?;
+            Some(Reassignment {
+                interval: HashInterval { first, last },
+                ..*later
+            })
+        };
+        self.shards = lasts.into_iter().filter_map(select_later).collect();
+    }
+
+    /// Lists all shards in order. In epoch 0, each group owns `shards_per_group` adjacent ones of equal size.
+    pub fn list_shards(&self, group_count: usize, shards_per_group: u16) -> Vec<Reassignment> {
+        let shards = (0..group_count).flat_map(|index| {
+            iter_initial_intervals(index, group_count, shards_per_group).map(move |interval| {
+                Reassignment {
+                    interval,
+                    epoch: 0,
+                    group_index: index as u32,
+                }
+            })
+        });
+        let mut all = Self {
+            shards: shards.collect(),
+        };
+        all.merge_reassignments(self);
+        all.shards
+    }
+
+    /// Returns the owners as members. `groups` are by index.
+    pub fn resolve_groups(&self, groups: &[Member]) -> MovedShards {
+        MovedShards(
+            self.shards
+                .iter()
+                .map(|shard| (shard.interval, groups[shard.group_index as usize]))
+                .collect(),
+        )
+    }
+}
+
+impl Join for Reassignments {
+    fn join(mut self, other: Self) -> Self {
+        self.merge_reassignments(&other);
+        self
+    }
+}
+
+/// [`Reassignments`], for a role that does not know the order of the groups.
+#[pavane::data]
+#[derive(Default)]
+pub struct MovedShards(Vec<(HashInterval, Member)>);
+
+impl MovedShards {
+    /// Whether no move is known.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns the owner of `key`, which was `initial_group` in epoch 0.
+    pub fn find_group(&self, key: &[u8], initial_group: Member) -> Member {
+        find_element(&self.0, hash_key(key), |pair| pair.0).map_or(initial_group, |pair| pair.1)
+    }
+}
+
 /// The owner of every shard. The default has no shards, and must be replaced before a lookup.
 #[pavane::data]
 #[derive(Default)]
 pub struct ShardMap {
-    /// Requests to a group carry it.
-    pub epoch: u64,
     /// The last hash of each shard, in order, and the index of its group.
     shards: Vec<(u64, u32)>,
+    /// [`OwnedShards::get_hashes`] of each group.
+    hashes: Vec<Vec<HashInterval>>,
 }
 
 impl ShardMap {
-    /// Returns the map of epoch 0, in which each group owns `shards_per_group` adjacent shards of equal size.
-    pub fn create_initial(group_count: usize, shards_per_group: u16) -> Self {
-        let shards = (0..group_count).flat_map(|group_index| {
-            iter_initial_intervals(group_index, group_count, shards_per_group)
-                .map(move |interval| (interval.last, group_index as u32))
-        });
-        Self {
-            epoch: 0,
-            shards: shards.collect(),
+    /// Returns the map of [`Reassignments::list_shards`].
+    pub fn new(group_count: usize, shards_per_group: u16, reassignments: &Reassignments) -> Self {
+        let shards = reassignments.list_shards(group_count, shards_per_group);
+        let mut intervals = vec![Vec::new(); group_count];
+        for shard in &shards {
+            intervals[shard.group_index as usize].push(shard.interval);
         }
+        Self {
+            shards: shards
+                .iter()
+                .map(|shard| (shard.interval.last, shard.group_index))
+                .collect(),
+            hashes: intervals
+                .into_iter()
+                .map(|list| join_intervals(list.into_iter()))
+                .collect(),
+        }
+    }
+
+    /// Returns the map before any move.
+    pub fn create_initial(group_count: usize, shards_per_group: u16) -> Self {
+        Self::new(group_count, shards_per_group, &Reassignments::default())
     }
 
     /// Returns the number of shards of all groups.
     pub fn count_shards(&self) -> usize {
         self.shards.len()
+    }
+
+    /// Returns what [`OwnedShards::get_hashes`] is at the group at `group_index`, according to this map.
+    pub fn get_hashes(&self, group_index: usize) -> &[HashInterval] {
+        &self.hashes[group_index]
     }
 
     /// Returns the index of the group that owns `key`.
@@ -91,9 +267,10 @@ impl ShardMap {
 /// One group's part of a [`ShardMap`]. The default is one shard with every key.
 #[pavane::data]
 pub struct OwnedShards {
-    /// [`ShardMap::epoch`].
-    pub epoch: u64,
-    /// In order.
+    /// The index of the group.
+    pub group_index: u32,
+    shard_count: usize,
+    /// In order, and not adjacent.
     intervals: Vec<HashInterval>,
 }
 
@@ -101,22 +278,69 @@ impl OwnedShards {
     /// Returns the part of the group at `group_index` in [`ShardMap::create_initial`].
     pub fn create_initial(group_index: usize, group_count: usize, shards_per_group: u16) -> Self {
         Self {
-            epoch: 0,
-            intervals: iter_initial_intervals(group_index, group_count, shards_per_group).collect(),
+            group_index: group_index as u32,
+            shard_count: shards_per_group.max(1).into(),
+            intervals: join_intervals(iter_initial_intervals(
+                group_index,
+                group_count,
+                shards_per_group,
+            )),
         }
     }
 
-    /// Returns the number of shards of the group.
+    /// Returns the part of the same group after `reassignments`. `self` must be that of epoch 0.
+    pub fn apply_reassignments(&self, reassignments: &Reassignments) -> Self {
+        let group_index = self.group_index;
+        let shards = self.intervals.iter().map(|&interval| Reassignment {
+            interval,
+            epoch: 0,
+            group_index,
+        });
+        let mut all = Reassignments {
+            shards: shards.collect(),
+        };
+        all.merge_reassignments(reassignments);
+        all.shards.retain(|shard| shard.group_index == group_index);
+        let gained_count = all
+            .shards
+            .iter()
+            .filter(|shard| !self.contains_interval(shard.interval))
+            .count();
+        Self {
+            group_index,
+            shard_count: self.shard_count + gained_count,
+            intervals: join_intervals(all.shards.iter().map(|shard| shard.interval)),
+        }
+    }
+
+    /// Returns a part of the same group that has no key.
+    pub fn clone_without_shards(&self) -> Self {
+        Self {
+            intervals: Vec::new(),
+            ..*self
+        }
+    }
+
+    /// Returns the number of shards that the group owns, or owned in epoch 0. The log of a shard stays at the group that it leaves.
     pub fn count_shards(&self) -> usize {
-        self.intervals.len()
+        self.shard_count
+    }
+
+    /// Returns the hashes of the shards, in a form that does not depend on the bounds between them.
+    pub fn get_hashes(&self) -> &[HashInterval] {
+        &self.intervals
+    }
+
+    /// Whether all of `interval` is in the shards.
+    pub fn contains_interval(&self, interval: HashInterval) -> bool {
+        find_element(&self.intervals, interval.first, |own| *own)
+            .is_some_and(|own| own.last >= interval.last)
     }
 
     /// Whether `key` is in one of the shards.
     #[inline]
     pub fn contains_key(&self, key: &[u8]) -> bool {
-        let hash = hash_key(key);
-        let index = (self.intervals).partition_point(|interval| interval.last < hash);
-        (self.intervals.get(index)).is_some_and(|interval| interval.first <= hash)
+        find_element(&self.intervals, hash_key(key), |own| *own).is_some()
     }
 }
 

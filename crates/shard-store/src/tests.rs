@@ -43,6 +43,12 @@ enum Operation {
     Renumber {
         age: u64,
     },
+    /// Takes a key and all outcomes from another store.
+    Import {
+        client: u8,
+        key: u8,
+        is_deletion: bool,
+    },
 }
 
 /// Clients from this number on use timestamps.
@@ -68,6 +74,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         4 => (0..9usize, any::<bool>()).prop_map(|(rank, is_committed)| Operation::Decide { rank, is_committed }),
         1 => (0..40u64).prop_map(|kept_count| Operation::Trim { kept_count }),
         2 => (0..40u64).prop_map(|age| Operation::Renumber { age }),
+        1 => (generate_client(), 0..40u8, any::<bool>())
+            .prop_map(|(client, key, is_deletion)| Operation::Import { client, key, is_deletion }),
     ]
 }
 
@@ -180,6 +188,37 @@ fn apply_operation(store: &mut Store, operation: &Operation, number: u64) {
             &create_commit(client, create_request_id(client, number), Vec::new()),
             LIMITS,
         ),
+        Operation::Import {
+            client,
+            key,
+            is_deletion,
+        } => {
+            let (mut source, mut delta) = (Store::default(), crate::Delta::default());
+            let limits = RetryLimits {
+                outcome_window: 2,
+                idle_client_limit: 2,
+                ..LIMITS
+            };
+            for client in client..client + 6 {
+                source.record_conflict(
+                    &create_commit(client, create_request_id(client, number), Vec::new()),
+                    1,
+                    limits,
+                );
+            }
+            source.export_outcomes(&mut Default::default(), (usize::MAX, 0), Some, &mut delta);
+            delta
+                .shared
+                .floors
+                .push(crate::outcomes::RequestKey::new(&[client], number));
+            delta.shared.blocks.push((key.into(), [number + 1; 8]));
+            delta.items.push(crate::Item {
+                key: vec![key].into(),
+                value: (!is_deletion).then(|| vec![client].into()),
+                version: (!is_deletion).then_some(number + 1),
+            });
+            store.import_delta(delta);
+        }
         Operation::Renumber { age } => {
             let single = store
                 .contents

@@ -68,6 +68,15 @@ impl Commit {
         written.chain(self.conditions.iter().map(|condition| &condition.key))
     }
 
+    /// Returns the key whose group records the outcome: the least written key, or else the least key. It must not
+    /// depend on the order of the writes or conditions.
+    pub fn find_home_key(&self) -> &[u8] {
+        let written_key = self.writes.iter().map(|write| &write.key).min();
+        written_key
+            .or_else(|| self.iter_keys().min())
+            .map_or(&[], |key| key)
+    }
+
     /// Returns the total length of the keys and values.
     pub fn count_bytes(&self) -> usize {
         let conditions = self.conditions.iter().map(|condition| condition.key.len());
@@ -121,11 +130,16 @@ pub enum Outcome {
     Unknown,
 }
 
+impl Outcome {
+    /// The attempt must be routed again. An earlier one may have committed.
+    pub const WRONG_GROUP: Self = Self::Refused(RefusalReason::WrongGroup);
+}
+
 /// The cause of [`Outcome::Refused`].
 #[pavane::data(json)]
 #[derive(Copy, PartialOrd, Ord)]
 pub enum RefusalReason {
-    /// A group does not own the shard of a key that it received.
+    /// A group does not own the shard of a key that it received, or has frozen it for a move.
     WrongGroup,
     /// It would grow a group in which a replica is short of memory.
     MemoryFull,

@@ -3,7 +3,7 @@
 //! An append to a history or to the queue of outcomes records nothing: a batch notes where they ended.
 
 use crate::clients::ClientRecord;
-use crate::forgotten::InsertionUndo;
+use crate::forgotten::{InsertionUndo, SharedFloorsUndo};
 use crate::outcomes::{ClientKey, RecordedOutcome, RequestKey};
 use crate::parts::{read_part, write_part};
 use crate::record::Record;
@@ -37,6 +37,10 @@ enum Item {
     Migration,
     /// Followed by the [`Renumbering`] that gives a log entry and its outcome their earlier version.
     Version,
+    /// Followed by the key of an imported client, and its earlier record.
+    ImportedClient,
+    /// Followed by a [`SharedFloorsUndo`].
+    SharedFloors,
 }
 
 /// Reverts the pending changes of a store.
@@ -103,6 +107,33 @@ impl UndoBuffer {
         self.add_item(Item::Client, |output| encode_into(&saved, output));
     }
 
+    /// Like [`Contents::apply_import`], and saves what `delta` replaces.
+    fn apply_import(&mut self, contents: &mut Contents, first_index: u64, delta: &crate::Delta) {
+        contents.import_entries(first_index, delta, |entry, phase| {
+            self.save_entry(entry, phase)
+        });
+        let (clients, forgotten) = (
+            &mut contents.outcomes.clients,
+            &mut contents.outcomes.forgotten,
+        );
+        for &record in &delta.clients {
+            let client_key = record.floor.key.client_key;
+            let saved = (client_key, clients.find_record(client_key).copied());
+            self.add_item(Item::ImportedClient, |output| encode_into(&saved, output));
+            clients.restore_record(record);
+        }
+        for &key in &delta.forgotten_clients {
+            let saved = (
+                key.client_key,
+                clients.find_record(key.client_key).copied(),
+                forgotten.insert_client(key),
+            );
+            self.add_item(Item::Client, |output| encode_into(&saved, output));
+        }
+        let saved = forgotten.merge_shared_floors(&delta.shared);
+        self.add_item(Item::SharedFloors, |output| encode_into(&saved, output));
+    }
+
     /// Like [`Contents::apply_record`], and saves what `record` replaces.
     pub fn apply_record(&mut self, contents: &mut Contents, record: Record) {
         match record {
@@ -113,6 +144,9 @@ impl UndoBuffer {
             }
             Record::ForgetClients(floors) => {
                 return (floors.into_iter()).for_each(|key| self.forget_client(contents, key));
+            }
+            Record::Import { first_index, delta } => {
+                return self.apply_import(contents, first_index, &delta);
             }
             Record::TrimHistory { index, position } => {
                 self.save_history_prefix(Item::Singles, &contents.singles, index);
@@ -187,6 +221,14 @@ impl Contents {
                 self.outcomes.forgotten.revert_insertion(insertion);
                 self.restore_client(client_key, record);
             }
+            Item::ImportedClient => {
+                let (client_key, record) = decode(input)?;
+                self.restore_client(client_key, record);
+            }
+            Item::SharedFloors => self
+                .outcomes
+                .forgotten
+                .revert_merge(decode::<SharedFloorsUndo>(input)?),
             Item::Version => self.apply_renumbering(&decode(input)?, |_, _| ())?,
             Item::Migration => (self.outcomes, self.legacy_outcomes) = decode(input)?,
         }

@@ -4,7 +4,7 @@ use crate::relay::Lease;
 use crate::{Grantor, LEASE_PREFIX, Terms, Transfer};
 use pavane::{Watermark, prelude::*};
 use sequencer::SessionId;
-use two_phase_commit::{Action, Attempt, Blocker, Key, Waiter};
+use two_phase_commit::{Action, Attempt, Blocker, Key, RequestError, Waiter};
 
 /// The client id of expiries in the global log. Their request id is the expired token.
 const EXPIRY_CLIENT_ID: &str = "!expiry";
@@ -19,12 +19,23 @@ pub(crate) struct Renewal {
     required_count: u64,
     /// The same for `stale_leases` alone.
     pub stale_required_count: u64,
+    /// Whether the shard of one of the leases has moved.
+    has_foreign_key: bool,
+}
+
+impl Renewal {
+    pub fn into_stale_leases(self) -> Result<Vec<Lease>, RequestError> {
+        match self.has_foreign_key {
+            true => Err(RequestError::WrongGroup),
+            false => Ok(self.stale_leases),
+        }
+    }
 }
 
 /// What a shard tells a coordinator about the renewal of one lease.
 #[pavane::data]
 pub(crate) struct RenewalAnswer {
-    pub is_current: bool,
+    pub is_current: Result<bool, RequestError>,
     /// [`Renewal::required_count`], or 0 if the shard has that cut.
     pub required_count: u64,
     pub session: SessionId,
@@ -54,13 +65,16 @@ impl Grantor {
             self.next_unwatched_key = keys.pop();
         }
         for key in keys {
-            self.restart_timer(key, context);
+            if !self.expiry_timers.is_set(&key) {
+                self.restart_timer(key, context);
+            }
         }
     }
 
     /// Whether a later step starts the timer of the lease `key`.
     pub(crate) fn is_timer_pending(&self, key: &Key) -> bool {
-        self.participant.changed_keys.contains(key)
+        self.participant.has_gained_keys
+            || self.participant.changed_keys.contains(key)
             || (self.next_unwatched_key.as_ref()).is_some_and(|next| next <= key)
     }
 
@@ -70,7 +84,8 @@ impl Grantor {
             self.participant.changed_keys.insert(key);
             return;
         }
-        match self.participant.get_newest(&key) {
+        let is_owned = self.participant.owned_shards.contains_key(&key);
+        match self.participant.get_newest(&key).filter(|_| is_owned) {
             Some((value, _)) => {
                 let ttl_ms = Terms::parse_value(value).map_or(0, |terms| terms.ttl_ms);
                 self.expiry_timers
@@ -96,6 +111,7 @@ impl Grantor {
         {
             leases.truncate(length);
             earlier.stale_leases.extend(renewal.stale_leases);
+            earlier.has_foreign_key |= renewal.has_foreign_key;
             earlier.required_count = earlier.required_count.max(renewal.required_count);
             earlier.stale_required_count = earlier
                 .stale_required_count
@@ -118,6 +134,10 @@ impl Grantor {
         }
         let mut renewal = earlier.clone();
         for (key, token) in leases {
+            if !self.participant.owned_shards.contains_key(key) {
+                renewal.has_foreign_key = true;
+                continue;
+            }
             let is_current =
                 (self.participant.get_newest(key)).is_some_and(|(_, version)| version == *token);
             let required_count = self.participant.get_required_count_of(key);
@@ -145,7 +165,10 @@ impl Grantor {
         let source = &self.participant.source;
         let is_covered = renewal.required_count <= source.get_covered_count();
         RenewalAnswer {
-            is_current: renewal.stale_leases.is_empty(),
+            is_current: renewal
+                .clone()
+                .into_stale_leases()
+                .map(|stale_leases| stale_leases.is_empty()),
             required_count: if is_covered {
                 0
             } else {
@@ -177,7 +200,7 @@ impl Grantor {
         expiry: &Attempt,
         waiter: Waiter,
     ) -> Option<Blocker> {
-        if !self.participant.source.is_confirmed() {
+        if !self.participant.source.is_confirmed() || !self.participant.can_write(key) {
             self.participant.changed_keys.insert(key.clone());
         }
         if self.expiry_timers.is_set(key) || self.participant.changed_keys.contains(key) {

@@ -260,6 +260,7 @@ impl Holder {
             ttl_ms,
             cycle_number: cycle.number,
             leases,
+            original_leases: None,
         }
     }
 

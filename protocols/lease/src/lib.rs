@@ -20,7 +20,9 @@ use holder::Cycle;
 use pavane::prelude::*;
 use relay::{Confirmation, Lease, OpenRound, Renewals, Round};
 use std::collections::{BTreeMap, BTreeSet};
-use two_phase_commit::{Action, Attempt, Blocker, Failures, Item, Key, Outcome, Waiter};
+use two_phase_commit::{
+    Action, Attempt, Blocker, Failures, Item, Key, MovedShards, Outcome, RequestError, Waiter,
+};
 
 choreography! {
     protocol Leasing;
@@ -45,6 +47,10 @@ choreography! {
         rounds: BTreeMap<u64, Round>,
         /// The rounds since the start.
         round_count: u64,
+        /// The same as the coordinator's. A holder names the group that a lease had before any move.
+        moved_shards: MovedShards,
+        /// The same as the coordinator's.
+        refusing_groups: MemberSet,
     }
 
     /// Holds leases and renews them. A restart makes it forget them, and they expire.
@@ -82,6 +88,11 @@ choreography! {
     /// Starts the timers of the stored leases.
     on start watch at grantor: Grantor {
         grantor.{ self.watch_leases(context); }
+    }
+
+    /// The leases of a shard that has moved here get their full time.
+    on condition watch_gained_leases at grantor: Grantor when (self.participant.has_gained_keys) {
+        grantor.{ self.participant.has_gained_keys = false; self.watch_leases(context); }
     }
 
     /// Continues `watch`, with one step in each turn of the event loop.
@@ -126,9 +137,9 @@ choreography! {
         return grantor.(self.renew_leases(&leases, &earlier, context));
     }
 
-    /// Extends a lease. Returns whether `token` is current, or `None` if the retries run out.
+    /// Extends a lease. Returns whether `token` is current.
     #[never_shed]
-    procedure renew(shard: Member, key: Key, token: u64) -> Option<bool> at coordinator: Coordinator {
+    procedure renew(shard: Member, key: Key, token: u64) -> Result<bool, RequestError> at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
             let grantor: Grantor = coordinator.(shard);
@@ -151,9 +162,10 @@ choreography! {
                     continue;
                 }
             coordinator.{ self.subscriber.cover_answer((shard, answer.session), answer.watermark, context); }
-            return coordinator.(Some(answer.is_current));
+            coordinator.{ if answer.is_current.is_err() { self.refusing_groups.insert(shard); } }
+            return coordinator.(answer.is_current);
         }
-        return coordinator.(None);
+        return coordinator.(Err(RequestError::TimedOut));
     }
 
     /// Sends each shard the renewals that arrive within `delay_ms`. Holders repeat those that are lost.
@@ -172,8 +184,8 @@ choreography! {
 
         // A second name for the relay, so that a shard that does not answer delays no other.
         let receiver: Relay = grantors.(relay);
-        grantors.(renewal.map(|renewal| (number, context.get_member(), renewal.stale_leases)))?
-            -> receiver.answer: (u64, Member, Vec<Lease>);
+        grantors.(renewal.map(|renewal| (number, context.get_member(), renewal.into_stale_leases())))?
+            -> receiver.answer: (u64, Member, Result<Vec<Lease>, RequestError>);
         receiver.{ self.record_answer(answer.0, answer.1, answer.2, context); }
     }
 
@@ -188,9 +200,10 @@ choreography! {
             holder.((shard, transfer.clone()))
                 -> coordinators.request: (Member, Transfer)
                 // Otherwise the attempts for a stopped shard would fill the coordinator with frames.
-                when (!self.subscriber.contact.stalled_members.contains(request.0));
-            let outcome: Outcome = call commit_transfer(request.0, request.1) at coordinators;
-            coordinators.(outcome) -> holder.outcomes: Outcome
+                when (!self.subscriber.contact.stalled_members.contains(self.moved_shards.find_group(&request.1.key, request.0)));
+            let outcome: Outcome = call commit_transfer(self.moved_shards.find_group(&request.1.key, request.0), request.1) at coordinators;
+            // During a move, the holder's timeout is the pause before its next attempt.
+            coordinators.((outcome != Outcome::WRONG_GROUP).then_some(outcome))? -> holder.outcomes: Outcome
                 until any or timeout (self.get_transfer_timeout(&transfer, attempt_count));
             if let Some(outcome) = holder.(self.accept_outcome(outcomes.into_map())) {
                 return holder.(outcome);
@@ -204,8 +217,9 @@ choreography! {
     procedure commit_transfer(shard: Member, transfer: Transfer) -> Outcome at coordinator: Coordinator {
         let outcome: Outcome =
             call two_phase_commit::commit_on_shard(shard, Attempt::new(transfer.to_commit(), Action::Apply)) at coordinator;
-        if coordinator.(!matches!(outcome, Outcome::Expired | Outcome::Refused(_))) { return coordinator.(outcome); }
-        let item: Option<Item> = call two_phase_commit::read_key(shard, transfer.key.clone()) at coordinator;
+        coordinator.{ if outcome == Outcome::WRONG_GROUP { self.refusing_groups.insert(shard); } }
+        if coordinator.(!matches!(outcome, Outcome::Expired | Outcome::Refused(_)) || outcome == Outcome::WRONG_GROUP) { return coordinator.(outcome); }
+        let item: Result<Item, RequestError> = call two_phase_commit::read_key(shard, transfer.key.clone()) at coordinator;
         return coordinator.(item.map_or(Outcome::Unknown, |item| transfer.infer_outcome(&item)));
     }
 
@@ -268,7 +282,8 @@ choreography! {
     #[never_shed]
     procedure send_renewals(ttl_ms: u64) at holder: Holder {
         let relays: [Relay] = holder.(self.begin_attempt(ttl_ms, context));
-        holder.(self.list_renewals(ttl_ms)) -> relays.renewals: Renewals;
+        holder.(self.list_renewals(ttl_ms)) -> relays.mut renewals: Renewals;
+        relays.{ self.route_renewals(&mut renewals); }
         if relays.(!self.open_rounds.contains_key(&renewals.get_delay_ms())) {
             spawn run_round(renewals.get_delay_ms()) at relays;
         }

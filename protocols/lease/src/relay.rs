@@ -2,7 +2,8 @@
 
 use crate::Relay;
 use pavane::prelude::*;
-use two_phase_commit::Key;
+use std::collections::BTreeSet;
+use two_phase_commit::{Key, RequestError};
 
 const ANSWERED: Signal = Signal::new("relay.answered");
 
@@ -20,6 +21,8 @@ pub struct Renewals {
     pub cycle_number: u64,
     /// By shard.
     pub leases: MemberMap<Vec<Lease>>,
+    /// `leases` as the holder has sent them, if [`Relay::route_renewals`] has changed them.
+    pub original_leases: Option<MemberMap<Vec<Lease>>>,
 }
 
 /// The answer to [`Renewals`].
@@ -48,7 +51,42 @@ pub struct OpenRound {
     pub leases: MemberMap<Vec<Lease>>,
 }
 
+/// Leases by their current group.
+#[pavane::data]
+struct Routes(MemberMap<Vec<Lease>>);
+
+impl Join for Routes {
+    fn join(mut self, other: Self) -> Self {
+        self.0.merge(&other.0, |leases, added| {
+            leases.extend_from_slice(added);
+            leases.sort_unstable();
+        });
+        self
+    }
+}
+
 impl Renewals {
+    /// Converts `stale_leases` from the current groups to those that the holder has named. One of those counts as answered once
+    /// the groups of all its leases have answered.
+    fn restore_groups(&self, stale_leases: MemberMap<Vec<Lease>>) -> MemberMap<Vec<Lease>> {
+        let Some(original) = &self.original_leases else {
+            return stale_leases;
+        };
+        let mut unanswered_leases = self.leases.clone();
+        unanswered_leases.retain(|shard, _| stale_leases.get(shard).is_none());
+        let [stale, unanswered] = [&stale_leases, &unanswered_leases]
+            .map(|leases| BTreeSet::from_iter(leases.list_sorted_values().into_iter().flatten()));
+        let mut result = original.map_values(|_, leases| {
+            Vec::from_iter(leases.iter().filter(|lease| stale.contains(lease)).cloned())
+        });
+        result.retain(|shard, _| {
+            !original[shard]
+                .iter()
+                .any(|lease| unanswered.contains(lease))
+        });
+        result
+    }
+
     /// Rounded down to `MAX_DELAY_MS` over a power of two, so that similar times to live share rounds.
     pub(crate) fn get_delay_ms(&self) -> u64 {
         let mut delays = (0..u64::BITS).map(|shift| MAX_DELAY_MS >> shift);
@@ -65,6 +103,29 @@ pub(crate) fn allocate_number(count: &mut u64, context: &Context) -> u64 {
 }
 
 impl Relay {
+    /// Assigns each lease of `renewals` to its current group.
+    pub(crate) fn route_renewals(&self, renewals: &mut Renewals) {
+        if self.moved_shards.is_empty() {
+            return;
+        }
+        let split_leases = |shard, leases: &Vec<Lease>| {
+            let mut routes = MemberMap::<Vec<Lease>>::new();
+            for lease in leases {
+                routes
+                    .get_or_default(self.moved_shards.find_group(&lease.0, shard))
+                    .push(lease.clone());
+            }
+            Routes(routes)
+        };
+        let routes = renewals
+            .leases
+            .map_values(split_leases)
+            .join_values(Routes::clone)
+            .map(|routes| routes.0)
+            .unwrap_or_default();
+        renewals.original_leases = Some(std::mem::replace(&mut renewals.leases, routes));
+    }
+
     /// Adds `renewals` to the open round with their delay, and returns its number.
     pub(crate) fn join_round(&mut self, renewals: &Renewals, context: &Context) -> u64 {
         let open = self
@@ -85,9 +146,13 @@ impl Relay {
         &mut self,
         number: u64,
         shard: Member,
-        stale_leases: Vec<Lease>,
+        answer: Result<Vec<Lease>, RequestError>,
         context: &mut Context,
     ) {
+        let Ok(stale_leases) = answer else {
+            self.refusing_groups.insert(shard);
+            return;
+        };
         if let Some(round) = self.rounds.get_mut(&number) {
             round.stale_leases.insert(shard, stale_leases);
             context.notify_level(ANSWERED.with(&number), round.stale_leases.len() as u64);
@@ -116,6 +181,7 @@ impl Relay {
             leases.iter().filter(is_stale).cloned().collect()
         });
         stale_leases.retain(|shard, _| answers.get(shard).is_some());
+        let stale_leases = renewals.restore_groups(stale_leases);
         Confirmation {
             ttl_ms: renewals.ttl_ms,
             cycle_number: renewals.cycle_number,

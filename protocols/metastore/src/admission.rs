@@ -288,14 +288,23 @@ impl Gateway {
         Ok(())
     }
 
-    /// Acquires the permit of a request for the lease `key`, and returns its shard. A stalled shard keeps its
+    /// Acquires the permit of a request that `group` has refused because of a move. Returns false without the credit.
+    pub(crate) fn admit_rerouting(&self, group: Member, context: &mut Context) -> bool {
+        let has_credit = context.has_credit(INSTANCES, self.get_instance_limit(), group);
+        if has_credit {
+            context.acquire_permit(INSTANCES, &[group], 0);
+        }
+        has_credit
+    }
+
+    /// Acquires the permit of a request for the lease `key`. A stalled shard keeps its
     /// whole share, because a renewal takes effect there even without an answer.
     pub(crate) fn admit_lease_request(
         &self,
         kind: LeaseKind,
         key: &Key,
         context: &mut Context,
-    ) -> Result<Member, Refusal> {
+    ) -> Result<(), Refusal> {
         validate_key(key)?;
         self.verify_shards([key], context)?;
         let (shard, pool) = (self.find_group(key), LEASE_REQUESTS[kind as usize]);
@@ -309,7 +318,7 @@ impl Gateway {
             verify_free_bytes(byte_count, context)?;
         }
         context.acquire_permit(pool, &[shard], byte_count);
-        Ok(shard)
+        Ok(())
     }
 
     /// Acquires the permit of an `assign_leases` of `names`, or refuses it.

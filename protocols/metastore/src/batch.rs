@@ -174,21 +174,28 @@ impl Batches {
 }
 
 impl Gateway {
-    /// Takes the result of `exchange_batch`, and returns the reply, which is empty if it was lost, and the
-    /// batches of the requests that must run again now.
+    /// Takes the result of `exchange_batch`, and returns the reply, which is empty if it was lost, the
+    /// batches of the requests that must run again now, and the requests that must be routed again.
     pub(crate) fn end_exchange(
         &mut self,
         shard: Member,
         requests: &mut Requests,
         (batch, reply): (Batch, Option<BatchReply>),
-    ) -> (BatchReply, VecDeque<Requests>) {
+    ) -> (
+        BatchReply,
+        VecDeque<Requests>,
+        Vec<crate::rerouting::MisroutedRequest>,
+    ) {
         self.batches.get_queue(shard).unanswered_bytes -= requests.window_bytes;
         requests.batch = batch;
+        let misrouted = reply
+            .as_ref()
+            .map_or_else(Vec::new, |reply| requests.take_misrouted_requests(reply));
         let retries = match &reply {
             Some(reply) => requests.take_blocked_requests(reply),
             None => requests.take_unanswered_requests(None),
         };
-        (reply.unwrap_or_default(), retries)
+        (reply.unwrap_or_default(), retries, misrouted)
     }
 
     /// Answers the `requests` whose results in `reply` have their cuts. Returns the least entry count

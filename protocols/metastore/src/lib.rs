@@ -11,8 +11,11 @@ mod instructions;
 mod large_commits;
 pub mod limits;
 mod log_page;
+mod move_requests;
+mod moves;
 mod query;
 mod query_pacer;
+mod rerouting;
 mod reservations;
 mod responses;
 mod retries;
@@ -26,6 +29,7 @@ mod transactions;
 
 pub use lease::{LEASE_PREFIX, get_lease_key};
 pub use log_page::LogEntries;
+pub use move_requests::{MoveDescription, ShardDescription};
 pub use responses::{
     CommitResponse, HolderStatistics, LeaseDescription, LeaseResponse, LogResponse, ReadResponse,
     ScanResponse, StoreDescription,
@@ -33,19 +37,21 @@ pub use responses::{
 pub use scenarios::list_scenarios;
 pub use sequencer::{HistoryResponse, HistoryStatus};
 pub use two_phase_commit::{
-    ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write, compute_shard_index,
+    ByteString, ClientId, Condition, Item, Key, LogEntry, MOVE_CLIENT_ID, MovePhase, Value, Write,
+    compute_shard_index,
 };
 
 use admission::{LeaseKind, OTHER_REQUESTS, count_request_bytes, has_requests};
 use batch::{Batches, Requests};
 use generations::Generations;
-use large_commits::{LARGE_COMMIT_BYTES, LargeCommits};
+use large_commits::{LARGE_COMMIT_BYTES, LargeCommits, MIN_LARGE_BYTES};
 use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_key, validate_transfer};
 use log_page::LogMerge;
 use pavane::prelude::*;
 use query::{Answer, Answers, Extension, PageKind, Query, ShardQuery, clamp_length};
 use query_pacer::{Cost, QueryPacer, Ticket};
+use rerouting::MisroutedRequest;
 use reservations::{Reservation, ReservationId};
 use responses::{convert_lease_outcome, convert_renewal, refuse_as_unavailable};
 use routing::{ReadRoute, Route};
@@ -55,7 +61,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use storage_node::{HolderReports, Instruction, Policy};
 use transactions::{RequestIds, Transactions};
 use two_phase_commit::{
-    Action, Attempt, Batch, BatchReply, Commit, Failures, Outcome, Plan, ShardMap,
+    Action, Attempt, Batch, BatchReply, Commit, Failures, Outcome, Plan, Reassignments, ShardMap,
 };
 
 choreography! {
@@ -63,7 +69,10 @@ choreography! {
     use protocol instructions::StorageInstructions;
     use protocol large_commits::LargeCommitAdmission;
     use protocol lease::Leasing;
+    use protocol move_requests::MoveRequests;
+    use protocol moves::ShardMoving;
     use protocol replicated_log::ReplicatedLog;
+    use protocol rerouting::Rerouting;
     use protocol rotation::LeaseRotation;
     use protocol sequencer::SourceAbsence;
     use role generations::GenerationRecorder;
@@ -80,6 +89,8 @@ choreography! {
         reservations: Vec<Reservation>,
         /// One timer for each of them.
         reservation_timers: Timers<ReservationId>,
+        /// Whether `continue_move` or `reconcile_ownership` runs.
+        is_moving: bool,
         /// The intervals of the key hash that each group owns at first. Limits on retention apply to each.
         parameter shards_per_group: u16 = 1,
         /// The size of the reservations that it grants at once.
@@ -94,6 +105,8 @@ choreography! {
         include relay: lease::Relay,
         /// The group of each key.
         shard_map: ShardMap,
+        /// The moves that `shard_map` includes.
+        reassignments: Reassignments,
         /// The members of [`Shard`], by index.
         groups: Vec<Member>,
         /// The single-key reads and single-shard commits in progress.
@@ -123,6 +136,8 @@ choreography! {
         parameter first_pass_length: usize = 256,
         /// While this many fetches of the newest cut run, further queries share the next one.
         parameter fetch_limit: usize = 4,
+        /// The attempts of a request after one that a move has refused. The default takes about 12 s.
+        parameter reroute_limit: u32 = 64,
         /// An expensive query that would wait longer for its turn is refused.
         parameter max_query_wait: Duration = Duration::from_secs(2),
     }
@@ -188,6 +203,12 @@ choreography! {
             Route::SeveralShards(members, commit) => {
                 let shards: Vec<Member> = gateway.(members);
                 let byte_count: usize = gateway.(count_request_bytes(&commit));
+                if gateway.(byte_count >= MIN_LARGE_BYTES && self.list_groups(commit.iter_keys()) != shards) {
+                    // A shard has moved during `await_bytes`.
+                    let outcome: Outcome = call rerouting::reroute_commit(commit) at gateway;
+                    gateway.{ self.large_commits.end_commit(&shards, byte_count); }
+                    defer gateway.(|responder| responses::send_outcome(outcome, responder, context));
+                }
                 let mut plan: Plan = gateway.(self.plan_commit(commit));
                 let ids: RequestIds = gateway.(plan.identify_request());
                 if gateway.(!self.transactions.begin_transaction(&ids)) {
@@ -202,7 +223,12 @@ choreography! {
                         gateway.{ self.batches.queue_part(shard, plan.create_direct_part(shard)); }
                     }
                 }
-                let outcome: Outcome = call two_phase_commit::commit_across_shards(plan) at gateway;
+                let result: (Outcome, Plan) = call two_phase_commit::commit_across_shards(plan) at gateway;
+                let mut outcome: Outcome = gateway.(result.0);
+                if gateway.(outcome == Outcome::WRONG_GROUP) {
+                    let rerouted: Outcome = call rerouting::reroute_commit(result.1.join_parts(&shards)) at gateway;
+                    gateway.{ outcome = rerouted; }
+                }
                 defer gateway.(|responder| self.end_transaction(&ids, (shards, byte_count, responder), outcome, context));
             }
         }
@@ -234,12 +260,15 @@ choreography! {
             wait gateway.(self.batches.can_send(shard, context) || self.has_stalled_shard(&[shard]));
         }
         let mut requests: Box<Requests> = gateway.(retry.unwrap_or_else(|| self.batches.take_batch(shard)));
-        let batch: Batch = gateway.(Batch { map_epoch: self.shard_map.epoch, ..std::mem::take(&mut requests.batch) });
+        let batch: Batch = gateway.(std::mem::take(&mut requests.batch));
         let exchange: (Batch, Option<BatchReply>) = call two_phase_commit::exchange_batch(shard, batch) at gateway;
 
-        let result: (BatchReply, VecDeque<Requests>) = gateway.(self.end_exchange(shard, &mut requests, exchange));
+        let result: (BatchReply, VecDeque<Requests>, Vec<MisroutedRequest>) = gateway.(self.end_exchange(shard, &mut requests, exchange));
         let mut reply: BatchReply = gateway.(result.0);
         if gateway.(!result.1.is_empty()) { spawn retry_batches(shard, result.1) at gateway; }
+        if gateway.(!result.2.is_empty()) {
+            spawn rerouting::reroute_requests(shard, result.2) at gateway;
+        }
         if gateway.(!reply.prepared.is_empty()) {
             spawn decide_commits(shard, requests.take_prepared_commits(&reply), std::mem::take(&mut reply.prepared)) at gateway;
         }
@@ -311,6 +340,7 @@ choreography! {
         let mut failures: Failures = gateway.(Failures::default());
         let mut extension: Option<Extension> = gateway.(None);
         let mut has_had_turn: bool = gateway.(false);
+        let mut misrouted_count: u32 = gateway.(0);
         while gateway.(self.coordinator.can_attempt(failures)) {
             if gateway.(!self.coordinator.get_failover_pause(failures).is_zero()) {
                 sleep gateway.(self.coordinator.get_failover_pause(failures));
@@ -332,6 +362,12 @@ choreography! {
                 if gateway.(needs_new_snapshot) { continue; }
             }
             let attempt: (bool, Option<Answers>) = call query_shards(snapshot, parts, query.get_page_kind(), failures) at gateway?;
+            if gateway.(attempt.1.as_ref().is_some_and(|answers| answers.collect_refusing_groups(&mut self.coordinator.refusing_groups))) {
+                gateway.{ misrouted_count += 1; }
+                let can_attempt: bool = call rerouting::pause_request(misrouted_count) at gateway;
+                gateway.(can_attempt.then_some(()).ok_or_else(refuse_as_unavailable))?;
+                continue;
+            }
             gateway.{ if attempt.0 { failures.count_failure() } else { failures.count_missing_reply() } }
             if let Some(answers) = gateway.(attempt.1) {
                 let planned: Option<Extension> = gateway.(answers.plan_extension(&query, extension.is_some()))?;
@@ -441,6 +477,19 @@ choreography! {
         });
     }
 
+    /// Returns the group of each shard, and the moves in progress. Every group must answer.
+    on request list_shards() -> Vec<ShardDescription> at gateway: Gateway limit (self.page_limit) {
+        let shards: Vec<ShardDescription> = call move_requests::describe_shards() at gateway?;
+        return gateway.(shards);
+    }
+
+    /// Starts to move `shard` to `group`, or cancels its move if `group` still owns it. `list_shards` shows the progress.
+    /// With an `epoch`, it has no effect unless that is the shard's, so a delayed retry cannot undo a later move.
+    on request move_shard(shard: u32, group: u32, epoch: Option<u64>) -> () at gateway: Gateway limit (self.page_limit) {
+        call move_requests::start_move(shard, group, epoch) at gateway?;
+        return gateway.(());
+    }
+
     // Leases of clients. Every change but a renewal is a commit on the key of the lease.
 
     /// Grants the lease `name` to `holder`, if it is free.
@@ -490,16 +539,21 @@ choreography! {
     /// Validates and commits a change of a lease.
     procedure transfer_lease(transfer: Transfer) -> Result<LeaseResponse, Refusal> at gateway: Gateway {
         gateway.(validate_transfer(&transfer))?;
-        let shard: Member = gateway.(self.admit_lease_request(LeaseKind::Transfer, &transfer.key, context))?;
+        gateway.(self.admit_lease_request(LeaseKind::Transfer, &transfer.key, context))?;
+        let shard: Member = gateway.(self.find_group(&transfer.key));
         let outcome: Outcome = call two_phase_commit::commit_on_shard(shard, Attempt::new(transfer.to_commit(), Action::Apply)) at gateway;
+        if gateway.(outcome == Outcome::WRONG_GROUP) {
+            let rerouted: Outcome = call rerouting::reroute_commit(transfer.to_commit()) at gateway;
+            return gateway.(convert_lease_outcome(rerouted, transfer.terms.is_none()));
+        }
         return gateway.(convert_lease_outcome(outcome, transfer.terms.is_none()));
     }
 
     /// Restarts the time to live of the lease `name`, if `token` is current. The token stays.
     on request renew_lease(name: Key, token: u64) -> LeaseResponse at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        let shard: Member = gateway.(self.admit_lease_request(LeaseKind::Renewal, &key, context))?;
-        let is_current: Option<bool> = call lease::renew(shard, key, token) at gateway;
+        gateway.(self.admit_lease_request(LeaseKind::Renewal, &key, context))?;
+        let is_current: Option<bool> = call rerouting::renew_at_owner(key, token) at gateway;
         let response: LeaseResponse = gateway.(convert_renewal(is_current, token))?;
         return gateway.(response);
     }
@@ -507,8 +561,8 @@ choreography! {
     /// Returns the holder and token of the lease `name`, or `None` if it is free.
     on request get_lease(name: Key) -> Option<LeaseDescription> at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        let shard: Member = gateway.(self.admit_lease_request(LeaseKind::Read, &key, context))?;
-        let result: Option<Item> = call two_phase_commit::read_key(shard, key) at gateway;
+        gateway.(self.admit_lease_request(LeaseKind::Read, &key, context))?;
+        let result: Option<Item> = call rerouting::read_at_owner(key) at gateway;
         let item: Item = gateway.(result.ok_or_else(refuse_as_unavailable))?;
         return gateway.(LeaseDescription::from_item(&item));
     }

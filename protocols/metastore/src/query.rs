@@ -53,7 +53,8 @@ pub enum Query {
 #[pavane::data]
 pub struct ShardQuery {
     query: Query,
-    map_epoch: u64,
+    /// For a scan of all groups, the hashes that the gateway expects of this one. No key would show that some are missing.
+    hashes: Option<Vec<two_phase_commit::HashInterval>>,
     frontier: Frontier,
     byte_limit: usize,
     extension: Option<Extension>,
@@ -85,6 +86,8 @@ pub enum Answer {
     LargeFragment(u64, usize),
     /// To any: other readers have kept it waiting for the disk or for `reply_bytes_per_second`.
     Congested,
+    /// To `Keys` or `Range`: the group's shards are not those of the gateway's map, or of the query's cut.
+    WrongGroup,
 }
 
 /// The answers of all shards at one cut.
@@ -190,6 +193,7 @@ impl Query {
             }
         };
         let shard_count = queries.len();
+        let is_wide_scan = matches!(self, Self::Range { prefix, .. } if find_tag(prefix).is_none());
         let create_part = |(shard, query): (Member, Self)| {
             let sharing_count = if Some(shard) == dense_shard {
                 1
@@ -199,7 +203,8 @@ impl Query {
             let part = ShardQuery {
                 byte_limit: query.compute_byte_limit(sharing_count, extension.is_some()),
                 query,
-                map_epoch: map.epoch,
+                hashes: is_wide_scan
+                    .then(|| map.get_hashes(context.get_index::<Shard>(shard)).to_vec()),
                 frontier: snapshot.get_frontier(shard),
                 extension: extension.cloned(),
             };
@@ -346,22 +351,24 @@ impl Shard {
         Some(answer)
     }
 
-    /// Whether the gateway has split the query by this group's map.
+    /// Whether the gateway has split the query by this group's shards, and those are the ones of its cut.
     fn owns_query(&self, part: &ShardQuery) -> bool {
         let owned_shards = &self.grantor.participant.owned_shards;
-        part.map_epoch == owned_shards.epoch
-            && match &part.query {
-                Query::Keys(keys) => keys.iter().all(|key| owned_shards.contains_key(key)),
-                Query::Range { prefix, .. } => {
-                    find_tag(prefix).is_none() || owned_shards.contains_key(prefix)
-                }
-                Query::Log { .. } => true,
-            }
+        let is_owned = match (&part.query, &part.hashes) {
+            (Query::Keys(keys), _) => keys.iter().all(|key| owned_shards.contains_key(key)),
+            (Query::Range { .. }, Some(hashes)) => hashes == owned_shards.get_hashes(),
+            (Query::Range { prefix, .. }, None) => owned_shards.contains_key(prefix),
+            // An entry stays at the group that has written it.
+            (Query::Log { .. }, _) => return true,
+        };
+        is_owned && self.grantor.participant.had_shards_at(&part.frontier)
     }
 
     fn read_answer(&mut self, part: &ShardQuery) -> Option<Answer> {
-        if !self.has_reached(part).is_ready() || !self.owns_query(part) {
+        if !self.has_reached(part).is_ready() {
             return None;
+        } else if !self.owns_query(part) {
+            return Some(Answer::WrongGroup);
         }
         let participant = &mut self.grantor.participant;
         let get_limit = |length| PageLimit {
@@ -432,7 +439,7 @@ impl Answer {
             Self::Range(page) => page.count_bytes(),
             Self::Fragments(page) => page.count_bytes(),
             Self::LargeItems(byte_count) | Self::LargeFragment(_, byte_count) => *byte_count,
-            Self::Congested => 0,
+            Self::Congested | Self::WrongGroup => 0,
         }
     }
 }
@@ -465,6 +472,15 @@ impl Answers {
             },
             answers,
         })
+    }
+
+    /// Adds the groups that have answered [`Answer::WrongGroup`] to `groups`. Returns whether there are any.
+    pub(crate) fn collect_refusing_groups(&self, groups: &mut MemberSet) -> bool {
+        let answers = self
+            .answers
+            .iter_ordered::<Shard>()
+            .filter(|pair| matches!(pair.1, Answer::WrongGroup));
+        answers.inspect(|pair| _ = groups.insert(pair.0)).count() > 0
     }
 
     fn iter_answers(&self) -> impl Iterator<Item = &Answer> {
@@ -561,18 +577,23 @@ impl Answers {
         keys: &[Key],
         context: &Context,
     ) -> Result<ReadResponse, Refusal> {
+        let shards = Vec::from_iter(self.answers.iter_ordered::<Shard>().map(|pair| pair.0));
         let mut pages: MemberMap<_> = self
             .answers
             .into_iter_ordered::<Shard>()
             .map(|(shard, answer)| match answer {
-                Answer::Items(page) => (shard, page.elements.into_iter()),
+                Answer::Items(page) => (shard, page.elements.into_iter().peekable()),
                 _ => panic!("{shard:?} answered a read with {answer:?}"),
             })
             .collect();
-        let items: Vec<Item> = keys
-            .iter()
-            .map_while(|key| pages.get_mut(find_group(map, key, context))?.next())
-            .collect();
+        let take_item = |key: &Key| {
+            // The map may have changed since the query was split.
+            let mut shards = [find_group(map, key, context)]
+                .into_iter()
+                .chain(shards.iter().copied());
+            shards.find_map(|shard| pages.get_mut(shard)?.next_if(|item| item.key == *key))
+        };
+        let items: Vec<Item> = keys.iter().map_while(take_item).collect();
         if count_fitting_elements(items.iter().map(count_item_bytes), MAX_RESPONSE_BYTES)
             < keys.len()
         {

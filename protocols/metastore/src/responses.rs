@@ -135,8 +135,8 @@ pub(crate) fn convert_outcome(outcome: Outcome) -> Result<CommitResponse, Refusa
              had no effect. Give each new request a new request_id",
         )),
         Outcome::Refused(RefusalReason::WrongGroup) => Err(Refusal::new(
-            RefusalKind::Unavailable,
-            "the gateway sent a key to a group that does not own its shard; this attempt had no effect",
+            RefusalKind::Unknown,
+            "the outcome is unknown: the shard of a key is being moved; retry with the same client_id and request_id",
         )),
         Outcome::Refused(RefusalReason::MemoryFull) => Err(refuse_as_full("memory")),
         Outcome::Refused(RefusalReason::DiskFull) => Err(refuse_as_full("disk space")),

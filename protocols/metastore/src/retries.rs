@@ -5,9 +5,10 @@
 //! or commits.
 
 use crate::batch::Requests;
+use crate::rerouting::MisroutedRequest;
 use std::collections::VecDeque;
 use std::mem::take;
-use two_phase_commit::{Batch, BatchReply, Failures, Reply};
+use two_phase_commit::{Batch, BatchReply, CommitReply, Failures, Outcome, Reply};
 
 impl Requests {
     /// Returns a retry without requests, which follows `failures`.
@@ -55,11 +56,41 @@ impl Requests {
         failures
     }
 
+    /// Removes the requests that the group has refused because of a move. With such a read go those that are blocked.
+    pub(crate) fn take_misrouted_requests(&mut self, reply: &BatchReply) -> Vec<MisroutedRequest> {
+        let is_refused = |answer: &Option<CommitReply>| {
+            answer.is_some_and(|answer| answer.reply == Reply::Finished(Outcome::WRONG_GROUP))
+        };
+        if !reply.has_foreign_key && !reply.commits.iter().any(is_refused) {
+            return Vec::new();
+        }
+        let reads = self.extract_reads(self.failures, |index| {
+            reply.has_foreign_key && reply.reads[index].is_none()
+        });
+        let commits =
+            self.extract_commits(self.failures, |index| is_refused(&reply.commits[index]));
+        let reads = reads
+            .batch
+            .keys
+            .into_iter()
+            .zip(reads.reads)
+            .map(|(key, request)| MisroutedRequest::Read(key, request.1));
+        let commits = commits
+            .batch
+            .commits
+            .into_iter()
+            .zip(commits.commits)
+            .map(|(commit, request)| MisroutedRequest::Commit(commit, request.1));
+        reads.chain(commits).collect()
+    }
+
     /// Removes the requests that would have had to wait, according to `reply`.
     pub(crate) fn take_blocked_requests(&mut self, reply: &BatchReply) -> VecDeque<Self> {
         self.may_have_committed |= reply.is_admitted;
         let mut retries = VecDeque::new();
-        if reply.read_mark.is_some() {
+        if reply.has_foreign_key {
+            // `take_misrouted_requests` has removed the reads.
+        } else if reply.read_mark.is_some() {
             // They wait for the same transactions, so a hot key costs no frame or message for each read.
             retries
                 .push_back(self.extract_reads(self.failures, |index| reply.reads[index].is_none()));

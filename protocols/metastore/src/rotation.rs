@@ -2,7 +2,7 @@
 
 use crate::generations::{self, Generations};
 use crate::storage_node::{PASS_ATTEMPT_COUNT, PassedPolicy, Rotation, get_successor};
-use crate::{Shard, compute_shard_index};
+use crate::{Shard, compute_shard_index, rerouting};
 use lease::Grant;
 use pavane::prelude::*;
 use two_phase_commit::{Item, Key};
@@ -11,6 +11,7 @@ choreography! {
     protocol LeaseRotation;
     use protocol generations::GenerationRecording;
     use protocol lease::Leasing;
+    use protocol rerouting::Rerouting;
     use role crate::Gateway;
     use role crate::Storage;
 
@@ -48,7 +49,7 @@ choreography! {
     procedure forward_policy(key: Key) at storage: Storage {
         let gateways: [Gateway] = storage.(self.holder.select_coordinators(0, context));
         storage.(key) -> gateways.key: Key;
-        let item: Option<Item> = call two_phase_commit::read_key(self.find_group(&key), key) at gateways;
+        let item: Option<Item> = call rerouting::read_at_owner(key) at gateways;
         gateways.(item)? -> storage.items: Item until any or timeout (self.holder.coordinator_timeout);
         if let Some(holder) = storage.(self.find_other_holder(&key, items.into_map(), context)) {
             call pass_policy(key, holder, None) at storage;

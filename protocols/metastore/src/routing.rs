@@ -14,11 +14,12 @@ pub(crate) fn find_group(map: &ShardMap, key: &[u8], context: &Context) -> Membe
 impl Shard {
     /// Takes this group's shards in epoch 0.
     pub(crate) fn load_owned_shards(&mut self, context: &Context) {
-        self.grantor.participant.owned_shards = OwnedShards::create_initial(
+        let shards = OwnedShards::create_initial(
             context.get_index::<Shard>(context.get_member()),
             context.count_members::<Shard>(),
             self.shards_per_group,
         );
+        self.grantor.participant.set_initial_shards(shards, context);
     }
 }
 
@@ -42,19 +43,15 @@ impl Gateway {
     }
 
     /// Lists the distinct groups of `keys`.
-    fn list_groups<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<Member> {
+    pub(crate) fn list_groups<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<Member> {
         let mut indices = Vec::from_iter(keys.map(|key| self.shard_map.find_group_index(key)));
         indices.sort_unstable();
         indices.dedup();
         Vec::from_iter(indices.into_iter().map(|index| self.groups[index]))
     }
 
-    /// The home, which records the outcome, is the group of the least written key, or else of the least
-    /// key. It must not depend on the order of the writes or conditions.
     pub(crate) fn plan_commit(&self, commit: Commit) -> Plan {
-        let written_key = commit.writes.iter().map(|write| &write.key).min();
-        let home_key = written_key.or_else(|| commit.iter_keys().min());
-        let home = self.find_group(home_key.map_or(&[], |key| key));
+        let home = self.find_group(commit.find_home_key());
         Plan::new(commit, home, |key| self.find_group(key))
     }
 

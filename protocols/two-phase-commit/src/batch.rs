@@ -20,8 +20,6 @@ const EXPECTED_VALUE_BYTES: usize = 512;
 #[pavane::data]
 #[derive(Default)]
 pub struct Batch {
-    /// The epoch of the map by which the coordinator routed the operations.
-    pub map_epoch: u64,
     /// The keys whose newest values are read.
     pub keys: Vec<Key>,
     /// Commits whose keys are all on the shard.
@@ -122,6 +120,8 @@ pub struct BatchReply {
     pub read_mark: Option<PrepareSequenceNumber>,
     /// Whether this attempt of a commit may have taken effect although it has timed out or expired.
     pub is_admitted: bool,
+    /// Whether a read has no result because the group does not own its key.
+    pub has_foreign_key: bool,
     /// The values of `reads`, which therefore need no allocation of their own. A later field would make the
     /// encoder's buffer grow again, which copies them.
     pub values: Vec<u8>,
@@ -136,13 +136,16 @@ impl BatchReply {
     }
 
     /// Returns the item of the first read, whose key is `key`.
-    pub(crate) fn create_first_item(&self, key: &Key) -> Option<Item> {
+    pub(crate) fn create_first_item(&self, key: &Key) -> Option<Result<Item, crate::RequestError>> {
+        if self.has_foreign_key {
+            return Some(Err(crate::RequestError::WrongGroup));
+        }
         let result = self.reads.first()?.as_ref()?;
-        Some(Item {
+        Some(Ok(Item {
             key: key.clone(),
             value: self.get_value(result).map(Into::into),
             version: result.version,
-        })
+        }))
     }
 
     /// Returns the number of entries that need positions before all results may be revealed.
@@ -170,15 +173,6 @@ impl Participant {
             .count
             .saturating_sub(self.source.get_covered_count());
         entry_count + self.store.get_parts().len() as u64 >= self.busy_commit_count
-    }
-
-    /// Returns an empty reply. It also empties a `batch` that was routed by a map of which this group has yet to
-    /// learn, and by which it may own the keys. An older map is harmless, since each key is compared with `owned_shards`.
-    pub(crate) fn begin_batch(&self, batch: &mut Batch) -> BatchReply {
-        if batch.map_epoch > self.owned_shards.epoch {
-            *batch = Batch::default();
-        }
-        BatchReply::default()
     }
 
     /// Runs a commit that has waited, unless `admit_attempt` has returned a `rejection`.
@@ -211,6 +205,8 @@ impl Participant {
         }
         reply.values.reserve(keys.len() * EXPECTED_VALUE_BYTES);
         reply.reads = self.read_current_keys(&keys, batch.get_read_mark(), &mut reply.values);
+        reply.has_foreign_key = (keys.iter().zip(&reply.reads))
+            .any(|(key, result)| result.is_none() && !self.owned_shards.contains_key(key));
         if !batch.may_wait && reply.reads.iter().any(Option::is_none) {
             reply.read_mark = Some(self.locks.mark_read(&keys, PrepareSequenceNumber::LATEST));
         }

@@ -36,6 +36,7 @@ impl Participant {
         if let Action::RecordConflict {
             content_hash,
             needs_confirmation: true,
+            ..
         } = attempt.action
             && !self.has_confirmation(attempt)
         {
@@ -61,6 +62,13 @@ impl Participant {
         attempt: &Attempt,
         status: RequestStatus,
     ) -> RequestStatus {
+        // After a move, the parts of a retry differ from the logged ones although its content is the same.
+        if status == RequestStatus::Reused
+            && !self.moves.reassignments.is_empty()
+            && self.store.find_legacy_status(&attempt.commit).is_some()
+        {
+            return RequestStatus::Expired;
+        }
         let is_outcome = matches!(
             status,
             RequestStatus::Conflict | RequestStatus::Committed { .. }
@@ -99,6 +107,8 @@ impl Participant {
         (self.store.compare_logged_writes(location, writes))
             .or_else(|| self.compare_early_writes(location, writes))
             .or_else(|| self.store.compare_current_entries(version, writes))
+            // After a move, the log of another group may have the writes.
+            .filter(|&is_match| is_match || self.moves.reassignments.is_empty())
     }
 
     /// The same for a commit that is not in the store's own history, from the log alone.

@@ -17,11 +17,14 @@ mod global_log;
 mod growth;
 mod legacy_outcomes;
 mod locks;
+mod ownership;
 mod participant;
 mod reads;
 mod reply;
 mod reply_limit;
 pub mod scenarios;
+mod shard_export;
+mod shard_import;
 mod slices;
 mod transaction;
 mod uncovered;
@@ -31,14 +34,17 @@ pub use backoff::Failures;
 pub use batch::{Batch, BatchReply, CommitReply};
 pub use direct::{DirectPart, PartReplies};
 pub use locks::{Blocker, Locks, PrepareSequenceNumber, Waiter};
+pub use ownership::{MOVE_CLIENT_ID, Moves};
 pub use participant::Counters;
 pub use reads::{Page, PageLimit, ReadResult};
-pub use reply::{Reply, convert_expiry, convert_verdict};
+pub use reply::{Reply, RequestError, convert_expiry, convert_verdict};
 pub use scenarios::{describe_system, list_scenarios, nodes};
+pub use shard_export::{Chunk, ChunkReply, Export, MovePhase, OutgoingMove};
 pub use shard_store::{
-    Action, Attempt, ByteString, ClientId, Commit, Condition, Header, Item, Key, LogEntry,
-    LogFragment, Outcome, OwnedShards, Part, Payload, RefusalReason, ShardMap, Store, Value, Write,
-    compute_shard_index, find_tag, json_integer,
+    Action, Attempt, ByteString, ClientId, Commit, Condition, HashInterval, Header, Item, Key,
+    LogEntry, LogFragment, MovedShards, Outcome, OwnedShards, Part, Payload, Reassignment,
+    Reassignments, RefusalReason, ShardMap, Store, Value, Write, compute_shard_index, find_tag,
+    json_integer,
 };
 pub use slices::Passes;
 pub use transaction::Plan;
@@ -65,6 +71,10 @@ choreography! {
         include subscriber: sequencer::Subscriber,
         /// The answers to the running direct attempts, by the numbers in their ids.
         part_replies: BTreeMap<u64, PartReplies>,
+        /// The owners of the shards that have moved. An including role that routes by hash updates it.
+        moved_shards: MovedShards,
+        /// The groups that have refused a key. That role removes them, and asks them for their moves.
+        refusing_groups: MemberSet,
         /// The wait for a participant's reply, and half that of a retry. A change of its leader ends it early.
         parameter reply_timeout: Duration = Duration::from_secs(2),
         /// The weight of [`Failures`] at which an operation gives up.
@@ -77,14 +87,26 @@ choreography! {
     /// One shard.
     #[pavane(migrate(prepared: Table<TransactionId, shard_store::LegacyPart> => Participant::migrate_parts))]
     // `store` and `archive`, as versions 0.3.0 to 0.5.0 described them.
-    #[pavane(legacy_types(0x652ff0ba, 0x1538ad64))]
+    #[pavane(legacy_types(0xbf845c0a, 0x1538ad64))]
     role Participant[] {
         /// Reports the shard's log and receives its slices.
         include source: sequencer::Source,
         /// Keys, undecided parts of transactions, recent commits and the outcomes of requests.
         durable store: Store,
-        /// The keys that it accepts. An including role that routes by hash sets it at its start.
+        /// The keys that it accepts.
         owned_shards: OwnedShards,
+        /// Those before any move.
+        initial_shards: OwnedShards,
+        /// The moves of shards from and to this group.
+        durable moves: Cell<Moves>,
+        /// This leader's copy for the outgoing move.
+        export: Option<Box<Export>>,
+        /// The first key that `purge_keys` has yet to visit.
+        purge_cursor: Key,
+        /// [`Recovery::operator_time_ms`], if it owns nothing until the including role calls [`Participant::reconcile_ownership`].
+        unreconciled_time_ms: Option<u64>,
+        /// Whether it has come to own keys without a commit. A role that sets `watched_prefix` resets it.
+        has_gained_keys: bool,
         /// The size beyond which the table may not grow, while a replica is short of memory or disk.
         max_table_bytes: Option<usize>,
         /// Versions and the length of the log.
@@ -176,7 +198,7 @@ choreography! {
     procedure exchange_batch(shard: Member, mut batch: Batch) -> (Batch, Option<BatchReply>) at coordinator: Coordinator {
         let participant: Participant = coordinator.(shard);
         coordinator.(batch) -> participant.mut batch: Batch;
-        let mut reply: BatchReply = participant.(self.begin_batch(&mut batch));
+        let mut reply: BatchReply = participant.(BatchReply::default());
         if let Some(attempt) = participant.(batch.take_waiting_attempt()) {
             let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participant;
             participant.{ self.end_admission(admission, &mut reply, context); }
@@ -212,6 +234,7 @@ choreography! {
                 return coordinator.((batch, None));
             }
         coordinator.{ context.raise_watermark(reply.watermark); self.add_part_replies(&mut batch, &mut reply, context); }
+        coordinator.{ if reply.has_foreign_key { self.refusing_groups.insert(shard); } }
         return coordinator.((batch, Some(reply)));
     }
 
@@ -327,8 +350,8 @@ choreography! {
         return coordinator.(Outcome::Unknown);
     }
 
-    /// Runs a transaction until it has an outcome.
-    procedure commit_across_shards(plan: Plan) -> Outcome at coordinator: Coordinator {
+    /// Runs a transaction until it has an outcome. Returns the plan too, so that the caller can route it again.
+    procedure commit_across_shards(plan: Plan) -> (Outcome, Plan) at coordinator: Coordinator {
         let mut retries: Retries = coordinator.(Retries::default());
         while coordinator.(self.can_retry(&plan, &retries)) {
             if coordinator.(retries.busy_count > 0 || !self.get_failover_pause(retries.failures).is_zero()) {
@@ -366,7 +389,7 @@ choreography! {
                 }
             }
             if let Some(outcome) = coordinator.(convert_verdict(verdict)) {
-                return coordinator.(outcome);
+                return coordinator.((outcome, plan));
             }
             if coordinator.(verdict == Verdict::Unknown) {
                 // It may have committed, so it must not be aborted. The home shard will know.
@@ -389,18 +412,18 @@ choreography! {
             voters.{ self.abort_part(id, coordinator, context); }
 
             if let Some(outcome) = coordinator.(tally.get_outcome(needs_confirmation)) {
-                return coordinator.(convert_expiry(outcome, retries.may_have_committed));
+                return coordinator.((convert_expiry(outcome, retries.may_have_committed), plan));
             }
             if coordinator.(matches!(tally, VoteOutcome::Conflict | VoteOutcome::Rejected(Outcome::Conflict))) {
                 // Unless the home shard records it, a delayed attempt could still commit.
                 let outcome: Outcome =
                     call commit_on_shard(plan.home, plan.create_conflict_attempt(needs_confirmation)) at coordinator;
                 coordinator.{ if outcome == Outcome::Conflict { context.raise_watermark(watermark); } }
-                return coordinator.(convert_expiry(outcome, retries.may_have_committed));
+                return coordinator.((convert_expiry(outcome, retries.may_have_committed), plan));
             }
             coordinator.{ self.count_failed_attempt(&mut retries, tally, is_answered); }
         }
-        return coordinator.(Outcome::Unknown);
+        return coordinator.((Outcome::Unknown, plan));
     }
 
     /// Runs each of the `parts` of a batch by itself, because it must wait for a lock or a position.
@@ -438,6 +461,11 @@ choreography! {
         when (self.can_renumber_entries()) interval (Duration::from_micros(1))
     {
         participant.{ self.renumber_entries(context); }
+    }
+
+    /// Deletes the keys that a move has left behind.
+    on condition purge_keys at participant: Participant when (self.can_purge()) interval (Duration::from_millis(5)) {
+        participant.{ self.purge_keys(); }
     }
 
     on condition end_turn at participant: Participant when (self.heavy_weight > 0) interval (Duration::from_micros(1)) {
@@ -484,8 +512,8 @@ choreography! {
         participant.{ self.undo_queue.expire_elements(); }
     }
 
-    /// Returns the newest item of `key` once it has a position, or `None` if the retries run out.
-    procedure read_key(shard: Member, key: Key) -> Option<Item> at coordinator: Coordinator {
+    /// Returns the newest item of `key` once it has a position.
+    procedure read_key(shard: Member, key: Key) -> Result<Item, RequestError> at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
             let batch: Batch = coordinator.(Batch { keys: vec![key.clone()], ..Batch::create_waiting(failures) });
@@ -494,11 +522,11 @@ choreography! {
             let reply: BatchReply = coordinator.(exchange.1.unwrap_or_default());
             wait coordinator.(self.subscriber.is_covered(shard, reply.session, reply.get_required_count()))
                 timeout (self.subscriber.cut_timeout) else { continue; }
-            if let Some(item) = coordinator.(reply.create_first_item(&key)) {
+            if let Some(result) = coordinator.(reply.create_first_item(&key)) {
                 coordinator.{ self.subscriber.cover_answer((shard, reply.session), reply.watermark, context); }
-                return coordinator.(Some(item));
+                return coordinator.(result);
             }
         }
-        return coordinator.(None);
+        return coordinator.(Err(RequestError::TimedOut));
     }
 }

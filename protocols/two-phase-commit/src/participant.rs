@@ -101,7 +101,7 @@ impl Participant {
         if !self.source.is_serving() {
             return Some(BlockReason::Answered(Reply::TimedOut.into()));
         }
-        if !(attempt.commit.iter_keys()).all(|key| self.owned_shards.contains_key(key)) {
+        if !self.can_accept(attempt) {
             return Some(BlockReason::create_refusal(RefusalReason::WrongGroup));
         }
         self.count_weight(compute_weight(&attempt.commit));
@@ -269,7 +269,11 @@ impl Participant {
 
     /// Applies `commit` as the next entry of the shard's log, and returns its index and version.
     /// With a `content_hash`, its outcome is recorded.
-    fn append_commit(&mut self, commit: &Commit, content_hash: Option<u64>) -> (u64, u64) {
+    pub(crate) fn append_commit(
+        &mut self,
+        commit: &Commit,
+        content_hash: Option<u64>,
+    ) -> (u64, u64) {
         let version = self.counters.version.max(self.source.get_version_floor()) + 1;
         let counters = &mut *self.counters;
         let index = counters.progress.count;
@@ -321,6 +325,9 @@ impl Participant {
         let (location, limits) = (append.get_location(), self.get_retry_limits());
         self.store.append_commit(append, limits, |previous| {
             self.undo_queue.push(location, previous);
+            if let Some(export) = &mut self.export {
+                export.record_write(previous.key);
+            }
             if self
                 .watched_prefix
                 .as_ref()

@@ -224,8 +224,15 @@ impl Participant {
         let restored = self.undo_queue.restore_entries(frontier, &selection)?;
         let mut restored = restored.into_values().peekable();
         let mut page = Page::new();
-        let mut add_entry =
-            |entry: Entry| entry.get_version().is_none() || page.add_entry(limit, entry);
+        if self.owned_shards.get_hashes().is_empty() {
+            return Some(page);
+        }
+        let may_be_foreign = self.may_have_foreign_keys();
+        let mut add_entry = |entry: Entry| {
+            entry.get_version().is_none()
+                || (may_be_foreign && !self.owned_shards.contains_key(entry.key))
+                || page.add_entry(limit, entry)
+        };
         self.store.visit_entries(start, |newest| {
             let key = newest.key;
             while let Some(deleted) = restored.next_if(|entry| entry.key < key) {

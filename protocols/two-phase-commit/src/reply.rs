@@ -24,10 +24,22 @@ pub enum Reply {
     TimedOut,
 }
 
+/// Why a read or a renewal has no result.
+#[pavane::data]
+#[derive(Copy)]
+pub enum RequestError {
+    /// The retries ran out.
+    TimedOut,
+    /// The group does not own the key.
+    WrongGroup,
+}
+
 /// [`Outcome::Expired`] and [`Outcome::Refused`] promise that the request had no effect, which is unknown if one of the
 /// coordinator's own attempts `may_have_committed`.
 pub fn convert_expiry(outcome: Outcome, may_have_committed: bool) -> Outcome {
     match outcome {
+        // The caller routes it again, and promises nothing.
+        Outcome::Refused(crate::RefusalReason::WrongGroup) => outcome,
         Outcome::Expired | Outcome::Refused(_) if may_have_committed => Outcome::Unknown,
         _ => outcome,
     }

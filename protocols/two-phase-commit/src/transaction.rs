@@ -175,6 +175,19 @@ impl Plan {
         }
     }
 
+    /// Returns the commit that [`Self::new`] has split. `shards` are those of its keys.
+    pub fn join_parts(&self, shards: &[Member]) -> Commit {
+        let (mut commit, mut writes) = (self.parts[self.home].0.clone_ids(), Vec::new());
+        for &shard in shards {
+            let (part, write_indices) = (*self.parts[shard]).clone();
+            commit.conditions.extend(part.conditions);
+            writes.extend(write_indices.into_iter().zip(part.writes));
+        }
+        writes.sort_unstable_by_key(|pair| pair.0);
+        commit.writes = writes.into_iter().map(|pair| pair.1).collect();
+        commit
+    }
+
     /// Returns the content hash, the request id and the client id.
     pub fn identify_request(&self) -> (u64, u64, ClientId) {
         let commit = &self.parts[self.home].0;
@@ -218,6 +231,7 @@ impl Plan {
             ids,
             Action::RecordConflict {
                 content_hash,
+                home_key: self.parts[self.home].0.find_home_key().into(),
                 needs_confirmation,
             },
         )

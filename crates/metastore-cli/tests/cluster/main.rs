@@ -35,6 +35,7 @@ mod placement;
 mod processes;
 mod restores;
 mod rollback;
+mod shard_moves;
 mod slow_links;
 mod stale_manifests;
 mod support;

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::placement::{assert_refused, copy_path};
+use crate::shard_moves::run_metastore;
 use crate::support::{
     Cluster, EXECUTABLE_DIRECTORY, call_gateway, expect_success, post_json, wait_until,
 };
@@ -204,6 +205,41 @@ fn data_of_0_4_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
 #[test]
 fn data_of_0_5_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
     verify_released_data("cluster", "0.5.0");
+}
+
+#[test]
+fn shards_of_0_5_0_move_with_their_keys_leases_and_outcomes() {
+    let cluster = start_stored_cluster("cluster", "0.5.0");
+    let gateway = &cluster.list_gateways()[0];
+    let exchanges: Vec<Value> =
+        serde_json::from_str(&read_text(&cluster, "exchanges.json")).unwrap();
+    for (shard, group) in [("0", "1"), ("1", "0")] {
+        run_metastore(&cluster, &["move-shard", shard, group]);
+        verify_exchanges(gateway, &exchanges, "0.5.0");
+    }
+    cluster.run_pavane(&["down"]);
+    cluster.run_pavane(&["up"]);
+    verify_exchanges(gateway, &exchanges, "0.5.0");
+}
+
+/// Such an outcome has no content hash, and the log entry that stands for one stays at the source.
+#[test]
+fn no_commit_of_0_2_0_is_applied_again_after_a_move() {
+    let cluster = start_stored_cluster("cluster", "0.2.0");
+    let gateway = &cluster.list_gateways()[0];
+    let mut exchanges: Vec<Value> =
+        serde_json::from_str(&read_text(&cluster, "exchanges.json")).unwrap();
+    exchanges.retain(|exchange| exchange["procedure"] == "commit");
+    for (shard, group) in [("0", "1"), ("1", "0")] {
+        run_metastore(&cluster, &["move-shard", shard, group]);
+        for exchange in &exchanges {
+            let (status, response) = post_json(gateway, "commit", &exchange["request"]);
+            assert!(
+                status == 410 || (status, &response) == (200, &exchange["response"]),
+                "{exchange}: {status} {response}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -120,6 +120,12 @@ fn record_history(run: &Run) -> (u64, Option<String>) {
                 });
             }
         }
+        if run.settings.has_shard_moves {
+            scope.spawn(move || {
+                let _failure_guard = DropGuard(record_panic);
+                crate::shard_moves::move_shards(run, is_stopping);
+            });
+        }
         match run.settings.schedule {
             Schedule::NodeFaults => nemesis.run_faults(deadline),
             Schedule::OverlappingFaults => nemesis.run_overlapping_faults(deadline),

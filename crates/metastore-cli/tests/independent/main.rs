@@ -17,6 +17,7 @@ mod mistakes;
 mod mutations;
 mod nemesis;
 mod settings;
+mod shard_moves;
 
 use settings::{Schedule, Settings};
 
@@ -56,6 +57,14 @@ fn failures_of_any_two_replicas_preserve_the_guarantees() {
     require_guarantees(&Settings {
         schedule: Schedule::ReplicaPairs,
         topology_path: settings::get_test_directory().join("topologies/packed.toml"),
+        ..Settings::read_environment()
+    });
+}
+
+#[test]
+fn shard_moves_preserve_the_guarantees() {
+    require_guarantees(&Settings {
+        has_shard_moves: true,
         ..Settings::read_environment()
     });
 }

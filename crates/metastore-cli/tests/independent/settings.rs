@@ -25,6 +25,8 @@ pub enum Schedule {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub schedule: Schedule,
+    /// Whether shards move between the groups throughout the faults.
+    pub has_shard_moves: bool,
     pub seed: u64,
     /// Faults continue for this long, and at least until each kind was injected once.
     pub min_duration: Duration,
@@ -66,6 +68,7 @@ impl Settings {
         );
         Self {
             schedule: Schedule::NodeFaults,
+            has_shard_moves: read_variable("PAVANE_FAULT_MOVES").unwrap_or(false),
             seed: read_variable("PAVANE_FAULT_SEED").unwrap_or(1),
             min_duration: Duration::from_secs(seconds),
             topology_path: read_path_variable("PAVANE_FAULT_TOPOLOGY").unwrap_or_else(|| {

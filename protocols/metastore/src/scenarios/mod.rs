@@ -9,6 +9,7 @@ mod hot_keys;
 mod large_commits;
 mod lease_model;
 mod leases;
+mod moves;
 mod outages;
 mod queries;
 mod races;
@@ -41,6 +42,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         hot_keys::list_scenarios(),
         large_commits::list_scenarios(),
         leases::list_scenarios(),
+        moves::list_scenarios(),
         outages::list_scenarios(),
         queries::list_scenarios(),
         races::list_scenarios(),

@@ -80,7 +80,11 @@ fn add_requests(scenario: Scenario) -> Scenario {
 
 /// Creates groups that each have a leader.
 pub fn create_groups(name: &str, shard_size: usize, timeout_limit: u64) -> Scenario {
-    let scenario = configure_log(create_store(name, timeout_limit))
+    add_groups(create_store(name, timeout_limit), shard_size)
+}
+
+pub fn add_groups(scenario: Scenario, shard_size: usize) -> Scenario {
+    let scenario = configure_log(scenario)
         .add_groups(nodes::shard(), SHARD_COUNT, shard_size)
         .add_nodes(nodes::sequencer(), SEQUENCER_SIZE)
         .add_nodes(nodes::gateway(), 1)

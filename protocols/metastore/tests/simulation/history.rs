@@ -1,8 +1,9 @@
 //! Random clients under faults, and the check of their history against the global log.
 
-use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use metastore::{
-    CommitResponse, Condition, Item, Key, LogEntry, Write, commit, read, read_log, scan,
+    CommitResponse, Condition, Item, Key, LogEntry, MOVE_CLIENT_ID, Write, commit, list_shards,
+    move_shard, read, read_log, scan,
 };
 use pavane::RefusalKind;
 use rand::Rng;
@@ -48,6 +49,8 @@ struct Workload {
     key_count: usize,
     /// The number of conditions of a commit is drawn from these.
     condition_counts: &'static [usize],
+    /// The probability that a tick moves a random shard to a random group, or cancels its move.
+    move_probability: f64,
     pending: BTreeMap<usize, PendingRequest>,
     operations: Vec<Operation>,
     /// The versions that reads returned, from which conditions are built.
@@ -209,7 +212,7 @@ fn replay_log(log: &[LogEntry]) -> Vec<State> {
     for (entry, position) in log.iter().zip(1..) {
         assert_eq!(entry.position, position);
         assert!(
-            request_ids.insert(entry.request_id),
+            entry.client_id == MOVE_CLIENT_ID.into() || request_ids.insert(entry.request_id),
             "{entry:?} was applied twice"
         );
         let mut state = states[states.len() - 1].clone();
@@ -264,9 +267,9 @@ fn find_point(
                 .then_some(point)
         }
         (Request::Commit(request), _) => {
-            let is_logged = log
-                .iter()
-                .any(|entry| entry.request_id == request.request_id);
+            let is_logged = log.iter().any(|entry| {
+                (&entry.client_id, entry.request_id) == (&request.client_id, request.request_id)
+            });
             search(&|state| !are_conditions_met(request, state)).filter(|_| !is_logged)
         }
         (Request::Read(request), Response::Items(items)) => {
@@ -310,11 +313,13 @@ fn list_workloads() -> [Workload; 2] {
 }
 
 fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
+    let has_moves = workload.move_probability > 0.0;
     let parameters = [
         ("retained_bytes", 200_000),
         ("checkpoint_bytes", 20_000),
         ("checkpoint_chunk_bytes", 500),
-        ("outcome_window", 300),
+        ("outcome_window", if has_moves { 1 << 20 } else { 300 }),
+        ("shards_per_group", 1 + u64::from(has_moves)),
     ];
     let mut cluster = Cluster::start(seed, &parameters);
     if has_faults {
@@ -330,6 +335,15 @@ fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
             let node_index = cluster.random.random_range(0..=SEQUENCER + GATEWAYS.len());
             cluster.restart_node(node_index);
         }
+        if has_moves && cluster.random.random_bool(workload.move_probability) {
+            let [shard, group] =
+                [2, 1].map(|factor| cluster.random.random_range(0..factor * SHARD_COUNT as u32));
+            cluster.send_request(&move_shard::Request {
+                shard,
+                group,
+                epoch: None,
+            });
+        }
         workload.run_tick(&mut cluster, false);
     }
 
@@ -340,6 +354,17 @@ fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
         "requests are unanswered 5 s after the last fault"
     );
     check_history(&workload.operations, &workload.log);
+    if has_moves {
+        let shards = cluster.call(&list_shards::Request {}).unwrap();
+        assert!(
+            shards.iter().all(|shard| shard.running_move.is_none()),
+            "{shards:?}"
+        );
+        assert!(
+            shards.iter().map(|shard| shard.epoch).sum::<u64>() >= 20,
+            "{shards:?}"
+        );
+    }
 
     let bounds = cluster
         .call(&read_log::Request {
@@ -363,13 +388,32 @@ fn contended_history_is_linearizable() {
 }
 
 /// `PAVANE_SEED_COUNT` raises the number of runs.
+fn get_seed_count() -> u64 {
+    std::env::var("PAVANE_SEED_COUNT").map_or(2, |text| text.parse().unwrap())
+}
+
 #[test]
 fn history_with_restarts_losses_and_delays_is_linearizable() {
-    let seed_count = std::env::var("PAVANE_SEED_COUNT").map_or(2, |text| text.parse().unwrap());
-    for seed in 1..=seed_count {
+    for seed in 1..=get_seed_count() {
         println!("seed {seed}");
         for workload in list_workloads() {
             run_workload(workload, seed, true);
         }
+    }
+}
+
+#[test]
+fn history_with_moves_is_linearizable() {
+    for seed in 0..=get_seed_count() {
+        println!("seed {seed}");
+        let workload = list_workloads().into_iter().nth(seed as usize % 2).unwrap();
+        run_workload(
+            Workload {
+                move_probability: 0.01,
+                ..workload
+            },
+            seed,
+            seed > 0,
+        );
     }
 }

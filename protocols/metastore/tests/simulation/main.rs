@@ -15,6 +15,7 @@ mod large_commits;
 mod late_messages;
 mod lease_faults;
 mod leases;
+mod moves;
 mod requests;
 mod retries;
 mod rollbacks;

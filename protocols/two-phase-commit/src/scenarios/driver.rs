@@ -117,7 +117,8 @@ choreography! {
     /// Reads from any shard.
     on request get() -> Item at driver: Driver {
         let shard: Member = driver.(context.choose_member(&context.list_members::<Participant>()));
-        let item: Option<Item> = call crate::read_key(shard, KEY.into()) at driver;
+        let result: Result<Item, crate::RequestError> = call crate::read_key(shard, KEY.into()) at driver;
+        let item: Option<Item> = driver.(result.ok());
         match driver.(item) {
             Some(item) => { return driver.(item); }
             None => { refuse driver.(Refusal::new(RefusalKind::Unavailable, "the retries ran out")); }

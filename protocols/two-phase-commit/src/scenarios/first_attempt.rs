@@ -49,7 +49,8 @@ choreography! {
                 spawn send_parts(plan.clone()) at initiator;
             }
         }
-        let outcome: Outcome = call crate::commit_across_shards(plan) at initiator;
+        let result: (Outcome, Plan) = call crate::commit_across_shards(plan) at initiator;
+        let outcome: Outcome = initiator.(result.0);
         return initiator.(outcome);
     }
 

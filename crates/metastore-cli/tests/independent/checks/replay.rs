@@ -11,6 +11,7 @@ use crate::history::{
 use crate::keys::LEASE_KEY;
 
 const EXPIRY_CLIENT_ID: &str = "!expiry";
+const MOVE_CLIENT_ID: &str = "!move";
 
 #[derive(Clone, Default)]
 pub struct Snapshot {
@@ -112,7 +113,10 @@ fn order_commits<'a>(
     }
     let mut commits = BTreeMap::new();
     for (&position, &entry) in &log.entries {
-        let commit = if entry.client_id == EXPIRY_CLIENT_ID {
+        let commit = if entry.client_id == MOVE_CLIENT_ID {
+            ensure!(entry.writes.is_empty(), "the marker {entry:?} has writes");
+            continue;
+        } else if entry.client_id == EXPIRY_CLIENT_ID {
             convert_expiry(entry, replay)?
         } else {
             let id = (entry.client_id.as_str(), entry.request_id);

@@ -109,7 +109,8 @@ impl Nemesis<'_> {
         // Once the waiting requests fill `request_limit`, a gateway refuses all others.
         let may_overload =
             self.run.settings.background_load.is_some() || self.run.cluster.has_low_request_limit;
-        if let Some(key) = key.filter(|_| !may_overload) {
+        // A move can give that group any key, up to the start of the partition.
+        if let Some(key) = key.filter(|_| !may_overload && !self.run.settings.has_shard_moves) {
             self.probes[key_set].require_commit(key_set, &[key]);
             let name = "progress: commits while another shard has no majority";
             self.run.recorder.add_count(name, 1);

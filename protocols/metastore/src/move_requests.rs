@@ -1,0 +1,161 @@
+//! The requests with which an operator lists and moves shards.
+
+use crate::admission::OTHER_REQUESTS;
+use crate::limits::refuse_as_invalid;
+use crate::responses::refuse_as_unavailable;
+use crate::{Gateway, Shard};
+use pavane::prelude::*;
+use two_phase_commit::{HashInterval, MovePhase, OutgoingMove, Reassignment, Reassignments};
+
+/// An element of the result of `list_shards`.
+#[pavane::data(json)]
+pub struct ShardDescription {
+    /// The index of the shard, in the order of the key hashes.
+    pub shard: u32,
+    /// The index of the group that owns it.
+    pub group: u32,
+    /// The number of times that it has moved.
+    pub epoch: u64,
+    /// The move that has yet to end.
+    pub running_move: Option<MoveDescription>,
+}
+
+/// A move that has yet to end.
+#[pavane::data(json)]
+#[derive(Copy)]
+pub struct MoveDescription {
+    /// The index of the group that runs it.
+    pub source_group: u32,
+    /// The index of the group that receives the shard.
+    pub target_group: u32,
+    /// Its progress.
+    pub phase: MovePhase,
+    /// The keys and changes that the current copy has sent.
+    pub copied_item_count: u64,
+}
+
+/// One group's share of the result of `list_shards`.
+#[pavane::data]
+pub(crate) struct GroupReport {
+    reassignments: Reassignments,
+    outgoing: Option<OutgoingMove>,
+    copied_item_count: u64,
+}
+
+choreography! {
+    protocol MoveRequests;
+
+    use role crate::Gateway;
+    use role crate::Shard;
+
+    /// Asks every group for its moves, and returns the shards of the updated map.
+    procedure describe_shards() -> Result<Vec<ShardDescription>, Refusal> at gateway: Gateway {
+        gateway.{ context.acquire_permit(OTHER_REQUESTS, &[], 0); }
+        let groups: [Shard] = gateway.(context.list_members::<Shard>());
+        wait groups.(self.get_participant().is_ownership_covered()) timeout (self.get_participant().wait_timeout) else {}
+        groups.(self.create_report())? -> gateway.reports: GroupReport until all or timeout (self.coordinator.reply_timeout);
+        return gateway.(self.describe_shards(reports, context));
+    }
+
+    /// Has the owner of the shard at `shard_index` store its move to the group at `group_index`.
+    procedure start_move(shard_index: u32, group_index: u32, epoch: Option<u64>) -> Result<(), Refusal> at gateway: Gateway {
+        let _shards: Vec<ShardDescription> = call describe_shards() at gateway?;
+        let current: Reassignment = gateway.(self.validate_move(shard_index, group_index))?;
+        if gateway.(epoch.is_some_and(|epoch| epoch != current.epoch)) {
+            return gateway.(if current.group_index == group_index { Ok(()) } else { Err(refuse_as_outdated(current)) });
+        }
+        let source: Shard = gateway.(self.groups[current.group_index as usize]);
+        gateway.((current.interval, current.epoch, group_index)) -> source.request: (HashInterval, u64, u32) when (self.get_participant().can_move());
+        source.(self.get_participant_mut().request_move(request.0, request.1, request.2)) -> gateway.is_accepted: bool timeout (self.coordinator.reply_timeout) else {
+            return gateway.(Err(Refusal::new(RefusalKind::Unknown, "the move may have started: its source did not answer in time")));
+        }
+        return gateway.(if is_accepted { Ok(()) } else { Err(refuse_as_busy(current.group_index)) });
+    }
+}
+
+fn refuse_as_outdated(current: Reassignment) -> Refusal {
+    refuse_as_invalid(format!(
+        "epoch is not the current one: the shard has epoch {}, at the group at index {}",
+        current.epoch, current.group_index
+    ))
+}
+
+fn refuse_as_busy(group_index: u32) -> Refusal {
+    let message = format!(
+        "the group at index {group_index} runs another move; repeat the request once that has ended"
+    );
+    Refusal::new(RefusalKind::Unavailable, message)
+}
+
+impl Shard {
+    /// Returns the moves of this group, unless old disks could still undo one of them unnoticed.
+    pub(crate) fn get_covered_reassignments(&self) -> Option<Reassignments> {
+        let participant = self.get_participant();
+        (participant.can_move() && participant.is_ownership_covered().is_ready())
+            .then(|| participant.moves.reassignments.clone())
+    }
+
+    fn create_report(&self) -> Option<GroupReport> {
+        Some(GroupReport {
+            reassignments: self.get_covered_reassignments()?,
+            outgoing: self.get_participant().moves.outgoing,
+            copied_item_count: self.get_participant().count_copied_items(),
+        })
+    }
+}
+
+impl Gateway {
+    fn describe_shards(
+        &mut self,
+        reports: Replies<GroupReport>,
+        context: &Context,
+    ) -> Result<Vec<ShardDescription>, Refusal> {
+        if !reports.is_complete() {
+            return Err(refuse_as_unavailable());
+        }
+        let mut moves = Vec::new();
+        for (group, report) in reports.into_map().into_iter_ordered::<Shard>() {
+            self.merge_reassignments(&report.reassignments);
+            moves.extend(report.outgoing.map(|outgoing| {
+                let description = MoveDescription {
+                    source_group: context.get_index::<Shard>(group) as u32,
+                    target_group: outgoing.reassignment.group_index,
+                    phase: outgoing.phase,
+                    copied_item_count: report.copied_item_count,
+                };
+                (outgoing.reassignment.interval, description)
+            }));
+        }
+        let describe_shard = |(shard, current): (u32, Reassignment)| ShardDescription {
+            shard,
+            group: current.group_index,
+            epoch: current.epoch,
+            running_move: moves
+                .iter()
+                .find(|pair| pair.0.overlaps(current.interval))
+                .map(|pair| pair.1),
+        };
+        Ok((0..).zip(self.list_shards()).map(describe_shard).collect())
+    }
+
+    fn list_shards(&self) -> Vec<Reassignment> {
+        self.reassignments
+            .list_shards(self.groups.len(), self.shards_per_group)
+    }
+
+    /// Returns the shard at `shard_index`, if it and the group at `group_index` exist.
+    fn validate_move(&self, shard_index: u32, group_index: u32) -> Result<Reassignment, Refusal> {
+        let shards = self.list_shards();
+        for (name, index, count) in [
+            ("shard", shard_index, shards.len()),
+            ("group", group_index, self.groups.len()),
+        ] {
+            if index as usize >= count {
+                return Err(refuse_as_invalid(format!(
+                    "{name} is {index}, but the store has {count} {name}s, from index 0"
+                )));
+            }
+        }
+        Ok(shards[shard_index as usize])
+    }
+}

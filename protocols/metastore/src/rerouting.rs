@@ -1,0 +1,202 @@
+//! How a gateway learns of moves, and repeats the requests that a group has refused because of one.
+//!
+//! A group compares every key with its own shards, so an old map costs only time. The group that a shard has left knows its
+//! successor.
+
+use crate::responses::{refuse_as_unavailable, send_outcome};
+use crate::{CommitResponse, Gateway, ReadResponse};
+use pavane::prelude::*;
+use two_phase_commit::{
+    Action, Attempt, Commit, Item, Key, Outcome, Plan, Reassignments, RequestError, ShardMap,
+};
+
+/// The first pause of a request, and the least time between two fetches.
+const MIN_PAUSE: Duration = Duration::from_millis(2);
+const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// The time between two fetches from all groups, while one is stalled.
+const STALLED_FETCH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A request of a batch that its group has refused because of a move.
+#[pavane::data]
+pub(crate) enum MisroutedRequest {
+    Commit(Commit, Responder<CommitResponse>),
+    Read(Key, Responder<ReadResponse>),
+}
+
+choreography! {
+    protocol Rerouting;
+
+    use protocol lease::Leasing;
+    use role crate::Gateway;
+    use role crate::Shard;
+
+    on condition fetch_reassignments at gateway: Gateway
+        when (!self.coordinator.refusing_groups.is_empty() || !self.relay.refusing_groups.is_empty())
+        interval (MIN_PAUSE)
+    {
+        let groups: [Shard] = gateway.(self.take_refusing_groups(context));
+        // A second name for the gateway, so that a group that does not answer delays no other.
+        let receiver: Gateway = groups.(gateway);
+        groups.(self.get_covered_reassignments().filter(|known| !known.is_empty()))? -> receiver.reassignments: Reassignments;
+        receiver.{ self.merge_reassignments(&reassignments); }
+    }
+
+    /// A stalled group cannot tell that a shard has left it.
+    on timer ask_all_groups at gateway: Gateway every (STALLED_FETCH_INTERVAL) when (!self.get_stalled_members().is_empty()) {
+        gateway.{ self.coordinator.refusing_groups = self.select_groups(|group| !self.get_stalled_members().contains(group), context); }
+    }
+
+    /// Precedes the attempt after `attempt_count` refused ones. Returns false if there is none.
+    procedure pause_request(attempt_count: u32) -> bool at gateway: Gateway {
+        if gateway.(attempt_count > self.reroute_limit) {
+            return gateway.(false);
+        }
+        sleep gateway.(MAX_PAUSE.min(MIN_PAUSE * attempt_count.saturating_pow(2).div_ceil(4)));
+        return gateway.(true);
+    }
+
+    /// Continues each of the `requests` that `group` has refused by itself.
+    procedure reroute_requests(group: Member, requests: Vec<MisroutedRequest>) at gateway: Gateway {
+        let mut requests = gateway.(requests.into_iter());
+        while let Some(request) = gateway.(requests.next()) {
+            match gateway.(request) {
+                MisroutedRequest::Commit(commit, responder) => {
+                    spawn reroute_batched_commit(group, commit, responder) at gateway;
+                }
+                MisroutedRequest::Read(key, responder) => {
+                    spawn reroute_batched_read(group, key, responder) at gateway;
+                }
+            }
+        }
+    }
+
+    procedure reroute_batched_commit(group: Member, commit: Commit, responder: Responder<CommitResponse>) at gateway: Gateway {
+        let byte_count: usize = gateway.(crate::admission::count_request_bytes(&commit));
+        let mut outcome: Outcome = gateway.(Outcome::WRONG_GROUP);
+        if gateway.(self.admit_rerouting(group, context)) {
+            let rerouted: Outcome = call reroute_commit(commit) at gateway;
+            gateway.{ outcome = rerouted; }
+        }
+        gateway.{ self.large_commits.end_commit(&[group], byte_count); send_outcome(outcome, responder, context); }
+    }
+
+    procedure reroute_batched_read(group: Member, key: Key, responder: Responder<ReadResponse>) at gateway: Gateway {
+        let mut item: Option<Item> = gateway.(None);
+        if gateway.(self.admit_rerouting(group, context)) {
+            let rerouted: Option<Item> = call read_at_owner(key) at gateway;
+            gateway.{ item = rerouted; }
+        }
+        gateway.{
+            match item {
+                Some(item) => responder.respond(&ReadResponse { items: vec![item] }, context),
+                None => responder.refuse(refuse_as_unavailable(), context),
+            }
+        }
+    }
+
+    /// Repeats a refused commit. Each attempt is split by the latest map, so its keys may part or meet.
+    procedure reroute_commit(commit: Commit) -> Outcome at gateway: Gateway {
+        let mut attempt_count: u32 = gateway.(0);
+        let mut outcome: Outcome = gateway.(Outcome::WRONG_GROUP);
+        while gateway.(outcome == Outcome::WRONG_GROUP) {
+            gateway.{ attempt_count += 1; self.suspect_routes(&commit); }
+            let can_attempt: bool = call pause_request(attempt_count) at gateway;
+            if gateway.(!can_attempt) {
+                break;
+            }
+            if let Some(group) = gateway.(self.find_single_group(&commit)) {
+                let result: Outcome = call two_phase_commit::commit_on_shard(group, Attempt::new(commit.clone(), Action::Apply)) at gateway;
+                gateway.{ outcome = result; }
+            } else {
+                let result: (Outcome, Plan) = call two_phase_commit::commit_across_shards(self.plan_commit(commit.clone())) at gateway;
+                gateway.{ outcome = result.0; }
+            }
+        }
+        // An attempt before the refused one may have committed.
+        return gateway.(two_phase_commit::convert_expiry(outcome, true));
+    }
+
+    /// Returns the newest item of `key`, or `None` if the retries run out.
+    procedure read_at_owner(key: Key) -> Option<Item> at gateway: Gateway {
+        let mut attempt_count: u32 = gateway.(0);
+        loop {
+            let result: Result<Item, RequestError> = call two_phase_commit::read_key(self.find_group(&key), key.clone()) at gateway;
+            if gateway.(result != Err(RequestError::WrongGroup)) {
+                return gateway.(result.ok());
+            }
+            gateway.{ attempt_count += 1; }
+            let can_attempt: bool = call pause_request(attempt_count) at gateway;
+            if gateway.(!can_attempt) {
+                return gateway.(None);
+            }
+        }
+    }
+
+    /// Extends the lease `key`. Returns whether `token` is current, or `None` if the retries run out.
+    procedure renew_at_owner(key: Key, token: u64) -> Option<bool> at gateway: Gateway {
+        let mut attempt_count: u32 = gateway.(0);
+        loop {
+            let result: Result<bool, RequestError> = call lease::renew(self.find_group(&key), key.clone(), token) at gateway;
+            if gateway.(result != Err(RequestError::WrongGroup)) {
+                return gateway.(result.ok());
+            }
+            gateway.{ attempt_count += 1; }
+            let can_attempt: bool = call pause_request(attempt_count) at gateway;
+            if gateway.(!can_attempt) {
+                return gateway.(None);
+            }
+        }
+    }
+}
+
+impl Gateway {
+    /// Routes by `reassignments` too, where they are the later ones.
+    pub(crate) fn merge_reassignments(&mut self, reassignments: &Reassignments) {
+        let previous = self.reassignments.clone();
+        self.reassignments.merge_reassignments(reassignments);
+        if self.reassignments != previous {
+            self.shard_map = ShardMap::new(
+                self.groups.len(),
+                self.shards_per_group,
+                &self.reassignments,
+            );
+            self.coordinator.moved_shards = self.reassignments.resolve_groups(&self.groups);
+            self.relay.moved_shards = self.coordinator.moved_shards.clone();
+        }
+    }
+
+    fn select_groups(&self, is_selected: impl Fn(Member) -> bool, context: &Context) -> MemberSet {
+        context
+            .list_members::<crate::Shard>()
+            .select_members(is_selected)
+    }
+
+    fn take_refusing_groups(&mut self, context: &Context) -> MemberSet {
+        let sets = [
+            &mut self.coordinator.refusing_groups,
+            &mut self.relay.refusing_groups,
+        ]
+        .map(std::mem::take);
+        self.select_groups(|group| sets.iter().any(|set| set.contains(group)), context)
+    }
+
+    /// Has `fetch_reassignments` ask the groups of `commit`, one of which has refused it.
+    fn suspect_routes(&mut self, commit: &Commit) {
+        let groups = match self.find_single_group(commit) {
+            Some(group) => vec![group],
+            None => self.list_groups(commit.iter_keys()),
+        };
+        for group in groups {
+            self.coordinator.refusing_groups.insert(group);
+        }
+    }
+
+    /// Returns the group that has all keys of `commit`, if there is one.
+    fn find_single_group(&self, commit: &Commit) -> Option<Member> {
+        match self.list_groups(commit.iter_keys())[..] {
+            [] => Some(self.find_group(&[])),
+            [group] => Some(group),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! The source's half of the move of a shard.
+//!
+//! The source alone decides a move, by *releasing* the shard. So a copy and its freeze are volatile: a new leader serves the
+//! shard and copies it again, and the release of a deposed one never commits.
+
+use crate::ownership::MarkerId;
+use crate::{HashInterval, Key, Participant, Reassignment};
+use sequencer::TransactionId;
+use shard_store::{Delta, OutcomeCursor};
+use std::collections::BTreeSet;
+
+/// A copied item weighs this, and 1 more for each [`BYTES_PER_WEIGHT`]. A key of another shard weighs 1.
+const ITEM_WEIGHT: usize = 2;
+const BYTES_PER_WEIGHT: usize = 64;
+/// The consecutive failures after which a copy is dropped.
+const COPY_FAILURE_LIMIT: u32 = 16;
+
+/// How far a move is.
+#[pavane::data(json)]
+#[derive(Copy)]
+#[serde(rename_all = "snake_case")]
+pub enum MovePhase {
+    /// The source owns the shard, and copies it.
+    Copying,
+    /// The target owns the shard, and has yet to confirm that.
+    Released,
+    /// The source keeps the shard, and the target has yet to confirm that.
+    Cancelled,
+}
+
+/// A move, as its source stores it.
+#[pavane::data]
+#[derive(Copy)]
+pub struct OutgoingMove {
+    /// Its result.
+    pub reassignment: Reassignment,
+    /// Its progress.
+    pub phase: MovePhase,
+    /// The move's last marker. It orders the messages to the target.
+    pub(crate) marker_id: MarkerId,
+    /// After the release, no key of the shard has had a higher version, nor has a deleted one.
+    pub(crate) version: u64,
+}
+
+/// One message of a copy.
+#[pavane::data]
+pub struct Chunk {
+    /// [`OutgoingMove::marker_id`], which identifies the copy.
+    pub(crate) marker_id: MarkerId,
+    pub(crate) index: u64,
+    pub(crate) interval: HashInterval,
+    /// Whether it completes the copy of a frozen shard.
+    pub(crate) is_last: bool,
+    pub(crate) may_have_legacy_outcomes: bool,
+    pub(crate) delta: Delta,
+}
+
+/// The target's answer to a [`Chunk`].
+#[pavane::data]
+#[derive(Copy)]
+pub enum ChunkReply {
+    /// It has the chunk.
+    Stored,
+    /// It cannot take the chunk now.
+    Busy,
+    /// It lacks an earlier chunk, or knows of a later copy.
+    OutOfOrder,
+}
+
+#[pavane::data]
+enum Stage {
+    Streaming,
+    /// The last chunk had all changes so far.
+    CaughtUp,
+    /// Frozen, with prepared parts on the shard.
+    Draining,
+    /// Frozen. The log and the queue of outcomes have nothing of the shard beyond these lengths.
+    Drained {
+        entry_count: u64,
+        outcome_end: u64,
+    },
+}
+
+/// One leader's copy of a shard.
+#[pavane::data]
+pub struct Export {
+    interval: HashInterval,
+    stage: Stage,
+    /// The first key that the pass over the table has not visited.
+    next_key: Option<Key>,
+    /// The keys that were written after the pass had visited them.
+    changed_keys: BTreeSet<Key>,
+    outcome_cursor: OutcomeCursor,
+    /// The parts that had a key of the shard at the last freeze.
+    prepared_ids: Vec<TransactionId>,
+    /// The chunk that the target has yet to confirm.
+    pending_chunk: Option<Chunk>,
+    chunk_count: u64,
+    item_count: u64,
+    /// The consecutive attempts that have failed.
+    failure_count: u32,
+}
+
+impl Export {
+    pub(crate) fn has_frozen(&self, key: &[u8]) -> bool {
+        matches!(self.stage, Stage::Draining | Stage::Drained { .. })
+            && self.interval.contains_key(key)
+    }
+
+    pub(crate) fn record_write(&mut self, key: &[u8]) {
+        if self.interval.contains_key(key) && self.next_key.as_deref().is_none_or(|next| key < next)
+        {
+            self.changed_keys.insert(key.into());
+        }
+    }
+
+    /// Adds changed keys, and then those of the pass, up to the weight `budget`. Returns whether any remain.
+    fn export_items(
+        &mut self,
+        store: &shard_store::Store,
+        mut budget: usize,
+        delta: &mut Delta,
+    ) -> bool {
+        let mut add_entry = |entry: shard_store::Entry| {
+            delta.items.push(entry.to_item());
+            ITEM_WEIGHT + entry.count_bytes() / BYTES_PER_WEIGHT
+        };
+        while budget > 0
+            && let Some(key) = self.changed_keys.pop_first()
+        {
+            budget = budget.saturating_sub(add_entry(store.get_entry(&key)));
+        }
+        if let Some(start) = self.next_key.take() {
+            store.visit_entries(&start, |entry| {
+                if budget == 0 {
+                    self.next_key = Some(entry.key.into());
+                    return false;
+                }
+                budget = budget.saturating_sub(if self.interval.contains_key(entry.key) {
+                    add_entry(entry)
+                } else {
+                    1
+                });
+                true
+            });
+        }
+        self.next_key.is_some() || !self.changed_keys.is_empty()
+    }
+}
+
+impl Participant {
+    /// Starts to move the shard with `interval` to the group at `group_index`, or cancels its move if that is this
+    /// group's own index. Returns false if this group lacks the shard in `epoch`, or runs another move. It must serve.
+    pub fn request_move(&mut self, interval: HashInterval, epoch: u64, group_index: u32) -> bool {
+        if !self.owned_shards.contains_interval(interval)
+            || self.moves.reassignments.find_epoch(interval) != epoch
+        {
+            return false;
+        }
+        let is_own_index = group_index == self.owned_shards.group_index;
+        match self.moves.outgoing {
+            None if !is_own_index => {
+                let reassignment = Reassignment {
+                    interval,
+                    epoch: epoch + 1,
+                    group_index,
+                };
+                self.moves.outgoing = Some(OutgoingMove {
+                    reassignment,
+                    phase: MovePhase::Copying,
+                    marker_id: MarkerId::default(),
+                    version: 0,
+                });
+                true
+            }
+            Some(outgoing)
+                if outgoing.phase == MovePhase::Copying
+                    && outgoing.reassignment.interval.overlaps(interval) =>
+            {
+                if is_own_index {
+                    let (phase, marker_id) = (MovePhase::Cancelled, self.append_marker());
+                    self.moves.outgoing = Some(OutgoingMove {
+                        phase,
+                        marker_id,
+                        ..outgoing
+                    });
+                    self.export = None;
+                }
+                is_own_index || outgoing.reassignment.group_index == group_index
+            }
+            _ => is_own_index,
+        }
+    }
+
+    /// Whether the outgoing move is in [`MovePhase::Copying`].
+    pub fn is_copying(&self) -> bool {
+        self.moves
+            .outgoing
+            .is_some_and(|outgoing| outgoing.phase == MovePhase::Copying)
+    }
+
+    /// Returns the number of items that this leader has sent in the current copy.
+    pub fn count_copied_items(&self) -> u64 {
+        self.export.as_ref().map_or(0, |export| export.item_count)
+    }
+
+    /// Starts a copy, which replaces all earlier ones. Its first chunk must wait for [`Self::is_marker_covered`].
+    pub fn begin_export(&mut self) {
+        let marker_id = self.append_marker();
+        let outgoing = self.moves.outgoing.as_mut().expect("is_copying holds");
+        outgoing.marker_id = marker_id;
+        self.export = Some(Box::new(Export {
+            interval: outgoing.reassignment.interval,
+            stage: Stage::Streaming,
+            next_key: Some(Key::default()),
+            changed_keys: BTreeSet::new(),
+            outcome_cursor: OutcomeCursor::default(),
+            prepared_ids: Vec::new(),
+            pending_chunk: None,
+            chunk_count: 0,
+            item_count: 0,
+            failure_count: 0,
+        }));
+    }
+
+    /// Stops accepting commits on the shard, if the target has caught up. Returns whether it did.
+    pub fn freeze_shard(&mut self) -> bool {
+        let Some(export) = self
+            .export
+            .as_mut()
+            .filter(|export| export.stage == Stage::CaughtUp)
+        else {
+            return false;
+        };
+        let parts = self.store.get_parts().iter().filter(|(_, attempt)| {
+            attempt
+                .commit
+                .iter_keys()
+                .any(|key| export.interval.contains_key(key))
+        });
+        export.prepared_ids = parts.map(|(&id, _)| id).collect();
+        export.stage = Stage::Draining;
+        true
+    }
+
+    /// Whether the parts that had a key of the shard at its last freeze have ended.
+    pub fn is_drained(&self) -> bool {
+        let mut ids = self.export.iter().flat_map(|export| &export.prepared_ids);
+        !ids.any(|id| self.store.get_parts().contains_key(id))
+    }
+
+    /// Follows the wait for [`Self::is_drained`], and returns the number of entries that need positions before the last chunk.
+    pub fn end_draining(&mut self) -> u64 {
+        let (entry_count, outcome_end) = (
+            self.counters.progress.count,
+            self.store.get_outcome_range().end,
+        );
+        match self.export.as_mut().map(|export| &mut export.stage) {
+            Some(stage @ Stage::Draining) => {
+                *stage = Stage::Drained {
+                    entry_count,
+                    outcome_end,
+                }
+            }
+            _ => return 0,
+        }
+        entry_count
+    }
+
+    /// Returns the chunk to send, unless the copy has ended.
+    pub fn get_next_chunk(&mut self) -> Option<Chunk> {
+        let may_have_legacy_outcomes = self.may_have_legacy_outcomes();
+        let export = self.export.as_mut()?;
+        if export.pending_chunk.is_none() {
+            let (budget, covered_count) = (
+                self.step_weight_limit.max(1),
+                self.source.get_covered_count(),
+            );
+            let mut delta = Delta::default();
+            let has_more_items = export.export_items(&self.store, budget, &mut delta);
+            let has_more_outcomes = self.store.export_outcomes(
+                &mut export.outcome_cursor,
+                (budget.div_ceil(ITEM_WEIGHT), covered_count),
+                |index| self.source.find_position(index),
+                &mut delta,
+            );
+            if export.stage == Stage::Streaming && !has_more_items && !has_more_outcomes {
+                export.stage = Stage::CaughtUp;
+            }
+            let is_last = !has_more_items
+                && matches!(export.stage, Stage::Drained { entry_count, outcome_end }
+                    if covered_count >= entry_count && export.outcome_cursor.has_reached(outcome_end));
+            export.item_count += delta.items.len() as u64;
+            export.pending_chunk = Some(Chunk {
+                marker_id: self.moves.outgoing?.marker_id,
+                index: export.chunk_count,
+                interval: export.interval,
+                is_last,
+                may_have_legacy_outcomes,
+                delta,
+            });
+        }
+        export.pending_chunk.clone()
+    }
+
+    /// Accepts commits on the shard again. After many calls without progress it drops the copy, whose
+    /// changed keys would accumulate.
+    pub fn count_copy_failure(&mut self) {
+        if let Some(export) = &mut self.export {
+            export.stage = Stage::Streaming;
+            export.failure_count += 1;
+        }
+        self.export
+            .take_if(|export| export.failure_count >= COPY_FAILURE_LIMIT);
+    }
+
+    /// Takes the answer to the chunk of [`Self::get_next_chunk`]. After the last one, it releases the shard.
+    pub fn handle_chunk_reply(&mut self, reply: ChunkReply) {
+        match reply {
+            ChunkReply::Stored => {}
+            ChunkReply::Busy => return self.count_copy_failure(),
+            ChunkReply::OutOfOrder => self.export = None,
+        }
+        let (Some(export), Some(outgoing)) = (&mut self.export, self.moves.outgoing) else {
+            return;
+        };
+        let chunk = export.pending_chunk.take().expect("a chunk was sent");
+        (export.chunk_count, export.failure_count) = (chunk.index + 1, 0);
+        // A repeated chunk lacks the commits that were accepted after its timeout.
+        if chunk.is_last && export.stage != Stage::Streaming {
+            let (phase, version) = (MovePhase::Released, self.counters.version);
+            let marker_id = self.change_ownership(outgoing.reassignment);
+            self.moves.outgoing = Some(OutgoingMove {
+                phase,
+                marker_id,
+                version,
+                ..outgoing
+            });
+            self.export = None;
+            self.begin_purge();
+        }
+    }
+}

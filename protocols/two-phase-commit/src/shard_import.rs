@@ -1,0 +1,118 @@
+//! The target's half of the move of a shard. It stores the keys in its table, and hides them until it owns the shard.
+
+use crate::ownership::MarkerId;
+use crate::{Chunk, ChunkReply, HashInterval, MovePhase, OutgoingMove, Participant};
+use pavane::ShortageLevel;
+use pavane::prelude::*;
+
+/// The latest move from one group, as its target stores it.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct IncomingMove {
+    /// The highest [`OutgoingMove::marker_id`] so far. A message with a lower one is ignored.
+    marker_id: MarkerId,
+    /// Present until the move ends.
+    interval: Option<HashInterval>,
+    chunk_count: u64,
+}
+
+impl Participant {
+    fn get_incoming_move(&self, source: Member) -> IncomingMove {
+        self.moves.incoming.get(source).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn list_imported_intervals(&self) -> Vec<HashInterval> {
+        let intervals = self
+            .moves
+            .incoming
+            .map_values(|_, incoming| incoming.interval);
+        Vec::from_iter(
+            intervals
+                .list_sorted_values()
+                .into_iter()
+                .flatten()
+                .copied(),
+        )
+    }
+
+    /// Whether this group handles the messages of moves.
+    pub fn can_move(&self) -> bool {
+        self.source.is_serving() && !self.needs_reconciliation()
+    }
+
+    /// Ends the copies that `source` began before `marker_id`. Returns whether one was in progress.
+    fn end_earlier_copies(&mut self, source: Member, marker_id: MarkerId) -> bool {
+        let earlier = self.get_incoming_move(source);
+        if earlier.marker_id >= marker_id {
+            return false;
+        }
+        self.moves.incoming.insert(
+            source,
+            IncomingMove {
+                marker_id,
+                ..IncomingMove::default()
+            },
+        );
+        earlier.interval.is_some()
+    }
+
+    /// Starts to delete a copy that precedes that of `chunk`. The source may have deleted some of its keys since.
+    pub fn discard_earlier_copy(&mut self, source: Member, chunk: &Chunk) {
+        if self.end_earlier_copies(source, chunk.marker_id) {
+            self.begin_purge();
+        }
+    }
+
+    /// Whether the table has no key of the interval of `chunk`, apart from those of its copy.
+    pub fn can_import(&self, chunk: &Chunk) -> bool {
+        chunk.index > 0 || !self.moves.needs_purge
+    }
+
+    /// Stores `chunk`, if it is the next one. The reply must wait for [`Self::is_marker_covered`].
+    pub fn import_chunk(&mut self, source: Member, chunk: Chunk, context: &Context) -> ChunkReply {
+        let (incoming, shortage) = (self.get_incoming_move(source), context.get_shortage());
+        if chunk.marker_id != incoming.marker_id || chunk.index > incoming.chunk_count {
+            return ChunkReply::OutOfOrder;
+        } else if chunk.index < incoming.chunk_count {
+            return ChunkReply::Stored;
+        } else if !self.can_move()
+            || !self.can_import(&chunk)
+            || shortage.memory.max(shortage.disk) != ShortageLevel::None
+        {
+            return ChunkReply::Busy;
+        }
+        let (interval, chunk_count) = (Some(chunk.interval), chunk.index + 1);
+        self.moves.incoming.insert(
+            source,
+            IncomingMove {
+                interval,
+                chunk_count,
+                ..incoming
+            },
+        );
+        self.detect_first_outcome();
+        if chunk.may_have_legacy_outcomes {
+            self.lacks_legacy_outcomes.set(false);
+        }
+        self.store.import_delta(chunk.delta);
+        if chunk.is_last {
+            self.append_marker();
+        }
+        ChunkReply::Stored
+    }
+
+    /// Takes the shard that `source` has released, or deletes the copy of a cancelled move. The reply must wait for
+    /// [`Self::is_marker_covered`].
+    pub fn end_import(&mut self, source: Member, outgoing: OutgoingMove) {
+        if !self.end_earlier_copies(source, outgoing.marker_id) {
+            return;
+        }
+        if outgoing.phase == MovePhase::Released {
+            self.counters.version = self.counters.version.max(outgoing.version);
+            self.change_ownership(outgoing.reassignment);
+            self.has_gained_keys = true;
+        } else {
+            self.begin_purge();
+        }
+    }
+}

@@ -40,3 +40,29 @@ A Python process on a loaded 32-core AMD EPYC virtual machine gave these times f
 
 A replica starts that process at 128 MiB, under the name `pavane-memory`. The cost is that `ps` lists the memory twice. If both are killed at once, as by the OOM killer,
 either may free the pages, and the failover is at worst as slow as before.
+
+## On a cluster
+
+`bench/measure_failover.py --kill-count 2 --restart-seconds 35`: the packed fleet at 200,000 commits a second, on the disk of an otherwise idle 32-core AMD EPYC virtual machine.
+Commits 5100e7e9 and 4150e4e9 ran alternately, three times each. Cells have the slowest commit of each event in ms, run by run. No commit failed, and no answer was wrong.
+
+| Event | Before | After |
+|---|---|---|
+| No fault, 6 s | 115; 72; 191 | 139; 344; 137 |
+| A shard's leader is killed | 400, 349; 288, 251; 264, 394 | 179, 167; 248, 418; 303, 321 |
+| The sequencer's leader is killed | 234, 295; 256, 273; 313, 397 | 280, 228; 388, 224; 324, 484 |
+| The p99 of the 100 ms after the first kill of a shard's leader | 342; 254; 217 | 115; 128; 216 |
+| Rolling restart of a gateway | | 137; 364; 184 |
+| Of the sequencer's replicas | | 369; 270; 197 |
+| Of a group of shards, its first 35 s | | 376; 180; 552 |
+
+**The target of 250 ms is missed.** The median worst latency of a shard's failover fell from 318 to 275 ms, which is within the spread of the runs. The sequencer's did not fall, as expected
+of a small process under load. The host stole 2.2 cores in the second run after the change, and at most 0.3 in the others. The two changes were not measured apart on the cluster.
+
+## What remains
+
+- The machine is near saturation at this rate. Without any fault, single seconds had commits of 200 to 900 ms, and a stall's backlog takes several rounds to drain.
+- A failover or transfer of the sequencer loses its partial votes. Each such transaction retries, waits 50 ms for its earlier attempt to expire, and raises an abort floor that also aborts others.
+- Leadership transfers coincided with latencies of 520 to 560 ms in several runs, which suggests `prepare_timeout`. A part that still waits for a lock when its retry passes
+  is prepared afterwards, and nothing shortens its timer. That cause is a guess; no test reproduces it.
+- A restarted replica of a loaded group needs 15 to 20 s to serve, since its rebuild is paced. A rolling restart of one group thus takes about a minute.

@@ -21,6 +21,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [The reference semantics and its tests](reference-semantics.md)
 - [Enforcing determinism](determinism.md)
 - [Calls of the host application](host-calls.md)
+- [Two ordinary protocols at 14 nodes](ordinary-protocols-at-14-nodes.md)
 
 ## Stored types and builds
 

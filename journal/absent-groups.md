@@ -28,4 +28,4 @@ without the log, because `Replica` now talks to the sequencer; they declare that
 
 **What remains.** A missing replica of the sequencer still stops everything, unless that setting is on.
 
-**Tests.** The sequencer's `absent-writer` scenarios run the real log, and catch six mutations. `absent-writer-5` and its mutation are in the extended suite, and have not yet been run to their end. The store's `tests/forked_rollbacks/absent_shards.rs` rolls the sequencer back.
+**Tests.** The sequencer's `absent-writer` scenarios run the real log, and catch six mutations. `absent-writer-5` and its mutation take longest: the scenario passes with 1.9 million states in 9 CPU-minutes, and catches the mutation. The store's `tests/forked_rollbacks/absent_shards.rs` rolls the sequencer back.

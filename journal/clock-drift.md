@@ -49,7 +49,9 @@ Each of these fails a test in `parity/clock_drift.rs` when its fix is removed.
 - The lease of 1 s within 60 s passes with 325 states in 0.1 s. With the durations exchanged, a trace of 7 steps replays.
 - The verdict changes at the computed margin, between 1,375 and 1,376 ms.
 - Zones agree with enumerated integer ages on 400 random schedules.
-- Each combination of the stateful engine's reductions agrees with the oracle on 600 seeds (`PAVANE_DRIFT_SEEDS`; the test runs 12). The seeds
+- Each combination of the stateful engine's reductions agrees with the oracle on 600 seeds (`PAVANE_DRIFT_SEEDS`; the test runs 12; 200 ran again after the fix for spent budgets). The seeds
   vary durations, drift, restarts and the kind of timer in one protocol. They are not random programs.
+- Without the bound, `thirteen-shards` of the textbook two-phase commit has 222,641 states before and after. Three alternating runs on one thread of a
+  busy machine took 6.6 to 6.9 s before, and 5.6 to 7.7 s after.
 
 Not done: inclusion between zones, symmetry, and periodic timers.

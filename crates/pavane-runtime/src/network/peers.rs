@@ -729,7 +729,8 @@ mod tests {
 
     #[test]
     #[cfg(target_os = "linux")]
-    fn new_socket_connects_after_a_partition_and_the_others_close() {
+    #[ignore = "needs root: some kernels restrict socket filters"]
+    fn new_socket_connects_after_a_partition_and_the_others_close_as_root() {
         const BPF_RETURN_CONSTANT: u16 = 0x06;
         let (listener, address) = bind_socket();
         let drop_all = socket2::SockFilter::new(BPF_RETURN_CONSTANT, 0, 0, 0);

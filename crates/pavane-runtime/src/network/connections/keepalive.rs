@@ -55,7 +55,8 @@ mod tests {
     }
 
     #[test]
-    fn an_idle_connection_to_a_silent_peer_fails() {
+    #[ignore = "needs root: some kernels restrict socket filters"]
+    fn an_idle_connection_to_a_silent_peer_fails_as_root() {
         const BPF_RETURN_CONSTANT: u16 = 0x06;
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();

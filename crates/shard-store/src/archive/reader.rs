@@ -1,4 +1,7 @@
 //! How a leader loads spans of the archive, one batch of entries in each step.
+//!
+//! A span's entries begin one commit latency before those of its predecessor end. Under load that is
+//! the size of many spans, so consecutive spans share one scan (journal/pacing-on-machines.md).
 
 use super::{Archive, Span};
 use crate::history::{History, merge_histories};
@@ -13,24 +16,31 @@ use std::{io, ops::Range};
 const MAX_QUEUE_LENGTH: usize = 64;
 /// The size of the loaded spans, apart from the newest.
 const CACHE_BYTES: u64 = 24 << 20;
+/// A scan ends once one batch of entries has completed this many bytes of spans that were not requested.
+const MAX_PREFETCH_BYTES: u64 = CACHE_BYTES / 4;
 /// The calls of [`ArchiveReader::expire_spans`] that an unused span outlasts.
 const MAX_IDLE_COUNT: u32 = 2;
-
-/// The commits of one span, and maybe some around it.
-#[pavane::data(volatile)]
-#[derive(Default)]
-struct Commits {
-    singles: History,
-    transactions: History,
-    parts: BTreeMap<TransactionId, Attempt>,
-    runs: Vec<Run>,
-}
 
 #[pavane::data(volatile)]
 struct LoadedSpan {
     span: Span,
-    commits: Commits,
+    singles: History,
+    transactions: History,
+    runs: Vec<Run>,
     idle_count: u32,
+}
+
+/// A pass over consecutive entries, with the commits that belong to no completed span.
+#[pavane::data(volatile)]
+struct Scan {
+    /// The span that the scan completes next, or `None` after the last of the archive.
+    span: Option<Span>,
+    /// The `start` of the span for which the scan began.
+    first_position: u64,
+    next_index: u64,
+    singles: History,
+    transactions: History,
+    parts: BTreeMap<TransactionId, Attempt>,
 }
 
 /// The spans of an [`Archive`] that a leader has loaded for readers, or is about to.
@@ -38,9 +48,7 @@ struct LoadedSpan {
 #[derive(Default)]
 pub struct ArchiveReader {
     queue: VecDeque<Span>,
-    /// The entries that were read for the first span of `queue`, and their commits.
-    entry_count: u64,
-    commits: Commits,
+    scan: Option<Scan>,
     cache: VecDeque<LoadedSpan>,
 }
 
@@ -86,7 +94,9 @@ impl ArchiveReader {
 
     /// Returns the entry from which [`Self::add_entries`] continues.
     pub fn get_next_index(&self) -> Option<u64> {
-        Some(self.queue.front()?.entry_index + self.entry_count)
+        let span = *self.queue.front()?;
+        let scan = self.scan.as_ref().filter(|scan| scan.can_continue(span));
+        Some(scan.map_or(span.entry_index, |scan| scan.next_index))
     }
 
     /// Takes the changes of the store in the next `entry_count` entries. If there are none, the span is
@@ -95,27 +105,36 @@ impl ArchiveReader {
         let Some(&span) = self.queue.front() else {
             return;
         };
-        self.entry_count += entry_count;
-        match self.commits.add_changes(span, changes) {
-            Ok(false) if entry_count > 0 => return,
-            Ok(true) => self.cache_span(span),
-            Ok(false) | Err(_) => archive.drop_boundaries(|boundary| boundary.position < span.end),
+        let scan = self.scan.take().filter(|scan| scan.can_continue(span));
+        let mut scan = scan.unwrap_or_else(|| Scan::new(span));
+        scan.next_index += entry_count;
+        let mut completed_spans = Vec::new();
+        let result = scan.add_changes(archive, changes, &mut completed_spans);
+        let is_valid = result.is_ok() && entry_count > 0;
+        // After a failure in a later span of the scan, that span gets a scan of its own.
+        if !is_valid && completed_spans.is_empty() && scan.first_position == span.start {
+            archive.drop_boundaries(|boundary| boundary.position < span.end);
+            self.queue.pop_front();
         }
-        self.queue.pop_front();
-        (self.entry_count, self.commits) = Default::default();
+        let mut prefetched_bytes = 0;
+        for loaded in completed_spans {
+            match self.queue.iter().position(|&span| span == loaded.span) {
+                Some(index) => _ = self.queue.remove(index),
+                None if prefetched_bytes > MAX_PREFETCH_BYTES => return,
+                None => prefetched_bytes += loaded.span.byte_count,
+            }
+            self.cache_span(loaded);
+        }
+        self.scan = is_valid.then_some(scan);
     }
 
-    fn cache_span(&mut self, span: Span) {
+    fn cache_span(&mut self, loaded: LoadedSpan) {
+        self.cache.retain(|other| other.span != loaded.span);
         let mut total_bytes: u64 = self.cache.iter().map(|loaded| loaded.span.byte_count).sum();
         while let Some(evicted) = self.cache.pop_front_if(|_| total_bytes > CACHE_BYTES) {
             total_bytes -= evicted.span.byte_count;
         }
-        self.commits.parts.clear();
-        self.cache.push_back(LoadedSpan {
-            span,
-            commits: std::mem::take(&mut self.commits),
-            idle_count: 0,
-        });
+        self.cache.push_back(loaded);
     }
 
     /// Frees the spans that nobody has requested for a few calls.
@@ -124,6 +143,9 @@ impl ArchiveReader {
             loaded.idle_count += 1;
             loaded.idle_count <= MAX_IDLE_COUNT
         });
+        if self.cache.is_empty() && self.queue.is_empty() {
+            self.scan = None;
+        }
     }
 
     /// Calls `visit` with the archived commits at `positions` until it returns false, or a span is not
@@ -136,12 +158,12 @@ impl ArchiveReader {
     ) -> bool {
         select_spans(archive, positions.clone(), usize::MAX).all(|span| {
             let loaded = self.cache.iter().find(|loaded| loaded.span == span);
-            loaded.is_some_and(|LoadedSpan { commits, .. }| {
+            loaded.is_some_and(|loaded| {
                 let range = positions.start.max(span.start)..positions.end.min(span.end);
                 merge_histories(
-                    &commits.singles,
-                    &commits.transactions,
-                    commits.runs.iter(),
+                    &loaded.singles,
+                    &loaded.transactions,
+                    loaded.runs.iter(),
                     range,
                 )
                 .all(|(position, payload)| visit(position, payload))
@@ -150,11 +172,43 @@ impl ArchiveReader {
     }
 }
 
-impl Commits {
-    /// Returns whether `changes` complete `span`.
-    fn add_changes(&mut self, span: Span, changes: &[Bytes]) -> io::Result<bool> {
+/// Returns the payloads of `history` under `numbers`, and drops all below their end.
+fn take_payloads(history: &mut History, numbers: Range<u64>) -> History {
+    let mut taken = History::default();
+    let pairs = history.iter_from(numbers.start);
+    for (number, payload) in pairs.take_while(|pair| pair.0 < numbers.end) {
+        taken.push(number, payload);
+    }
+    history.drop_prefix(numbers.end);
+    taken
+}
+
+impl Scan {
+    fn new(span: Span) -> Self {
+        Self {
+            span: Some(span),
+            first_position: span.start,
+            next_index: span.entry_index,
+            singles: History::default(),
+            transactions: History::default(),
+            parts: BTreeMap::new(),
+        }
+    }
+
+    /// Whether this scan completes `span` next, and has reached its entries.
+    fn can_continue(&self, span: Span) -> bool {
+        self.span == Some(span) && self.next_index >= span.entry_index
+    }
+
+    /// Appends the spans that `changes` complete to `completed_spans`.
+    fn add_changes(
+        &mut self,
+        archive: &Archive,
+        changes: &[Bytes],
+        completed_spans: &mut Vec<LoadedSpan>,
+    ) -> io::Result<()> {
         for mut input in changes.iter().map(|bytes| &bytes[..]) {
-            while !input.is_empty() {
+            while let Some(span) = self.span.filter(|_| !input.is_empty()) {
                 match read_change(&mut input)? {
                     Change::Commit {
                         location, payload, ..
@@ -176,42 +230,52 @@ impl Commits {
                         self.transactions.push(decision.position, &bytes);
                     }
                     Change::Converted(bytes) => {
-                        let is_complete = self.add_changes(span, &[bytes.into()])?;
-                        if is_complete {
-                            return Ok(true);
-                        }
+                        self.add_changes(archive, &[bytes.into()], completed_spans)?
                     }
                     Change::Other(Record::Renumber(commit)) => {
                         self.singles.replace_payload(commit.index, &commit.payload)
                     }
                     Change::Other(Record::Abort(id)) => _ = self.parts.remove(&id),
                     Change::Other(Record::EndSpan { end, runs }) if end == span.end => {
-                        return self.add_runs(&runs).map(|()| true);
+                        completed_spans.push(self.take_span(span, &runs)?);
+                        self.span = archive
+                            .iter_spans(end)
+                            .next()
+                            .filter(|next| next.start == end);
                     }
                     _ => {}
                 }
             }
         }
-        Ok(false)
+        Ok(())
     }
 
-    fn add_runs(&mut self, mut input: &[u8]) -> io::Result<()> {
-        let mut run = Run {
-            first_index: read_integer(&mut input)?,
-            ..Run::default()
-        };
-        let first = self.singles.iter_from(run.first_index).next();
-        if !input.is_empty() && first.is_none_or(|pair| pair.0 != run.first_index) {
+    /// Removes the commits of `span`, whose encoded runs are `input`.
+    fn take_span(&mut self, span: Span, mut input: &[u8]) -> io::Result<LoadedSpan> {
+        let first_index = read_integer(&mut input)?;
+        let first = self.singles.iter_from(first_index).next();
+        if !input.is_empty() && first.is_none_or(|pair| pair.0 != first_index) {
             return Err(io::ErrorKind::NotFound.into());
         }
+        let mut run = Run {
+            first_index,
+            ..Run::default()
+        };
+        let mut runs = Vec::new();
         while !input.is_empty() {
             run = Run {
                 first_index: run.get_end_index(),
                 first_position: run.get_end_position() + read_integer(&mut input)?,
                 length: read_integer(&mut input)?,
             };
-            self.runs.push(run);
+            runs.push(run);
         }
-        Ok(())
+        Ok(LoadedSpan {
+            span,
+            singles: take_payloads(&mut self.singles, first_index..run.get_end_index()),
+            transactions: take_payloads(&mut self.transactions, span.start..span.end),
+            runs,
+            idle_count: 0,
+        })
     }
 }

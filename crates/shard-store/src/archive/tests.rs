@@ -223,3 +223,72 @@ fn archived_commit_has_its_new_version() {
             == 1 << 50)
     );
 }
+
+/// Each commit gets its position after `lag_count` later commits, and has a span of its own.
+fn start_lagging_shard(commit_count: u64, lag_count: u64) -> Shard {
+    let mut shard = Shard::start();
+    (0..lag_count).for_each(|_| shard.append_commit(1));
+    for _ in 0..commit_count {
+        shard.append_commit(1);
+        shard.cover_commit();
+        let state = shard.get_state();
+        (shard.writer).update_archive(&mut shard.archive, &mut shard.store, u64::MAX, &state);
+        shard.append_entry();
+    }
+    shard
+}
+
+/// Reads `position` in batches of `batch_length` entries, and returns the number of entries that it took.
+fn count_loaded_entries(shard: &mut Shard, position: u64, batch_length: usize) -> usize {
+    let (positions, mut entry_count) = (position..position + 1, 0);
+    (shard.reader).request_page(&shard.archive, positions.clone(), usize::MAX);
+    while let Some(index) = shard.reader.get_next_index() {
+        let changes = &shard.entries[index as usize..];
+        let changes = &changes[..batch_length.min(changes.len())];
+        (shard.reader).add_entries(&mut shard.archive, changes.len() as u64, changes);
+        entry_count += changes.len();
+    }
+    assert_eq!(shard.list_loaded_ids(positions), [position]);
+    entry_count
+}
+
+#[test]
+fn a_sequential_reader_decodes_each_entry_once() {
+    for batch_length in [1, 2, 7, 50] {
+        let mut shard = start_lagging_shard(100, 20);
+        let entry_count: usize = (1..=100)
+            .map(|position| count_loaded_entries(&mut shard, position, batch_length))
+            .sum();
+        assert!(entry_count <= shard.entries.len(), "{entry_count}");
+    }
+}
+
+#[test]
+fn spans_load_in_any_order() {
+    for batch_length in [1, 2, 7, 50] {
+        let mut shard = start_lagging_shard(100, 20);
+        for index in 0..100 {
+            count_loaded_entries(&mut shard, index * 37 % 100 + 1, batch_length);
+            if index % 3 == 0 {
+                shard.reader.expire_spans();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_span_that_lacks_its_commits_does_not_fail_the_span_before_it() {
+    let mut shard = Shard::start();
+    shard.run_commit(1);
+    shard.advance_time();
+    shard.append_commit(1);
+    *shard.entries.last_mut().unwrap() = Bytes::new();
+    shard.cover_commit();
+    shard.advance_time();
+    shard.reader.request_page(&shard.archive, 1..3, usize::MAX);
+    let entry_count = shard.entries.len() as u64;
+    (shard.reader).add_entries(&mut shard.archive, entry_count, &shard.entries);
+    assert_eq!(shard.list_loaded_ids(1..2), [1]);
+    assert!(shard.read_ids(2..3).is_empty());
+    assert_eq!(shard.archive.get_first_position(), Some(3));
+}

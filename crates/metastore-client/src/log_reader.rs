@@ -15,6 +15,8 @@ use crate::{StoreClient, StoreError};
 const MAX_PAGE_LENGTH: u64 = 4096;
 /// Pages of large entries are shorter. A full window fits a gateway's default `max_queue_bytes`.
 const PAGE_BYTES: u64 = 1536 << 10;
+/// A page of this size is returned even if it is incomplete.
+const MAX_PAGE_BYTES: u64 = 2 * PAGE_BYTES;
 const MAX_WINDOW_PAGE_COUNT: usize = 32;
 /// A slower page halves the window, so that pages do not time out behind each other on a slow link.
 const MAX_PAGE_LATENCY: Duration = Duration::from_secs(1);
@@ -138,22 +140,54 @@ impl<T: Send + 'static> LogReader<T> {
     fn request_next_page(&mut self) {
         let positions = self.get_next_positions();
         self.unrequested.start = positions.end;
-        let (from, limit) = (positions.start, (positions.end - positions.start) as u32);
         let (client, convert) = (self.client.clone(), self.convert.clone());
+        let range = positions.clone();
         let task = tokio::spawn(async move {
-            let start = Instant::now();
-            let bytes = client
-                .call_undecoded(&read_log::Request { from, limit })
-                .await?;
-            let response: LogResponse = decode_response(&bytes)?;
+            let page = fetch_page(&client, range).await?;
             Ok(LogPage {
-                positions: from..from + response.entries.len() as u64,
-                log_end: response.next_position,
-                byte_count: bytes.len() as u64,
-                latency: start.elapsed(),
-                content: convert(from, response.entries.into()),
+                content: convert(page.positions.start, page.content),
+                positions: page.positions,
+                log_end: page.log_end,
+                byte_count: page.byte_count,
+                latency: page.latency,
             })
         });
         self.pending.push_back(PendingPage { positions, task });
+    }
+}
+
+/// Reads `positions`, up to the end of the log or to about `MAX_PAGE_BYTES`.
+///
+/// A response also ends at one group's share of its size limit, as after a stall of that group. Returning
+/// such a page would discard all later ones in flight (journal/pacing-on-machines.md).
+async fn fetch_page(
+    client: &StoreClient,
+    positions: Range<u64>,
+) -> Result<LogPage<Vec<LogEntry>>, StoreError> {
+    let mut page = LogPage {
+        positions: positions.start..positions.start,
+        log_end: 0,
+        content: Vec::new(),
+        byte_count: 0,
+        latency: Duration::ZERO,
+    };
+    loop {
+        let (from, start_time) = (page.positions.end, Instant::now());
+        let limit = (positions.end - from) as u32;
+        let bytes = client
+            .call_undecoded(&read_log::Request { from, limit })
+            .await?;
+        let response: LogResponse = decode_response(&bytes)?;
+        page.positions.end += response.entries.len() as u64;
+        page.log_end = response.next_position;
+        page.byte_count += bytes.len() as u64;
+        page.latency = page.latency.max(start_time.elapsed());
+        page.content.append(&mut response.entries.into());
+        if page.positions.end == from
+            || page.positions.end >= positions.end.min(page.log_end)
+            || page.byte_count >= MAX_PAGE_BYTES
+        {
+            return Ok(page);
+        }
     }
 }

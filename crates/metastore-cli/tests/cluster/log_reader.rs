@@ -45,3 +45,25 @@ async fn pages_have_every_entry_once_while_the_sizes_change() {
     }
     assert_eq!(actual, expected);
 }
+
+/// One response holds only a part of the entries of one group, so the page needs several.
+#[tokio::test]
+async fn page_is_complete_although_one_group_has_most_of_its_bytes() {
+    let cluster = Cluster::start("small");
+    let client = Arc::new(cluster.create_client());
+    let large_writes = (0..45).map(|index| (format!("{{tag}}{index}"), 60_000));
+    let small_writes = (0..40).map(|index| (format!("key{index}"), 1));
+    let commits = large_writes.chain(small_writes).map(|(key, length)| {
+        let (key, value) = (key.into(), Some(vec![7; length].into()));
+        client.commit_writes(Vec::new(), vec![Write { key, value }])
+    });
+    let start = client.get_log_bounds().await.unwrap().end;
+    for response in join_all(commits).await {
+        assert!(matches!(response, Ok(CommitResponse::Committed { .. })));
+    }
+
+    let positions = start..start + 85;
+    let mut reader = LogReader::new(client, positions.clone(), |_, entries| entries.len());
+    let page = reader.read_page().await.unwrap().unwrap();
+    assert_eq!((page.positions, page.content), (positions, 85));
+}

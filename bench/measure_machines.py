@@ -72,13 +72,14 @@ def connect_when_listening(address: tuple[str, int]) -> socket.socket:
             time.sleep(0.2)
 
 
-def format_topology(machines: list[Table], groups: list[Table], gateway_count: int) -> str:
-    """Return a topology with `gateway_count` gateways, and as many nodes as `groups` has."""
-    by_kind = {group["kind"]: group for group in groups}
+def format_topology(machines: list[Table], topology: Table, gateway_count: int) -> str:
+    """Return `topology` on `machines`, with `gateway_count` gateways and the same node count."""
+    by_kind = {group["kind"]: group for group in topology["group"]}
     if "storage" in by_kind:
         by_kind["storage"]["count"] += by_kind["gateway"]["count"] - gateway_count
     by_kind["gateway"]["count"] = gateway_count
-    return f"tls = true\nmachine = {format_toml(machines)}\ngroup = {format_toml(groups)}\n"
+    fields = topology | {"tls": True, "machine": machines}
+    return "".join(f"{key} = {format_toml(value)}\n" for key, value in fields.items())
 
 
 def format_toml(value: Any) -> str:
@@ -154,10 +155,10 @@ class Machine:
 
     def create_cluster(self) -> dict[str, str]:
         """Run `init`, and return the files that the other machines need."""
-        groups = tomllib.loads(self.arguments.topology.read_text())["group"]
+        topology = tomllib.loads(self.arguments.topology.read_text())
         gateway_count = len(self.load_names) * self.arguments.gateways_per_machine
         path = self.directory / "topology.toml"
-        path.write_text(format_topology(self.machines, groups, gateway_count))
+        path.write_text(format_topology(self.machines, topology, gateway_count))
         executables = self.arguments.executables
         self.run_cluster_command("init", "--executables", executables, "--topology", path)
         paths = [self.data_directory / "cluster.json", *self.data_directory.glob("tls/*")]
@@ -250,6 +251,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, default=Path("/var/tmp"), help="holds the cluster's data")
     add("--port", type=int, default=9900, help="the coordinator listens on it and on the next")
     add("--output", type=Path, help="receives one line of JSON for each rate")
+    add("--log-directory", type=Path, help="receives the logs of this machine's nodes")
     return parser.parse_args()
 
 
@@ -271,6 +273,8 @@ def main() -> None:
                             print(json.dumps(report), file=output)
         finally:
             machine.run_cluster_command("down")
+            if arguments.log_directory:
+                shutil.copytree(machine.data_directory / "logs", arguments.log_directory)
 
 
 if __name__ == "__main__":

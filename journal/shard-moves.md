@@ -55,3 +55,23 @@ Two mutations survived at first. A read that is refused hides a lost write, so `
 a move ends only with `pull`: the missing owner in `move-with-restore` shows as a lack of progress, not as a broken invariant.
 
 The first sequential model inserted markers before each commit with a known position. It rejected a correct history in which only a retry revealed the position. The model now counts the markers before each revealed position.
+
+## Measurements
+
+One machine with 32 virtual cores (AMD EPYC), on which other work kept the load average between 50 and 95. Three groups of five replicas with two witnesses and two shards each, 1 million keys,
+and the reference mix at 10,000 commits and 30,000 reads a second for 15 s. A loop moved random shards, with a pause of 0.5 s. Runs with and without it alternated. None had a failed commit, a lost lease or a violation.
+
+| Three runs each | Worst commit, ms | Commit p99, ms | Worst read, ms |
+|---|---|---|---|
+| No moves, load average 54 to 66 | 76, 75, 84 | 42, 44, 40 | 76, 73, 82 |
+| Moves | 172, 217, 169 | 58, 57, 71 | 147, 146, 135 |
+| No moves, load average 78 to 95 | 140, 59, 96 | 66, 33, 44 | 139, 59, 88 |
+| Moves, without the 20 s of rest after the preload | 317, 229, 279 | 79, 65, 74 | 172, 156, 149 |
+
+A shard of 167,000 keys moved in 1.9 to 3.3 s in the first series. The target for the worst latency is 250 ms, which the second series misses. An idle machine, and the rate of 200,000 commits a second, were not measured.
+
+A store without moves pays for five more conditions, which are evaluated in each round of the event loop. Callgrind counts 1,023 million instructions for `request_cost reference`, against 974 million for an earlier commit without
+moves. About 21 million of the difference are in its 35,000 rounds, or 590 each. That program has 66 nodes with few requests for each round; the rest is mostly their starts, and copies. The throughput of a real cluster was not compared.
+
+The fault test moved about 150 shards in each of 12 runs. It also passed with witnesses, with broken links and with overlapping faults. With three concurrent movers and no writes, 15 restores of backups, 3 accepted losses on intact disks
+and 8 cold restarts, among 1,001 moves, each left every key with its value and version.

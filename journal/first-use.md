@@ -90,3 +90,12 @@ One scenario of the log was the alternative, but its harness takes 50 processor 
 
 The variants of a topology (28) and of a workload (29) were run again. None was misread. A no-break space after a key gets
 the parser's "string values must be quoted" with the right line, which was left.
+
+## The tests without root
+
+The workspace's tests ran as `nobody` in a fresh clone, each executable on two shared cores. The store's cluster tests took 28 minutes,
+and those of the `pavane` command 14. Three tests failed:
+
+- Two attach a filter to a TCP socket, which that kernel allows only with privileges. They now run as root.
+- One opens a stored cluster, whose id is fixed, and could not erase a restart proof in `/dev/shm` that another user owned. Root was running
+  tests on the same machine, and the test passed once that file was gone. The refusal stays, since that proof would remain valid for its owner.

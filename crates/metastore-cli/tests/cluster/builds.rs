@@ -7,10 +7,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 
+use pavane::runtime::client::{ClientConfig, query_status};
 use pavane::runtime::config::ClusterDirectory;
 
 use crate::backups::{continue_command, run_until_call};
-use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
+use crate::placement::{Machines, OPERATOR, block_on, copy_path, format_topology};
 use crate::processes::{assert_failure, expect_failure};
 use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success, wait_until};
 
@@ -216,6 +217,39 @@ fn build_is_not_installed_if_the_running_ones_cannot_be_described() {
     fs::remove_file(machines.get_path("operator/tls/node.key")).unwrap();
     machines.run_pavane(OPERATOR, "status --wait");
     machines.expect_refusal(OPERATOR, "init", "did not describe its build");
+}
+
+#[test]
+fn node_that_closes_its_listener_after_its_status_fails_no_command() {
+    const WELCOME_TAG: u8 = 1;
+    const RESPONSE_TAG: u8 = 5;
+    let cluster = Cluster::start("single");
+    let address = cluster.list_gateways().remove(0);
+    let status = block_on(query_status(&ClientConfig::default(), &address)).unwrap();
+    cluster.run_pavane(&["down"]);
+
+    let listener = TcpListener::bind(&address).unwrap();
+    let server = std::thread::spawn(move || {
+        let mut stream = listener.accept().unwrap().0;
+        drop(listener);
+        let mut preamble = [0; 6];
+        stream.read_exact(&mut preamble).unwrap();
+        let mut answer_packet = |create_answer: &dyn Fn(&[u8]) -> Vec<u8>| {
+            let mut length = [0; 4];
+            stream.read_exact(&mut length).unwrap();
+            let mut packet = vec![0; u32::from_le_bytes(length) as usize];
+            stream.read_exact(&mut packet).unwrap();
+            stream
+                .write_all(&pavane::encode(&create_answer(&packet)))
+                .unwrap();
+        };
+        answer_packet(&|_| vec![WELCOME_TAG, preamble[5]]);
+        let json = serde_json::to_vec(&status).unwrap();
+        answer_packet(&|request| [&[RESPONSE_TAG], &request[1..9], &json].concat());
+        _ = stream.read_to_end(&mut Vec::new());
+    });
+    cluster.run_pavane(&["init", "--executables", &EXECUTABLE_DIRECTORY]);
+    server.join().unwrap();
 }
 
 #[test]

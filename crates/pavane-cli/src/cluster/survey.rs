@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::io::{self, ErrorKind};
 
 use anyhow::{Result, bail, ensure};
 use pavane_runtime::config::{Manifest, NodeEntry};
@@ -11,7 +12,7 @@ use super::builds::{describe_undeclared_pair, is_refused};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::{Cluster, summarize_items};
 
-/// A changed placement needs one further round.
+/// A changed placement, or a node that disconnects after its report, needs one further round.
 const MAX_ROUND_COUNT: usize = 3;
 
 /// The state of all nodes.
@@ -31,26 +32,50 @@ pub struct ClusterStatus {
     description_error: Option<String>,
 }
 
+/// Why no node of some build and placement has described itself.
+struct DescriptionError {
+    message: String,
+    /// The node has closed its listener since its report, as it does to reopen after a bootstrap grant.
+    is_disconnection: bool,
+}
+
+fn is_disconnection(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::ConnectionRefused
+            | ErrorKind::ConnectionReset
+            | ErrorKind::BrokenPipe
+            | ErrorKind::UnexpectedEof
+    )
+}
+
 /// Returns a description from one node of each build and placement in `reports`. If all nodes of one
-/// fail, it also returns an error message.
+/// fail, it also returns an error.
 fn describe_deployments<'a>(
     client: &StatusClient,
     nodes: &[&'a NodeEntry],
     reports: &[NodeReport],
-) -> (Vec<(&'a NodeEntry, NodeDescription)>, Option<String>) {
+) -> (
+    Vec<(&'a NodeEntry, NodeDescription)>,
+    Option<DescriptionError>,
+) {
     let mut candidates = BTreeMap::<_, Vec<_>>::new();
     for (report, &node) in reports.iter().zip(nodes) {
         if let Some(hashes) = &report.deployment_hashes {
             candidates.entry(hashes).or_default().push(node);
         }
     }
-    let describe_error = |node: &NodeEntry, error: &dyn Display| {
-        Some(format!(
+    let describe_error = |node: &NodeEntry, error: &dyn Display, is_disconnection| {
+        let message = format!(
             "node `{}` runs, but did not describe its build: {error}",
             node.name
-        ))
+        );
+        Some(DescriptionError {
+            message,
+            is_disconnection,
+        })
     };
-    let (mut descriptions, mut message) = (Vec::new(), None);
+    let (mut descriptions, mut last_error) = (Vec::new(), None);
     // The first attempt asks one node of each deployment, and the second all nodes of those that failed.
     for max_node_count in [1, usize::MAX] {
         let (mut keys, mut nodes) = (Vec::new(), Vec::new());
@@ -66,7 +91,7 @@ fn describe_deployments<'a>(
         let responses = match client.send_requests(&nodes, &ControlRequest::Describe) {
             Ok(responses) => responses,
             // A user without the node certificate still gets the reports.
-            Err(error) => return (descriptions, describe_error(first_node, &error)),
+            Err(error) => return (descriptions, describe_error(first_node, &error, false)),
         };
         let mut errors = BTreeMap::new();
         for ((hashes, node), response) in keys.into_iter().zip(nodes).zip(responses) {
@@ -74,12 +99,17 @@ fn describe_deployments<'a>(
                 Ok(description) => {
                     descriptions.extend(candidates.remove(hashes).map(|_| (node, description)))
                 }
-                Err(error) => drop(errors.insert(hashes, describe_error(node, &error))),
+                Err(error) => {
+                    errors.insert(
+                        hashes,
+                        describe_error(node, &error, is_disconnection(&error)),
+                    );
+                }
             }
         }
-        message = candidates.keys().find_map(|hashes| errors.remove(hashes)?);
+        last_error = candidates.keys().find_map(|hashes| errors.remove(hashes)?);
     }
-    (descriptions, message)
+    (descriptions, last_error)
 }
 
 /// Describes a process that has the `placement` of `representative`, and a lower generation than in
@@ -157,11 +187,15 @@ pub fn find_current_address(mut cluster: Cluster, name: String) -> Result<String
 impl ClusterStatus {
     /// Queries all nodes, and adds the changes of the placement that they know to `cluster.manifest`.
     pub fn run(cluster: &mut Cluster) -> Result<Self> {
-        for _ in 0..MAX_ROUND_COUNT {
+        for round_number in 1..=MAX_ROUND_COUNT {
             let client = StatusClient::new(cluster)?;
             let nodes: Vec<_> = cluster.manifest.nodes.iter().collect();
             let reports = client.query_nodes(&nodes)?;
             let (descriptions, description_error) = describe_deployments(&client, &nodes, &reports);
+            let description_error = match description_error {
+                Some(error) if error.is_disconnection && round_number < MAX_ROUND_COUNT => continue,
+                error => error.map(|error| error.message),
+            };
             let mut manifest = cluster.manifest.clone();
             let (mut builds, mut conflicts) = (Vec::new(), Vec::new());
             let moves = list_unknown_moves(&cluster.manifest, &descriptions);

@@ -21,7 +21,6 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [The reference semantics and its tests](reference-semantics.md)
 - [Enforcing determinism](determinism.md)
 - [Calls of the host application](host-calls.md)
-- [Two ordinary protocols at 14 nodes](ordinary-protocols-at-14-nodes.md)
 
 ## Stored types and builds
 
@@ -58,6 +57,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Checking direct votes](checking-direct-votes.md)
 - [The nightly suite on one commit](nightly-on-one-commit.md)
 - [A bound on clock drift](clock-drift.md)
+- [Two ordinary protocols at 14 nodes](ordinary-protocols-at-14-nodes.md)
 
 ## Replicated log and storage
 
@@ -87,7 +87,6 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Direct votes](direct-votes.md)
 - [One batch for each gateway, shard and round](batch-schedule.md)
 - [Shards apart from replication groups](shards-and-groups.md)
-- [Moving a shard](shard-moves.md)
 - [A shard's memory layout](store-memory-layout.md)
 - [Deduplication](deduplication.md)
 - [Contended transactions](contention.md)
@@ -103,6 +102,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Clients as witnesses](client-witness.md)
 - [The store's loops and limits](bounded-steps-store.md)
 - [What the store's manual still excepts](store-exceptions.md)
+- [Moving a shard](shard-moves.md)
 
 ## Runtime
 
@@ -115,6 +115,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Page faults on the event loop](page-faults.md)
 - [Group commit across processes](shared-ring.md)
 - [The loops in a turn of the runtime](bounded-steps-runtime.md)
+- [Wire versions and the list of gateways](wire-versions.md)
 
 ## Operations and security
 

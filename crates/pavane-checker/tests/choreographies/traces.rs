@@ -155,8 +155,9 @@ fn a_trace_file_tolerates_a_bom_and_crlf_and_names_other_defects() {
             .end,
         ReplayEnd::Violation(_)
     ));
+    let version_field = format!("\"version\": {}", pavane_checker::trace::FORMAT_VERSION);
     assert!(
-        replay_text(text.replace("\"version\": 4", "\"version\": 9"))
+        replay_text(text.replace(&version_field, "\"version\": 9"))
             .unwrap_err()
             .contains("version 9, expected 1")
     );

@@ -43,6 +43,22 @@ A slice now ends after 10 ms. Each partition has its own series of sizes: all 64
 
 Neither was run at 40 million keys. There the longest turn was at most 64 ms in the restart, but between 128 and 256 ms in the preload, for a cause that is not known.
 
+## At 40 million keys, under load
+
+One run of the steps of `bench/measure_restart.py` at commit 4150e4e9, at a load average of 22 to 33, and up to 76 in the preload. The 25,000 puts a second
+beside the faults went to a million of the keys. Their p99 was 131 ms; none failed, and no answer was wrong.
+
+| Measure | Result | Target |
+|---|---|---|
+| Cold restart, until a scan is answered | 20.3 s | 30 s |
+| A wiped replica serves | 40.3 s | 60 s |
+| A deposed leader could lead again | 0.04 s | 1 s |
+| Longest turn in those three | At most 64 ms | 100 ms |
+| Longest turn in the preload of 314 s | 218 ms | 100 ms: missed |
+| Memory for a key beyond its bytes | 69 to 77 bytes | 73 |
+
+That turn was the only one that a replica logged. It was the leader's, at the end of the preload. Its cause is still unknown.
+
 ## The live index, and memory
 
 The index has pages of 128 blocks with packed bounds, and inserts 32 keys together, so that their misses overlap. The pages alone did not shorten a preload (52 and 57 s for
@@ -51,3 +67,10 @@ The index has pages of 128 blocks with packed bounds, and inserts 32 keys togeth
 Slots up to 128 bytes have steps of 8. On paper a key now takes 53 bytes beyond its own: 17 in its slot, 12 in the hash table and 24 in the index. The resident set at 40 million keys
 had 73 to 75, of which 7 are the global log in memory. Part of the rest stayed in the heaps of the idle rebuild threads. They now end with the
 rebuild, which lowered 8 million keys from 126–128 to 112–122 bytes.
+
+## 100 million keys on one machine
+
+`bench/measure_cluster.py` with `fleet-packed.toml` and `small-items.toml`, at 200,000 commits a second for 30 s, at commit 4150e4e9. Other programs used about half of the cores.
+The preload took 151 s. The 24 full replicas and 16 witnesses had 36.6 GiB of memory and 20.6 GiB on disk. No commit failed, and no answer was wrong.
+
+The p50 was 27 ms and the p99 684 ms. The first seven seconds had a p99 of 463 to 737 ms each, for a cause that is not known; the other 23 had 44 to 203 ms, with a median of 81.

@@ -14,6 +14,7 @@ The three changes of the first row were not measured apart. 512 groups started i
 
 **What remains.**
 
-- The target of 4 idle cores is missed. An idle group still has ten heartbeats a second, each of which wakes three processes, and the leader once more for `stall_timer`.
+- The target of 4 idle cores is missed. A later run at commit 4150e4e9 and a load average of 21 to 31 served after 21.8 s, and idled at 7.9 cores.
+  An idle group still has ten heartbeats a second, each of which wakes three processes, and the leader once more for `stall_timer`.
   Fewer would need a longer `election_timeout` in idle groups, and so a slower failover.
 - Every node holds the whole manifest, and stores a copy. A replica had 2.5 MiB at 64 groups, so it grows by about 1 KB for each node.

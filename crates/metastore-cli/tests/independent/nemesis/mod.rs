@@ -289,7 +289,11 @@ impl<'a> Nemesis<'a> {
     fn require_failover(&mut self) {
         let start_time = Instant::now();
         self.commit_on_all_shards();
-        self.max_failover_time = self.max_failover_time.max(start_time.elapsed());
+        let failover_time = start_time.elapsed();
+        if failover_time > self.max_failover_time {
+            println!("  the longest failover so far: {failover_time:.1?}");
+            self.max_failover_time = failover_time;
+        }
         let name = "progress: commits on all shards during a minority's fault";
         self.run.recorder.add_count(name, 1);
         self.sleep_randomly(100..600);

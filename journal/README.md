@@ -151,6 +151,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Results of the long test campaigns](campaigns.md)
 - [Fault cases and their tests](fault-cases.md)
 - [An independent check of the store's guarantees](independent-check.md)
+- [The independent check of release 0.6.0](release-check.md)
 - [Histories of release 0.5.0](final-histories.md)
 - [Comparing production nodes with the checker](differential-test.md)
 - [Fuzzing the decoders](fuzzing.md)

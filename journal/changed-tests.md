@@ -70,3 +70,6 @@ Another model that wrote none of the changes compared the names of all tests and
 | The rollback test waits for service records | Its assertions are unchanged, and a missing record still fails it |
 | Four tests of clients turn discovery off | They mock the transport, or must use one given gateway |
 | `--require-coverage` ignores `pavane::host` | It is library code that a protocol need not use. Its own tests cover it |
+| The histories skip entries of `!move`, and with moves the fault test requires no commit beside a group without a majority | The entries must have no writes, and a move can give that group any key. Runs without moves are as strict as before |
+| Two tests with socket filters run only as root | Their bodies are unchanged, and CI runs them |
+| A surviving mutant deletes the hint `announce_log_progress` | It changes only when the runtime writes, which the checker does not model. A test on processes covers it |

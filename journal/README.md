@@ -145,13 +145,13 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Latency on separate machines, hop by hop](latency-on-machines.md)
 - [Both layouts on separate machines](packed-on-machines.md)
 - [Faults at peak load on separate machines](faults-on-machines.md)
+- [Pacing on separate machines](pacing-on-machines.md)
 
 ## Testing
 
 - [Results of the long test campaigns](campaigns.md)
 - [Fault cases and their tests](fault-cases.md)
 - [An independent check of the store's guarantees](independent-check.md)
-- [The independent check of release 0.6.0](release-check.md)
 - [Histories of release 0.5.0](final-histories.md)
 - [Comparing production nodes with the checker](differential-test.md)
 - [Fuzzing the decoders](fuzzing.md)
@@ -164,3 +164,4 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Suspicions about the log, and their results](leads-log.md)
 - [Suspected bugs of the runtime](leads-runtime.md)
 - [Suspected wrong answers of the store](leads-store.md)
+- [The independent check of release 0.6.0](release-check.md)

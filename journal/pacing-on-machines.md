@@ -8,7 +8,7 @@ One machine has no network delay, and its packets cost no tunnel's time. So it c
 2. Which event loop saturates first in the packed layout?
 3. Why does the log's reader fall behind with 16 groups, and not with 32?
 
-The answers: none, a shard's leader, and two faults in the path of a log read, which were also the regression.
+The answers: none, a shard's leader, and two faults in the path of a log read, which caused the loss of throughput.
 
 ## Method
 
@@ -62,3 +62,30 @@ One machine receives 415 to 480 MB/s through its tunnel, and an entry has 370 by
 - That the pacer's backoff or the window's packets had slowed the wide layout. The earlier difference was within that between two runs.
 - That the I/O threads raise the p99 under steal. Five of the first six comparisons said so, until the regression had a term for the hosts' drift.
 - That `reply_bytes_per_second` limited the reader.
+
+## Results
+
+A second set of 42 machines ran both fixes against release 0.5.0, three times each and alternately. The fixes were not timed apart there. Cells are medians and ranges, and no answer was wrong.
+
+| Groups | Offered | 0.5.0: thousand commits/s; p50; p99, ms | Stolen cores | With both fixes | Stolen cores |
+|---|---|---|---|---|---|
+| 64 of five | 206,000 | 204; 35; 118 (117–126) | 20–24 | 204; 34; 90 (70–186) | 24–31 |
+| 8 | 206,000 | 204; 24; 70 (62–166) | 17–20 | 204; 24; **116** (101–329) | 17–24 |
+| 16 | 515,000 | 496; 32; 242 (158–304) | 21–23 | 506; 33; 243 (122–554) | 21–28 |
+| 16 | 900,000 | 724; 132; failed commits in all runs | 18–26 | 807; 72; failed commits in one | 17–22 |
+
+Groups of 0.5.0 have three replicas, and the others two witnesses besides. At 515,000 the reader's greatest lag fell from 3.9–6.7 s to 0.4–1.1 s. At 900,000 it still reaches the disk.
+
+**A regression of the packed layouts' latency is not excluded.** The p99 with 8 groups was worse in two pairs of three. At 25,000 a second with 16 groups the p50 followed the steal:
+
+| Build | Stolen cores: p50, ms |
+|---|---|
+| 0.5.0 | 14: 11.8 and 19: 15.0 |
+| Without witnesses | 11: 12.1 and 26: 21.6 |
+| With witnesses | 21: 19.1 and 28: 32.8 |
+
+The new build met more steal in most pairs. It may cause that itself, since each wakeup of an idle core waits for the host. A round that needs all three full replicas is the other suspect.
+Varying the witnesses' engagement within one load would separate the two, and was not tried.
+
+One run of 32 groups at 515,000 had 33; 119 ms with 13 loaded gateways, and 38; 177 with 26. Offered 1,350,000 they committed 759,000 and 917,000, with millions of refusals.
+One start failed on a race of `up` with a node that reopened, which 8517c869 fixes. Two runs were stopped for lack of time, and the wide layout has no sweep.

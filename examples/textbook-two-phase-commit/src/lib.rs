@@ -120,6 +120,12 @@ pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_race("three-shards", 3),
         create_race("thirteen-shards", 13).set_suite(Suite::Nightly),
-        create_sequence("two-timeouts", 3, 2).set_suite(Suite::Nightly),
+        // With losses, a search that decides deadlock exceeds 30 GiB, so the second decides only safety.
+        create_sequence("two-timeouts", 3, 2)
+            .allow_losses(0)
+            .set_suite(Suite::Nightly),
+        create_sequence("two-timeouts-with-losses", 3, 2)
+            .set_engine(Engine::Decoupled)
+            .set_suite(Suite::Nightly),
     ]
 }

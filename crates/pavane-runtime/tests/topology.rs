@@ -445,3 +445,26 @@ fn witnesses_are_a_fixed_minority() {
         "{error}"
     );
 }
+
+/// An open bug: unlike a move, the placement of an added node ignores `list_suspect_machines`.
+#[test]
+#[should_panic(expected = "gateway-1 is on the replaced machine")]
+fn added_gateway_avoids_a_replaced_machine() {
+    let initial = resolve_topology(&format_topology(&[A, B, C]));
+    let text = format_topology(&[A, B, C, D]);
+    let mut replaced = update_manifest(&initial, &text).unwrap();
+    for (node_index, node) in initial.nodes.iter().enumerate() {
+        if node.machine.as_deref() == Some("c") {
+            replaced.move_node(node_index, Some("d")).unwrap();
+        }
+    }
+    assert!(replaced.list_suspect_machines(|_| true).contains_key("c"));
+
+    let grown = update_manifest(&replaced, &text.replace("count = 1", "count = 2")).unwrap();
+    let gateway = &grown.nodes[grown.find_node("gateway-1").unwrap()];
+    assert_ne!(
+        gateway.machine.as_deref(),
+        Some("c"),
+        "gateway-1 is on the replaced machine"
+    );
+}

@@ -336,3 +336,18 @@ fn mistyped_host_of_a_data_move_can_be_corrected_beside_the_moved_directory() {
     machines.run_pavane(OPERATOR, "status --wait --timeout 60");
     machines.verify_keys();
 }
+
+/// An open bug: no replica of a new group votes before all have started, and `replace` needs a voting majority.
+#[test]
+#[should_panic(expected = "no node was moved: without `shard-0-2`, only 0 of the 3 replicas")]
+fn machine_that_dies_before_the_first_start_is_replaced() {
+    let machines = Machines::create();
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
+    machines.add_spare_machines();
+    for name in ["m1", "m2"] {
+        machines.start_machine(name);
+    }
+    // This delivers the permits of m1 and m2, and times out on m3.
+    machines.expect_refusal(OPERATOR, "bootstrap --timeout 2", "are not bootstrapped");
+    machines.run_pavane(OPERATOR, "replace m3 --to m4 --no-start");
+}

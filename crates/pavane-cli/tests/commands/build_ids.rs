@@ -185,6 +185,23 @@ fn instances_are_drained_before_another_build_starts() {
     );
 }
 
+/// An open bug: the drain queries only the running nodes.
+#[test]
+#[should_panic(expected = "`down --drain` succeeded although server-0 has a durable instance")]
+fn drain_fails_if_a_stopped_node_has_a_durable_instance() {
+    let topology = "group = [{ kind = 'server' }]";
+    let project = create_project("undrained", DECISION_SOURCE, topology);
+    run_cluster(&project, UP, 0);
+    // The instance is stored before the response, and waits for `open`, which is never called.
+    project.call_node("server-0", "commit", &json!({}));
+    run_cluster(&project, "kill server-0", 0);
+    let mut command = create_command(&project.directory, "cluster down --drain --data-dir data");
+    assert!(
+        !command.output().unwrap().status.success(),
+        "`down --drain` succeeded although server-0 has a durable instance"
+    );
+}
+
 #[test]
 fn restart_fails_for_a_node_of_a_service_manager() {
     let project = Project::create("service-manager");

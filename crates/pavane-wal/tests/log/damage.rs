@@ -232,3 +232,20 @@ fn recycled_metadata_files_add_no_record() {
         assert!(path.with_extension("wal").exists(), "{path:?}");
     }
 }
+
+/// An open bug: verification reads only the segments.
+#[test]
+#[should_panic(expected = "verification neither reported nor repaired the corrupt metadata file")]
+fn verification_detects_a_corrupt_metadata_file() {
+    let (directory, _) = create_log(1);
+    let log = recover_log(directory.path(), false).unwrap();
+    assert_eq!(verify_log(&log.writer.create_reader()), []);
+    let path = list_segments(directory.path())[0].with_extension("meta");
+    let intact_bytes = fs::read(&path).unwrap();
+    edit_file(&path, |bytes| bytes[60] ^= 1);
+    let damaged_ranges = verify_log(&log.writer.create_reader());
+    assert!(
+        !damaged_ranges.is_empty() || fs::read(&path).unwrap() == intact_bytes,
+        "verification neither reported nor repaired the corrupt metadata file"
+    );
+}

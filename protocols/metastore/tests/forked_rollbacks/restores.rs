@@ -1,7 +1,9 @@
 //! An operator restores such disks, so the group keeps that entry.
 
 use crate::{Cluster, GATEWAY, SEQUENCER, SHARD};
-use metastore::{CommitResponse, Write, commit, compute_shard_index, read, read_log};
+use metastore::{
+    CommitResponse, Write, commit, compute_shard_index, list_shards, move_shard, read, read_log,
+};
 use pavane::Recovery;
 use pavane_simulation::Records;
 use sequencer::HistoryStatus;
@@ -263,4 +265,65 @@ fn surviving_gateway_acknowledges_a_replaced_version_only_with_a_discarded_water
             "{outcomes:?}"
         );
     }
+}
+
+/// Moves shard 0, and accepts a loss that undoes the move on all nodes except the gateway.
+/// Returns whether the gateway then serves a read of that shard.
+fn serves_shard_after_undone_move(restarts_gateway: bool) -> bool {
+    let mut cluster = Cluster::start_with_groups(&[("shard", 1)]);
+    let request = create_commit(1, 1);
+    cluster.commit_until_answered(&request);
+    let disks = cluster.copy_disks();
+    cluster.call_gateway(&move_shard::Request {
+        shard: 0,
+        group: 1,
+        epoch: None,
+    });
+    assert_eq!(cluster.call_gateway(&list_shards::Request {})[0].group, 1);
+    let keys = vec![request.writes[0].key.clone()];
+    let read_request = read::Request { keys };
+    cluster.call_gateway(&read_request);
+
+    for (index, disk) in disks.into_iter().enumerate() {
+        if index == GATEWAY {
+            continue;
+        }
+        cluster.simulation.kill_node(index);
+        let machine = &mut cluster.simulation.machines[index];
+        machine.inbox.clear();
+        machine.replace_disk(disk);
+        machine.recovery = Recovery {
+            accepts_loss: true,
+            operator_time_ms: TIME_MS,
+            restore_time_ms: TIME_MS,
+            start_time_ms: TIME_MS,
+            ..Recovery::default()
+        };
+        cluster.simulation.start_node(index);
+    }
+    if restarts_gateway {
+        cluster.simulation.restart_node(GATEWAY);
+    }
+    cluster.run_ticks(8000);
+    (0..3).any(|_| {
+        let token = cluster.simulation.send_request(GATEWAY, &read_request);
+        cluster.run_ticks(5000);
+        let result = cluster.simulation.take_response::<read::Request>(token);
+        matches!(result, Some(Ok(response)) if response.items[0].value == request.writes[0].value)
+    })
+}
+
+#[test]
+fn restarted_gateway_serves_a_shard_whose_move_was_undone() {
+    assert!(serves_shard_after_undone_move(true));
+}
+
+/// An open bug: the gateway keeps the highest epoch of the shard, which the accepted loss has discarded.
+#[test]
+#[should_panic(expected = "the surviving gateway does not serve shard 0")]
+fn surviving_gateway_serves_a_shard_whose_move_was_undone() {
+    assert!(
+        serves_shard_after_undone_move(false),
+        "the surviving gateway does not serve shard 0"
+    );
 }

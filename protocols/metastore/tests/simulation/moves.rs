@@ -193,3 +193,30 @@ fn an_unknown_shard_or_group_is_refused() {
         assert_eq!(refusal.kind, RefusalKind::Invalid);
     }
 }
+
+/// An open bug: a cancellation does not increment the shard's epoch.
+#[test]
+#[should_panic(expected = "the delayed request restarted the cancelled move")]
+fn a_delayed_retry_does_not_restart_a_cancelled_move() {
+    let mut cluster = Cluster::start(0, &[]);
+    let [request, cancellation] = [1, 0].map(|group| move_shard::Request {
+        shard: 0,
+        group,
+        epoch: Some(0),
+    });
+    cluster.broken_links = vec![(1, 0)];
+    cluster.call(&request).unwrap();
+    cluster.call(&cancellation).unwrap();
+    cluster.broken_links.clear();
+    cluster.run_for(Duration::from_secs(3));
+    let description = describe_shard(&mut cluster, 0);
+    assert_eq!((description.group, description.running_move), (0, None));
+
+    let response = cluster.call(&request);
+    cluster.run_for(Duration::from_millis(300));
+    assert_eq!(
+        describe_shard(&mut cluster, 0).group,
+        0,
+        "the delayed request restarted the cancelled move, with response {response:?}"
+    );
+}

@@ -51,6 +51,21 @@ That round had a third of the load of the first run, whose failed commits were d
 A commit on all groups usually followed a fault within 1.2 s. The longest wait was 9.5 s, in the packed fleet with moves. That run did not record the step.
 Two smaller runs with moves under load waited at most 0.8 s, so the cause is unknown.
 
+### After the last change of the store
+
+These 11 runs of 8517c869 passed. Over all 111 runs, 9,720,863 operations were linearized under 13,008 faults.
+
+| Cluster | Runs | Faults | Operations linearized | Background load | Longest wait for a commit |
+|---|---|---|---|---|---|
+| Small; two runs with 1,492 moves | 5 | 596 | 354,376 | | |
+| Small, on 0.5.0 for the first half | 2 | 123 | 58,590 | | |
+| `packed.toml`, all pairs | 1 | 71 | 181,161 | | |
+| One group of three, 10 million keys, 150 s | 1 | 62 | 190,251 | 4,999/s; none failed | 0.33 s |
+| `fleet.toml` on disk, 500,000 keys, 30 s | 1 | 34 | 306,682 | 191,887/s of 200,000; none failed | 0.50 s |
+| `fleet-packed.toml` on disk, 500,000 keys, 19 moves, 30 s | 1 | 26 | 55,149 | 194,645/s of 200,000; none failed | 0.57 s |
+
+In `fleet.toml`, 64 replicas lost power at once under that load, and 322 after it. In one of the earlier runs with 35 replicas, `wal_deferred_bytes` showed that seven followers deferred writes.
+
 ### A disk that missed a recovery
 
 All three replicas lose power, and the last leader has an uncommitted entry. It starts without its disk, and the group recovers from the other two. Then the disk returns.
@@ -65,10 +80,13 @@ It stays open. The replica has the same evidence as one whose two peers were rol
 |---|---|---|
 | Clock drift, host calls | 28 seeded bugs, such as timers that are armed again, cloned or exchanged, and 5 correct variants | One false pass: a heartbeat whose budget was spent kept every longer timer from firing. 8c369635 fixes it |
 | Moves of shards | A separate Python client: three concurrent movers with cancellations, faults, small outcome windows, groups without shards, data of 0.5.0, changes of `shards_per_group`; 8 runs and 37 restored backups | No bug |
+| `accept-loss` during and after a move | With no loss, or with the source, the target or the sequencer emptied | Each store serves, without a stale value or a repeated version |
+| Earlier reproductions | 16 scripts from the reviews of 0.5.0, of host environments and large groups, at 725e212c and 8517c869 | None shows its bug |
 | Gateway discovery | A Python client and a log follower that know one gateway, while each gateway moves, dies and pauses | 15,198 increments, each once; worst latency 40 ms |
 | Wire versions | Clients and commands of 0.5.0 against 0.6.0, and the reverse | Each is refused with a reason; HTTP and `down` work |
 | Backup of a group whose syncs take 678 ms | Observed once | It copies about 0.6 MB/s |
 
 ## Not covered
 
-Separate machines, clocks that differ, `accept-loss` during a move, a target without memory, and a power loss that undoes a file's creation or renaming.
+Separate machines, clocks that differ, a move to a target without memory, and a power loss that undoes a file's creation or renaming.
+The mutations of the fault test were not run against the new schedules, and CI does not run those schedules.

@@ -73,3 +73,5 @@ Another model that wrote none of the changes compared the names of all tests and
 | The histories skip entries of `!move`, and with moves the fault test requires no commit beside a group without a majority | The entries must have no writes, and a move can give that group any key. Runs without moves are as strict as before |
 | Two tests with socket filters run only as root | Their bodies are unchanged, and CI runs them |
 | A surviving mutant deletes the hint `announce_log_progress` | It changes only when the runtime writes, which the checker does not model. A test on processes covers it |
+| The textbook example's `two-timeouts` allows no loss, and `two-timeouts-with-losses` decides only safety | Deadlock with losses is unchecked there, but the original exceeded 30 GiB without a verdict. The change was read, not run |
+| Three blocks of tests moved into helpers | No assertion changed |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draw the plots of docs/performance.md from their CSV file in docs/data."""
+"""Draw the plots of docs/performance.md from their CSV files in docs/data."""
 
 import csv
 from dataclasses import dataclass
@@ -85,6 +85,20 @@ def main() -> None:
             Axis("Commit p99, ms, clipped at 500", [0, 50, 100, 200, 300, 400, 500]),
             group_points(rows, "run {run}", "second", "p99_ms"),
         )
+    rows = read_rows("latency-by-rate")
+    draw_plot(
+        "latency-by-rate",
+        Axis("Thousand commits a second, packed layout", [0, 100, 200, 300, 400]),
+        Axis("Commit latency, ms", [0, 25, 50, 75, 100, 125]),
+        group_points(rows, "p50", "thousand_commits_per_second", "p50_ms")
+        | group_points(rows, "p99", "thousand_commits_per_second", "p99_ms"),
+    )
+    draw_plot(
+        "failover",
+        Axis("Second of the load; the leader is killed at 18", [17, 18, 19, 20]),
+        Axis("Slowest commit of each 100 ms, in ms", [0, 100, 200, 250, 350]),
+        group_points(read_rows("failover-timeline"), "run {run}", "second", "max_ms"),
+    )
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 Times are from an 8-core AMD EPYC virtual machine whose host was busy: one binary took from 4.9 to 9.6 s for
 one search within a minute. Unless a range is given they are single runs, so only large differences count.
-`docs/checker-performance.md` has the final figures, and `docs/internals/reductions.md` each reduction's gain by itself.
+`docs/checker-performance.md` at 725e212c has the final figures, and `docs/internals/reductions.md` each reduction's gain by itself.
 
 ## Problem
 

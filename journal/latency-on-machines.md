@@ -4,7 +4,7 @@
 
 Release 0.3.0 had a p50 of 38 ms and a p99 of 78 ms at 206,000 commits per second, and nobody knew where the time went. It is
 now 26 to 28 and 56 to 62 ms, so **the target of 50 ms is still missed**. Three of the ten milliseconds come from a flag of the load generator, and the
-gateways' machines have 8 cores instead of 4. The old release was not run again. [docs/performance-machines.md](../docs/performance-machines.md) has the setup.
+gateways' machines have 8 cores instead of 4. The old release was not run again. `docs/performance-machines.md` at f788f010 has the setup.
 
 ## Method
 

@@ -34,7 +34,7 @@ Each row is one run of 12 s, or 15 s for release 0.5.0. No answer was wrong.
 
 ## After the redesign
 
-[The manual](../docs/performance-machines.md#latency-and-saturation) has every run, on a second set of machines. **They show no gain**, and each comparison has only one or two runs.
+`docs/performance-machines.md` at 725e212c has every run, on a second set of machines. **They show no gain**, and each comparison has only one or two runs.
 
 - A wrong guess was that the gateways' threads had raised the saturation from 530,000 to 819,000. On the second set, release 0.5.0 also reached 809,000. Compare only within one set of machines.
 - The model predicted 3 ms less from the window. The p50 at 206,000 did not fall in either layout. At 25,000 it is still 21 ms, and a read takes 16 ms, so most of the latency does not depend on the load.

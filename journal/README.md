@@ -79,6 +79,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Checkpoint passes instead of snapshots](checkpoint-passes.md)
 - [The loops in a step of the log](bounded-steps-log.md)
 - [The waits after a leader's process dies](leader-death.md)
+- [Followers that yield to a congested disk](deferred-writes.md)
 
 ## The store
 
@@ -146,6 +147,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Both layouts on separate machines](packed-on-machines.md)
 - [Faults at peak load on separate machines](faults-on-machines.md)
 - [Pacing on separate machines](pacing-on-machines.md)
+- [Huge pages and link-time optimization for a large group](huge-pages.md)
 
 ## Testing
 

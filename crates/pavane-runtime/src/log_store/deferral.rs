@@ -39,8 +39,8 @@ pub(crate) struct Deferral {
 }
 
 impl Deferral {
-    /// `sharing_count` is the number of logs on the host. No node defers in a cluster that `has_witnesses`:
-    /// they would store what a full replica defers, and the other groups write too little to relieve the disk.
+    /// `sharing_count` is the number of logs on the host. Beside witnesses, a late full replica would
+    /// add writes, because they then store the entries.
     pub fn new(sharing_count: usize, has_witnesses: bool) -> Self {
         Self {
             is_enabled: sharing_count >= MIN_SHARING_COUNT && !has_witnesses,

@@ -128,8 +128,7 @@ impl Server {
             recovery_ms = recovery_start.elapsed().as_millis(),
             "listening"
         );
-        let has_witnesses = manifest.nodes.iter().any(|node| node.is_witness);
-        let deferral = Deferral::new(sharing_count, has_witnesses);
+        let deferral = Deferral::new(sharing_count, manifest.count_witnesses(&entry) > 0);
         let metrics = super::Metrics {
             initial_log_offset: writer.get_end_offset(),
             ..Default::default()

@@ -50,8 +50,16 @@ not the neighbours' doing, and beside witnesses, which would store what the full
 
 While the queues grow, the p99 of a second was about 190 ms with the first multiple and 150 with the second. It rises to 300 ms and more once they are full. The target of 150 ms is missed.
 
-**Open:** in `fleet-packed.toml` the sequencer has no witnesses, so its followers defer too, although they write little. That saves nothing, and leaves its rounds without a spare follower. The packed p99 was
-205, 61 and 93 ms in the final runs, two of them with 6 to 9 stolen cores, against 41, 48 and 68 on another host before this change. No run separates the two causes.
+In `fleet-packed.toml` the sequencer has no witnesses, so its followers defer too, although they write little. The packed p99 was 205, 61 and 93 ms with this change,
+two of them with 6 to 9 stolen cores, against 41, 48 and 68 on another host before it. We guessed that the sequencer missed its spare follower, and turned deferral off in
+clusters with witnesses (fe318cd1). Alternating runs did not confirm that:
+
+| Build | Commit p99, ms | p50, ms | Stolen cores | The disk probe's longest sync, ms |
+|---|---|---|---|---|
+| The sequencer's followers defer | 738; 97; 46 | 40; 19; 18 | 4.3; 0.4; 0.4 | 187; 15; 13 |
+| No node defers | 145; 318; 336 | 22; 17; 20 | 0.7; 0.1; 0.3 | 22; 308; 103 |
+
+The three worst runs had stalls of the disk, so the host decides more than the change does. It showed no gain, and was reverted.
 
 ## Costs
 

@@ -60,7 +60,7 @@ Another model that wrote none of the changes compared the names of all tests and
 | The `absent-writer*` scenarios have no timeout, loss or catch-up | They are new, and test a comparison of stored evidence. They were not run without the limits. `absent-writer-5` has never finished |
 | `no-adoption` was deleted | It survived a scenario that checks no progress. It is back, with `witness-adoption-progress-3` |
 | `witness-old-disk` lets a replica diverge | That hides a bug, but a listed one, with a test that is expected to fail |
-| The whole store has a `window_size` of 1 | That equals the log of 0.5.0, so nothing that was checked is lost. The default of 16 is checked in the store only without a failover, since `pipelined-transaction-with-failover` has never finished. The log's own scenarios and the fault test cover it |
+| The whole store has a `window_size` of 1 | That equals the log of 0.5.0, so nothing that was checked is lost. The nightly suite checks the default of 16 in the store only without a failover. `pipelined-transaction-with-failover`, of the extended suite, passed once on 4bd8e787. The log's own scenarios and the fault test cover it |
 | `sequencer_that_has_lost_an_acknowledged_cut_does_not_serve` was expected to fail, and now requires only that a client detects the loss | The behaviour is unchanged, and is now part of the stated assumption about a majority's disks |
 | About 40 tests of backups, restores, markers and bootstrap deadlines are deleted | So are those procedures. The commits that delete them test the same mistakes against online backups, permits and superblocks |
 | About 100 tests of reached code, samples and replayed changes are deleted | So are those analyses. Builds are now identified exactly, and types have schemas. These were compared by name only |

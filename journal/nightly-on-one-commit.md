@@ -9,7 +9,7 @@ so one busy 32-core machine cannot answer within a working day. Separate machine
 ## Results
 
 Twelve virtual machines of 8 cores and 32 GiB ran it twice. The second run, on f9661a6a, passed 635 of 640 scenarios and caught all 352 mutations. Neither found a violation.
-The passed scenarios took 5.4 machine hours. Together they miss 58 branches. [The manual](../docs/internals/nightly-suite.md) has the sizes.
+The passed scenarios took 5.4 machine hours. Together they miss 23 branches and 35 statements. [The manual](../docs/internals/nightly-suite.md) has the sizes.
 
 | Scenario | Attempts |
 |---|---|

@@ -38,6 +38,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [The speed of the stateful engine](checker-speed.md)
 - [Decoupled search on compiled roles](decoupled-search.md)
 - [The reductions in full](reduction-arguments.md)
+- [An independent check of three reductions](reduction-check.md)
 - [Engines side by side](engine-race.md)
 - [Stale messages](stale-messages.md)
 - [Verifying symmetry](verified-symmetry.md)
@@ -58,6 +59,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [The nightly suite on one commit](nightly-on-one-commit.md)
 - [A bound on clock drift](clock-drift.md)
 - [Two ordinary protocols at 14 nodes](ordinary-protocols-at-14-nodes.md)
+- [Shared budgets, indexed families and bounded waits](ten-ordinary-protocols.md)
 
 ## Replicated log and storage
 
@@ -71,6 +73,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [The waits of a restart, a partition and a transfer](failover-waits.md)
 - [A rebuilding follower](rebuilding-followers.md)
 - [Rebuilding a large group](large-groups.md)
+- [Truncated keys in the ordered index](truncated-keys.md)
 - [Recovery from the last checkpoint](recovery-time.md)
 - [Recovery with four of five replicas is a setting](recovery-quorum.md)
 - [A restarted process votes with a proof in shared memory](restart-proof.md)
@@ -100,6 +103,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [A full group refuses growth](full-groups.md)
 - [The sequencer recovers without a leader in every group](absent-groups.md)
 - [Costs that grew with the number of groups](many-groups.md)
+- [The wakeups of an idle group](idle-groups.md)
 - [Clients as witnesses](client-witness.md)
 - [The store's loops and limits](bounded-steps-store.md)
 - [What the store's manual still excepts](store-exceptions.md)
@@ -126,6 +130,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Backups go through the protocol](online-backups.md)
 - [An unproven entry of a restore gets a new version](unproven-entries.md)
 - [Placement and the replacement of replicas](replica-replacement.md)
+- [The control plane](control-plane.md)
 - [Where the private keys are](private-keys.md)
 - [Refusing other local users without a credential](local-users.md)
 - [One spelling for each name](spelling-of-names.md)
@@ -142,11 +147,14 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Where the written bytes go](bytes-on-disk.md)
 - [Syncs and stalls of a shared disk](disk-syncs.md)
 - [The bursts of a fleet on one disk](disk-bursts.md)
+- [The tail on one machine](one-machine-tail.md)
 - [The store on separate machines](separate-machines.md)
 - [Latency on separate machines, hop by hop](latency-on-machines.md)
 - [Both layouts on separate machines](packed-on-machines.md)
 - [Faults at peak load on separate machines](faults-on-machines.md)
 - [Pacing on separate machines](pacing-on-machines.md)
+- [Rounds that start on arrival, and machines that lose CPU time](rounds-on-arrival.md)
+- [Page walks, and what a saturated store spends](batched-prefetches.md)
 - [Huge pages and link-time optimization for a large group](huge-pages.md)
 
 ## Testing

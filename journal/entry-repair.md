@@ -30,6 +30,14 @@ damaged block also failed reads of intact entries after it. The search now skips
 record is that, once it is synced. A write beside the batch's own would turn each ordinary power loss into a reported loss. In 0.5.0, a shard of one replica started
 on such a log, and only the sequencer's comparison noticed.
 
+**An applied entry without any intact copy** blocked each catch-up and backup until compaction dropped it, which an idle group never does. After a failed repair, the leader's replica now
+makes its role write the next chunk of a checkpoint, up to 4 MiB for each attempt. If the entry is then retained only for readers of the log, catch-ups and backups begin after it.
+Dropping the entries up to it was rejected: the only intact copy may be on a replica that is down. The scenario is `damaged-applied-entry-2`; one with a catch-up did not finish in 26 minutes.
+A mutation that omits the checkpoint survives it, because a second read always succeeds in the checker; the simulation test failed without it.
+
+**Verifying the metadata files.** Each pass of the background verification now ends by appending the frames that a file lacks. Only the node knows the positions of a record's payloads, so such a frame
+has the whole record, and does not fit where the damaged one was. The writer and the verification therefore share the end of the active file. Records that recovery skipped get no frame, which would double a log of 0.5.0.
+
 ## Measurements
 
 Median `compare_and_set` latency in ms, from `metastore bench` with `small.toml`, 10,000 keys and 2,000 commits/s for 5 s, on one shard and one sequencer. The runs alternated, on a

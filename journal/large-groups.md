@@ -74,3 +74,22 @@ rebuild, which lowered 8 million keys from 126–128 to 112–122 bytes.
 The preload took 151 s. The 24 full replicas and 16 witnesses had 36.6 GiB of memory and 20.6 GiB on disk. No commit failed, and no answer was wrong.
 
 The p50 was 27 ms and the p99 684 ms. The first seven seconds had a p99 of 463 to 737 ms each, for a cause that is not known; the other 23 had 44 to 203 ms, with a median of 81.
+
+### On an idle machine
+
+One run each at 206,000 commits a second for 30 s, with [short trims](bugs/trim-stalls-leader.md) and [truncated keys](truncated-keys.md). `perf` sampled the event loops at 200 Hz.
+
+| Keys | p50, ms | p99, ms | The p99 of single seconds | Server cores | Stolen cores | Turns over 25 ms |
+|---|---|---|---|---|---|---|
+| 10 million | 19 | 38 | 27 to 73 | 11.9 | 1.5 | 2 |
+| 100 million | 16 | 56 | 32 to 96 | 13.0 | 0.2 | 12 |
+
+The slow first seconds did not recur. **The ratio of 1.5 misses the target of 1.3**, and its cause is not known. The long turns took 30 to 53 ms on leaders, with half of their samples in
+the kernel's `spin_unlock_irqrestore`. The allocator's purge was a wrong guess, at least on another machine, where it took 2 to 4 ms. There the visits of checkpoint passes took about
+a fifth of a leader's time, before their prefetches were batched. The preload had one turn of 105 ms, mostly in page faults.
+
+### 40 million keys again
+
+One run of `bench/measure_restart.py --duration 2 --fault-duration 0` at commit d7abc4ab, at a load average that fell to 8. The preload took 175 s instead of 314. After a cold restart a scan was answered in 9.8 s, and
+all replicas served in 35 s. A key took 54 to 56 bytes beyond its own, and 51 to 60 after the restart. The longest turn was between 64 and 128 ms until the restart, and at most 64 ms in it:
+the histogram has no bound at 100 ms, so that target is not shown. The wiped replica and the deposed leader were not measured again.

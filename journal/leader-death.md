@@ -66,3 +66,19 @@ of a small process under load. The host stole 2.2 cores in the second run after 
 - Leadership transfers coincided with latencies of 520 to 560 ms in several runs, which suggests `prepare_timeout`. A part that still waits for a lock when its retry passes
   is prepared afterwards, and nothing shortens its timer. That cause is a guess; no test reproduces it.
 - A restarted replica of a loaded group needs 15 to 20 s to serve, since its rebuild is paced. A rolling restart of one group thus takes about a minute.
+
+## Later changes
+
+| Change | Reason | Its own gain |
+|---|---|---|
+| A retry aborts its earlier part after 10 ms instead of 50 (cd858b0f) | At 40,000 commits a second, three of four failovers delayed puts by at most 86 ms, and transactions by 130 | Not measured alone |
+| A catch-up chunk ends after 4 ms of reads (e0a57e57) | A leader's turns took up to 66 ms beside a restarted follower, partly in disk reads | Not measured at peak |
+| The purge after a move takes a quarter of the keys in a step (cdb2194c) | The slowest commits of a move, 223 ms, came at its end | Not measured |
+
+One run at peak with the first of them and [short trims](bugs/trim-stalls-leader.md) gave 187 and 189 ms for a shard's leader, and 224 and 258 ms for the sequencer's. [The manual](../docs/performance.md#failures-at-peak) has all events.
+
+- A paused leader cost 791 ms (a shard) and 636 ms (the sequencer) at peak, and 529 and 526 ms at 60,000 a second. There the successor led after 406 and 429 ms. The shard's backlog was
+  answered only 85 ms after that, which suggests the router's `probe_timeout`; that is a guess.
+- A group's rolling restart had commits of 623, 362 and 455 ms at peak, without a turn over 66 ms or a sync over 7 ms then. The cause is not known. With all three changes, at 60,000 a second on tmpfs, its slowest commit took 85 ms.
+- Skipping the dead leader's part of the rank delay would save 25 ms. It was not built: a voter that has yet to see the closed connection would refuse the pre-vote.
+- Reading chunks in the background was not built. The checker explores a pending read for each entry, so the empty replies would multiply the states of every scenario with a catch-up.

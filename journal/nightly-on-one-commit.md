@@ -22,3 +22,21 @@ The passed scenarios took 5.4 machine hours. Together they miss 23 branches and 
 I first took the growth of `whole-store`, from 228,552 to 1,794,219 states, for a cost of the pipelined log. It dates from f829c7a0, which added the reports of terms to its scenarios.
 
 The first run also found a fault of the checker: a checkpoint of 22 GB filled the disk, stayed there, and ended the whole share. A failed checkpoint is now removed, and the search continues.
+
+## Second question
+
+The checker has new reductions, the log and the core have changed, and there are scenarios for the unreached branches. Does the suite now pass from an empty cache, and reach
+every branch? It took over 40 processor hours, so it again runs on separate machines of 8 cores.
+
+On the sources of a62f0640, 682 of 689 scenarios passed within 50 minutes, and 372 of 373 mutations were caught; one had no result. None found a violation.
+The new scenarios reach every branch of the earlier protocols. The 27 unreached ones are all in the control plane.
+
+| Scenario | Result |
+|---|---|
+| `many-elections-13` | Exceeded 30 GiB at 3,330,679 states, although it fitted on f9661a6a; the cause is unknown. Passed in 954 s with 28 threads, 3,447,124 states and a limit of 70 GiB |
+| `elections-and-restarts-13` | Stopped at the end. It had a cache of 4 GiB by mistake, and shared its machine |
+| `replicated-archive-with-failover` | Stopped at the end, on one thread of a shared machine. It took 1,271 s on f9661a6a |
+| `two-rejoins-13`, `two-rejoins-14` | Stopped at the end |
+| `two-failovers`, `three-failovers` | Exceeded 30 GiB |
+
+Searches that use one thread, and have no entry in `durations.toml`, held up their shares. I ran the scenarios behind them on other machines.

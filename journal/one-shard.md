@@ -54,6 +54,36 @@ is about etcd's, and not reliably below it.
 Not tried: polling instead of sleeping, which costs a core for each node; and assigning positions in the
 shard when there is only one, which removes a sync but adds a second commit path that no larger cluster uses.
 
+## An idle leader under full load
+
+Release 0.6.0 committed 256,000 puts a second at only 6.5 µs each. The leader's event loop was the limit, at about 2.9 µs a put on a busy machine, and was idle for 30% of the time:
+
+- It slept on unread input until its batch was due, because "waking earlier would gain nothing". That is false once the input's steps take milliseconds.
+- Its interval rose to a whole round, and a round grows with its batch. So a third of all outstanding puts moved together, and the gateway, the leader and the followers took turns.
+- A follower applied more than 512 KiB before it began to sync the next append.
+
+| Change, on a 32-core machine beside other load; two runs each | Thousand puts/s, 4,096 outstanding | 8,192 outstanding |
+|---|---|---|
+| With [batched prefetches](batched-prefetches.md), on tmpfs | 319; 268 | 454; 369 |
+| At the same time: also early reads, and applying up to 2 MiB during the sync | 330; 289 | 463; 401 |
+| That build, on disk | 319; 266 | 377; 322 |
+| **Alternating with it: a batch ends at 256 KiB** | 350; 254 | 473; 384 |
+| At 128 KiB | 337; 372 | 444; 494 |
+
+128 KiB may be better here. It was rejected because it would shorten the interval of a packed group at 200,000 commits a second while the disk is congested.
+
+## Polling
+
+On an otherwise idle machine, where etcd's unloaded p50 was 1.07 ms, every event loop and log writer polled before it slept. One run each:
+
+| Polling, µs | 0 | 100 | 400 | 2,000 | 0, on tmpfs |
+|---|---|---|---|---|---|
+| p50, ms | 1.52 | 2.02 | 1.71 | 1.11 | 0.88 |
+| Server CPU for a put, ms | 1.9 | 4.3 | 9.8 | 13.7 | 1.3 |
+
+Twelve busy cores do not reach etcd, so polling was not kept. A trace shows about 0.25 ms that could go: 50 µs of progress records after each sync, 25 µs for each wakeup of a leader's own writer before it sends,
+and 150 µs in the leader's turn. That is not enough either. Only a commit without the sequencer's sync would be.
+
 ## What projection costs
 
 [`bench/hand-written-log`](../bench/hand-written-log/src/main.rs) against the projected log, with the `production` profile:

@@ -10,6 +10,6 @@ and 30 GiB, on a busy machine, so they are shorter than the target allows.
 | Move | Out of memory after 3.4 million states at depth 7, growing 6 times a level. Decoupled: 864 states | Not found |
 
 The first indexes its replicas by the view, so it has no symmetry. The second runs three logs with shared budgets of restarts and timeouts.
-No reduction for either was tried. The first run of the move showed [a bug of the checker](bugs/checker-lost-durable-messages-with-the-log.md).
+[Reductions for them](ten-ordinary-protocols.md) came later. The first run of the move showed [a bug of the checker](bugs/checker-lost-durable-messages-with-the-log.md).
 
 At 3 and 4 nodes both pass with progress, in 8 s and 4 s, and all six of their mutations are caught.

@@ -40,6 +40,16 @@ only time. The order is exact unless a state needs more than 64 labelings, a val
 ids are inside bytes that the node does not decode, such as a log entry. States are never renamed, so
 traces have concrete ids. Of several nodes whose exchange fixes a state, only one is expanded.
 
+## `indexed-symmetry`
+
+The trait `Ordered` admits three operations that an unordered family lacks: `get_index`, `get_member_at` and `iter_ordered`. Each exposes the members that it takes or returns. A call that
+exposes no member of a class has therefore run only code that is legal for an unordered family, with the other members as constants, and the argument of `symmetry` applies to it.
+
+The search starts with the whole family as one class. After *every* call of user code, also those that `symmetry` does not repeat, it tests whether a member of such a class was exposed. It then stops, *pins*
+those members, which takes them out of the class, and starts again. A search counts only if it ends without such an exposure. By induction on an execution, each of its states is then the image of an explored one under a
+permutation of the unpinned members: the next step of the explored state has exposed none of them, so it commutes with that permutation. The initial state need not be symmetric. There are at most as many
+restarts as members, and a class of fewer than four is dropped. A violation is a concrete schedule, and is kept from any of these searches.
+
 ## `dead-messages`
 
 A message whose frame has ended, or has moved past its receive, is removed. The frame of a durable
@@ -139,8 +149,8 @@ A **member** is a node, or a whole replica group (see merged groups). Its
 |---|---|
 | Changes the member's state | Sends any other message to another member |
 | Sends to the member itself | Ends a gather, unless the end is optional |
-| Replies to a gather, or sends a held message | Spends a shared budget |
-| Is a timeout or restart without a shared budget | Takes a request, or a message that several members could take |
+| Replies to a gather, or sends a held message | Spends a shared budget above 7 |
+| Spends a smaller one, as in a timeout or restart | Takes a request, or a message that several members could take |
 | | Takes a held message that has an effect |
 | | Emits something that a monitor reads, or fails |
 
@@ -169,6 +179,30 @@ search state is dropped if another has the same monitors, budgets and constraint
 sets. This is why quiescence is not decided. The stored states form a trie over the sets of the named
 members, with an inverted index at its wide nodes. Anonymous members are compared by bipartite
 matching.
+
+### Local budgets
+
+A budget only counts, so a step that spends one and is otherwise local commutes with every step of another member, provided that the total fits. Each configuration holds one **credit** for each
+unit that the center has not spent, and such a step removes one. A state denotes the choices of configurations whose missing credits, summed over the members, do not exceed those units. The multicover solver
+tests that together with the quorums, before each global step, invariant and record of coverage. A denoted choice is reachable: its members' steps can run in any order, since every prefix spends less.
+
+A credit is an item, so a configuration that has spent less dominates one that has spent more. The search thus denotes exactly the reachable node and monitor states, each with its least budgets.
+If every configuration of one member lacks a credit, the unit moves to the center, and the other members lose one credit each and the configurations that have none. That changes no denoted choice, and keeps the sets closed.
+
+A merged group records its coverage when its moves are listed, without the outer solver. A global step of the outer search is therefore split by the least costs of its results. Each member then
+always has a configuration that has spent nothing, so every configuration of a closure is reachable.
+
+### Bounded waits
+
+This is no search but a sufficient condition, which the checker tests after a pass. All procedures of the scenario's nodes must be volatile, and have no loop, `defer` or `wait` without a timeout. No condition
+may start one, no role may be replicated, and no node may fail for good. A frame then blocks only in a receive or gather, which it abandons after `abandon_timeout` since only loops send keepalives; in a `sleep` or a
+timed `wait`; or on a child frame. It has finitely many steps, and without recursion so have its children. So every frame ends after a bounded time whatever other frames do, and the end of a request's frame answers or refuses it.
+
+With recursion, each instance and each call still has a new id, so an endless one would make the search infinite. That covers the continuation if the search has cut off no step that it could take: no
+budget but those of restarts has had a cutoff, and there is no timer procedure.
+
+The stateful engine also checks assertions and invariants on its continuations, beyond the budgets. So the verdict needs a second pass with unlimited timeouts and abandonments, which includes
+every such step. If that fails, deadlocks stay undecided. The verdict never includes progress.
 
 ### Held replies
 
@@ -276,6 +310,8 @@ The memoised steps of node states are dropped when they pass the size of the cac
 tables of merged groups. The states of nodes and groups stay for the whole search; a node state is a list of
 chunks that it shares with others. The log's largest searches use about 1.5 times the cache, and those of merged groups up to 3 times.
 
+A restart leaves a node only its disk and the checker's header, so its moves are memoised under those. One in 32 of the reused ones is compared with a run of the node.
+
 Every step of the first 200,000 node states is run twice to detect nondeterminism, and of one in 16
 after that.
 
@@ -294,7 +330,7 @@ with the most messages, so it is a lower bound with a witness.
 
 The differential tests expand every search state into concrete states and require exactly those of an
 unreduced search, with the same verdict and `sometimes` properties. Each random protocol runs with all
-reductions, and with one of their 2,048 subsets on two threads with a tiny cache. Eleven planted defects
+reductions, and with one of their 4,096 subsets on two threads with a tiny cache. Twelve planted defects
 must each be detected. `decoupled::compare_with_reference` makes the same comparison for any scenario;
 the log, two-phase commit, the lease and the whole store have such tests. Those of the log cover
 collected backups, and the checker's `shapes` tests cover held messages; the random protocols lack both.

@@ -86,7 +86,90 @@ It stays open. The replica has the same evidence as one whose two peers were rol
 | Wire versions | Clients and commands of 0.5.0 against 0.6.0, and the reverse | Each is refused with a reason; HTTP and `down` work |
 | Backup of a group whose syncs take 678 ms | Observed once | It copies about 0.6 MB/s |
 
-## Not covered
+### Not covered
 
 Separate machines, clocks that differ, a move to a target without memory, and a power loss that undoes a file's creation or renaming.
 The mutations of the fault test were not run against the new schedules, and CI does not run those schedules.
+
+## The second check, after 7c595ee2
+
+Again a model that wrote none of the product ran it, on the same kind of machine, at a load average of 20 to 130 from other work. The clusters of the fault test were on tmpfs. All labels below are model-labelled.
+
+### Histories
+
+No run had a wrong answer or failed, and none was repeated. A step begins or ends a fault, or is a command.
+
+| Commit | Cluster | Runs | Steps | Operations linearized | Background load | Longest wait for a commit |
+|---|---|---|---|---|---|---|
+| 68c92779 | `packed.toml`, and 8 groups of five; moves | 4 | 479 | 267,977 | 10,000/s in one; none failed | 1.2 s |
+| 68c92779 | `fleet-packed.toml`, 1 million keys, moves, 50 s | 1 | 43 | 76,832 | 161,952/s of 200,000; **616,987 failed** | 1.0 s |
+| 68c92779 | The same, with the seed of the 9.5 s wait | 1 | 43 | 36,518 | 193,526/s; none failed | 0.21 s |
+| Before e1e220bf | Ten agents, three or five replicas | 8 | 392 | 509,291 | | 0.07 s |
+| e1e220bf | The same | 2 | 126 | 106,970 | 2,000/s in one, whose outages failed 16,494 | 0.04 s |
+| e1e220bf | On 0.5.0, and on 7c595ee2, for the first half | 2 | 169 | 86,181 | | 1.3 s |
+| e1e220bf | Moves; TLS; all pairs of five | 3 | 377 | 288,774 | | 0.98 s |
+| 1417be80 | One group of three, 10 million keys, 120 s | 1 | 79 | 136,889 | 5,000/s; 1,013 failed, and one step killed every node | 0.21 s |
+| 1417be80 | `fleet.toml`, 500,000 keys, 30 s | 1 | 46 | 214,325 | 191,866/s of 200,000; none failed | 0.41 s |
+| 919ae9ad, after the last fix of the log | Small: with moves, with agents, and on each of the two earlier builds for the first half | 6 | 515 | 239,205 | | 1.2 s |
+
+That is 29 runs, 2,269 steps and 1,962,962 operations. The three large clusters did not run on the last commit.
+
+The 616,987 commits were dropped or timed out while only minorities were faulty. That run had two backups and a power loss of 13 nodes within the load, beside other work. The cause was not determined.
+
+**The wait of 9.5 s did not recur**, so its cause stays unknown. The steps depend on timing, and a seed does not repeat them. `PAVANE_FAULT_FAILOVER_MS` now fails a run at such a wait, which keeps its logs.
+
+### Agents and the controller
+
+`nemesis/machines.rs` gives each of ten machines in five zones an agent, with TLS. Each round first loses one machine, which is reinstalled with a new token or must be replaced unattended. The 17 replacements took 3.4 to 7.8 s at a
+`replacement_delay` of 3 s. Random steps then cut the power of machines, zones or all, pause or partition them, kill agents and nodes, add and remove machines, change settings, and run or kill `restart`, `down` and `apply`.
+After each round the fleet must reach its topology. A partition pauses the machine's agent and leaves the controller's links intact.
+
+Twelve scripted cases followed the manual. Three found a fault, none of which lost data. Each passed without its trigger, and e126c365 has the fixes and their tests.
+
+| Case | Before | After |
+|---|---|---|
+| A power loss, after which a machine with a replica of the controller stays dead | `replace` succeeded, but no agent started the nodes. After a first fix, the agent lacked their executable | One `replace` restores the service |
+| `down` beside a dead machine | It succeeded, and `up` did not serve until a `replace` | Refused once the machine is suspected. Before that, a warning names `replace` |
+| A new authority, while a spare has no node | The spare counted as alive, and received replicas that no peer accepted | It is reported, and gets no node |
+
+These cases passed at once: three replaced machines return while their successors are down; a bad setting; a build whose nodes exit; a removed machine returns under its name; a restore and `accept-loss` under agents;
+old copies of a machine's and the operator's directory; two dead machines; and the reinstallation of all machines, after which nothing serves.
+
+### The six designs of 0.6.0
+
+All ran on the programs of 7c595ee2, as processes.
+
+| Design | Attempts | Result |
+|---|---|---|
+| Bootstrap | 11 ways to a second bootstrap: copies, hard links and archives of unused permits; killed and concurrent commands; a repeated `init` | Each emptied cluster refuses |
+| Backups | 28, under writes and moves of shards, while leaders or the command were killed or paused. Each was restored, half with a random count of witnesses | Each has every earlier acknowledgement, keys that equal its log, and its retry outcomes. The worst commit took 0.46 s, beside a paused leader |
+| Build ids | 12 edits, such as of a C library, generated code, a linked file or `option_env!` | **One is accepted**: a file that a procedural macro reads. Two behaviours then run in one cluster. rustc does not report that file, so it is now a documented limit |
+| Schemas | 24 edits of a stored type, each after `down` and after a kill | 9 convert correctly, and 15 are refused with the data intact |
+| Verdicts | 22 planted bugs, such as one that needs the ninth of 14 events, or a thread's name | 21 are caught or rejected. One needs a particular duration, and its pass says `sampled` |
+| Keys | Another user, also with sockets that close at once; foreign and replaced certificates; a umask of 0; a search for private keys | Each is refused. No key is shared, and no backup has one |
+
+The first check of backups was wrong: it required the original version of a commit that was in flight at the backup. Such a commit gets a new, higher one.
+
+### New code
+
+| Subject | Check | Result |
+|---|---|---|
+| Truncated keys in the index | 14,238 scans against a sorted model, on keys that are prefixes of each other, with deletions, failovers and moves | No difference |
+| Stragglers | 100,000 rounds of a durable quorum loop without one of three members, with three kills | The member later runs each round once, in 27 s |
+| Data and backups of 0.5.0 and 7c595ee2 | Keys, log, a lease and retry outcomes, opened by d7abc4ab and 919ae9ad | Equal |
+| The reductions of 173f308e | 27 programs, with each engine | Three differ: `--engine decoupled` said `passed, complete` although a timeout's block or a `cleanup` fails, which the stateful engine runs beyond the budget. A variant of 14 nodes was caught with default flags. Since 0d8b1fcd, that engine calls all three incomplete |
+
+Ten protocols were written from the manual alone, before any of this: ABD, a barrier, reliable broadcast, chain replication, gossip, primary-backup, a quorum lock, a ring election, three-phase commit and a token ring.
+Their choreographies compiled and passed at 3 to 5 nodes without an edit. Two planted bugs were out of their small scenarios' reach, so one bug was replaced and one scenario got a node.
+On 7c595ee2, with 14 nodes, 2 restarts, 4 threads and 45 s, four passed: broadcast, gossip, three-phase commit, and primary-backup, which waives deadlocks.
+
+### Changed tests
+
+Each commit up to 0d81c30f that removes test lines, changes a scenario or adds a waiver was read. These check less than before:
+
+| Commit | Change | Judgement |
+|---|---|---|
+| bb262be7 | A slow replica may delay a write by 70 ticks on one machine, and witnesses are released within 4 s on separate ones. The limits were 30 ticks and 1 s | A deliberate trade-off. No placement now meets both old limits |
+| 173f308e | The differential test compares the least budgets of each state, not all | Sound, since a larger remaining budget allows every step of a smaller one |
+| b51d1aa3 | Removes a new mutation that survived | `damaged-applied-entry-2` does not test that fix. A simulation test does |
+| ab51be18 | Raises `backlog_bytes` in a test of the I/O threads, after it failed once as overloaded | The test was wrong: its 17.0 MB exceed the default limit. Its workload and assertions are unchanged |

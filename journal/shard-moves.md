@@ -56,6 +56,15 @@ a move ends only with `pull`: the missing owner in `move-with-restore` shows as 
 
 The first sequential model inserted markers before each commit with a known position. It rejected a correct history in which only a retry revealed the position. The model now counts the markers before each revealed position.
 
+## Two later bugs
+
+| Bug | Fix | Rejected |
+|---|---|---|
+| A delayed request started a cancelled move again, since only a release raised the epoch | A cancellation reassigns the shard to its owner in the next epoch. It does so without a running move too, because the request may not have arrived yet. Scenario `request-after-cancellation` | |
+| A gateway that survived an `accept-loss` kept the epoch of an undone move, and never served that shard | A group's report replaces what the gateway believes about that group, apart from shards whose last chunk it has. `list_shards` replaces the whole map. Scenario `gateway-after-undone-move` | A generation from the time of the loss: the operator may skip groups, and a delayed report would bring the old epoch back |
+
+A delayed report can now make a gateway forget a valid move. That costs one more refusal.
+
 ## Measurements
 
 One machine with 32 virtual cores (AMD EPYC), on which other work kept the load average between 50 and 95. Three groups of five replicas with two witnesses and two shards each, 1 million keys,

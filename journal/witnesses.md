@@ -35,8 +35,8 @@ A mutation that disables adoption survived `witness-failover` and `witness-faile
 In the second the group does progress: the witness proposes a recovery, and `pull_from_candidate` makes the full replica catch up. With that call disabled too, the checker
 reports no progress. That path needs entries of the current term, so it does not replace adoption. `witness-adoption-progress` excludes `recover` from the fair procedures.
 
-Later, `witness-lost-disk-3` found a bug that needs no witness: one old disk can stop as diverged during a recovery (`tests/false_divergence.rs`).
-`witness-old-disk-3` therefore omits that invariant. A scenario of three elections with partial adoptions was incomplete after 70 s, and was replaced by one with a single election.
+Later, `witness-lost-disk-3` found a bug that needs no witness: one old disk can stop as diverged during a recovery ([since fixed](bugs/late-entry-diverges.md)).
+A scenario of three elections with partial adoptions was incomplete after 70 s, and was replaced by one with a single election.
 
 ## Measurements
 
@@ -52,3 +52,27 @@ One 32-core virtual machine at a load average of 27 to 43, **unoptimized builds*
 Near the packed layout's rate for one group, witnesses save 25% of the bytes, of a possible 40%, and a third of the memory. They still wrote 30% of a full copy, since
 rounds are often late on a busy machine. At a low rate they saved no bytes, against the guess: the full replicas wrote more. The likely cause is padding,
 because all three now sync every round. The fleet at 200,000 commits a second was not measured here, and `witness_delay` is not tuned.
+
+## When to engage
+
+One rule served both placements: engage after 10 ms plus two usual rounds, and release after two prompt probes. It was wrong for each, in opposite directions.
+
+| At 206,000 commits a second, alternating in one load; p50 and p99 in ms | Released | Always engaged |
+|---|---|---|
+| 39 virtual machines: a shard's round | 4.1; 23 | 3.1; 9 |
+| Its commit p50 | 29.6 | 26.4 |
+| One machine: a shard's round | 2.6; 12 | 3.3; 13 |
+| Its commit, and the disk's MB/s | 22; 46, at 256 | 26; 55, at 395 |
+
+Separate machines are noisy one at a time, for minutes. There a probe is now late after 3.3 ms plus two rounds, and the release takes 30 prompt probes. If a tenth of the probes are late,
+the witnesses are engaged 96% of the time, and 3% if a thousandth are. On one machine both timeouts are three times as long, [since the witnesses share the cause](one-machine-tail.md).
+
+| Rejected by argument | Against |
+|---|---|
+| Each leader compares both modes | On a shared disk it does not see what its witnesses cost the other groups |
+| Always engaged on separate machines | A steady network would lose the saving of bytes |
+| One rule with the short timeout | One machine would stay engaged |
+
+**The costs:** on one machine, the round during which a full replica stops takes about 45 ms instead of 15. On separate machines, each election or late probe costs 3 s of five copies.
+`slow_full_replica_delays_only_one_round` had one case with limits of 30 ms and 1 s. It now has one with 30 ms and 4 s, and one with 70 ms and 1 s.
+The checker runs the policy of one machine. The other only stays engaged for more probes.

@@ -416,7 +416,8 @@ impl Contents {
             *input = rest;
             entries.push(Entry::read_entry(input)?);
         }
-        self.table.prefetch_entries(entries.iter().copied());
+        self.table
+            .prefetch_entries(entries.iter().copied(), &mut Default::default());
         for entry in entries {
             self.table.set_entry(entry, self.get_due_phase(), |_, _| ());
         }

@@ -18,6 +18,7 @@ mod durability;
 #[path = "../executables/mod.rs"]
 mod executables;
 mod failed_starts;
+mod fleet;
 mod full_groups;
 mod http;
 mod hung_disks;

@@ -123,7 +123,10 @@ impl Model<'_> {
         | Item::Reply(message)
         | Item::Quorum(message)
         | Item::Witness(message)
-        | Item::RelaxedConstraint(message, _)) = &mut item;
+        | Item::RelaxedConstraint(message, _)) = &mut item
+        else {
+            return item;
+        };
         *message = self.rename_message(*message, permutation);
         item
     }

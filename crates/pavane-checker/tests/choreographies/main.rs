@@ -1,7 +1,9 @@
 //! Tests of the checker on compiled choreographies.
 
+mod bounded_waits;
 mod deadlocks;
 mod faults;
+mod indexed_symmetry;
 mod local_code;
 mod properties;
 mod responders;

@@ -40,8 +40,8 @@ pub enum Goal {
 }
 
 /// A process that this invocation started.
-pub struct StartedNode<'a> {
-    node: &'a NodeEntry,
+pub struct StartedNode {
+    node: NodeEntry,
     child: Child,
     /// The length of the log file before the start.
     log_offset: u64,
@@ -135,7 +135,7 @@ fn verify_port(cluster: &Cluster, node: &NodeEntry) -> Result<()> {
     }
 }
 
-fn spawn_node<'a>(cluster: &Cluster, node: &'a NodeEntry) -> Result<StartedNode<'a>> {
+fn spawn_node(cluster: &Cluster, node: &NodeEntry) -> Result<StartedNode> {
     let root = cluster.directory.get_root();
     let log_path = cluster.get_log_path(node);
     create_private_directory(log_path.parent().expect("a log is in a directory"))?;
@@ -162,7 +162,7 @@ fn spawn_node<'a>(cluster: &Cluster, node: &'a NodeEntry) -> Result<StartedNode<
             )
         })?;
     Ok(StartedNode {
-        node,
+        node: node.clone(),
         child,
         log_offset,
     })
@@ -195,7 +195,7 @@ pub fn start_nodes(
 }
 
 /// Starts those of `nodes` that do not run.
-pub fn spawn_nodes<'a>(cluster: &Cluster, nodes: &[&'a NodeEntry]) -> Result<Vec<StartedNode<'a>>> {
+pub fn spawn_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<Vec<StartedNode>> {
     verify_file_limit(cluster)?;
     let _lock = lock_directory(cluster.directory.get_root())?;
     cluster.save_placement()?;
@@ -223,13 +223,18 @@ pub fn spawn_nodes<'a>(cluster: &Cluster, nodes: &[&'a NodeEntry]) -> Result<Vec
         .collect()
 }
 
-impl StartedNode<'_> {
+impl StartedNode {
+    /// Reaps the process if it has exited, and then returns whether it succeeded.
+    pub fn poll_exit(&mut self) -> Result<Option<bool>> {
+        Ok(self.child.try_wait()?.map(|status| status.success()))
+    }
+
     /// Fails with the end of the node's log if the process has exited.
-    fn verify_running(&mut self, cluster: &Cluster) -> Result<()> {
+    pub fn verify_running(&mut self, cluster: &Cluster) -> Result<()> {
         let Some(exit_status) = self.child.try_wait()? else {
             return Ok(());
         };
-        let log_path = cluster.get_log_path(self.node);
+        let log_path = cluster.get_log_path(&self.node);
         let mut log_file = File::open(&log_path)?;
         let excerpt_offset = log_file
             .metadata()?

@@ -26,7 +26,8 @@ pub enum DiskFault {
 
 impl Cluster {
     fn get_shim_directory(&self, node: &Node) -> PathBuf {
-        self.get_directory().join("disks").join(&node.name)
+        let root = node.data_directory.ancestors().nth(2).unwrap();
+        root.join("disks").join(&node.name)
     }
 
     pub fn set_disk_fault(&self, node: &Node, fault: DiskFault) {

@@ -111,7 +111,6 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     region_callees: &[],
     spawned_procedures: &[],
     has_returns: false,
-    has_only_bounded_waits: false,
     is_recurring: false,
     is_never_shed: false,
     has_several_names: true,

@@ -60,14 +60,6 @@ impl Layout {
     }
 }
 
-/// A restart of a node.
-pub struct Restart {
-    /// Restarts with one key have the same outcomes, except for `crash_points`.
-    pub key: u128,
-    /// The sites with which [`Outcome::sites`] begins.
-    pub crash_points: Vec<u64>,
-}
-
 /// One node of a [`Layout`].
 #[derive(Clone, Debug, Default)]
 pub struct NodeLayout {
@@ -77,8 +69,6 @@ pub struct NodeLayout {
     pub group: usize,
     /// Nodes of one class are interchangeable. `None` excludes the node from symmetry.
     pub symmetry_class: Option<usize>,
-    /// The class of a node of an `ordered` family, which holds only while no code reads its index.
-    pub indexed_class: Option<usize>,
 }
 
 /// A limit on the number of steps of one kind in an execution.
@@ -428,22 +418,6 @@ pub trait Machine: Send + Sync {
 
     /// Runs one step and returns one outcome for each sequence of choices, at least one.
     fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome>;
-
-    /// Identifies `input` if it is a restart whose outcomes depend on only a part of `state`.
-    fn identify_restart(
-        &self,
-        _node: usize,
-        _state: &[u8],
-        _input: NodeInput<'_>,
-    ) -> Option<Restart> {
-        None
-    }
-
-    /// Whether every request and frame ends from every state, given that a search of all states has
-    /// ended, in which only the budgets `cutoffs` disabled a step.
-    fn has_bounded_waits(&self, _cutoffs: BudgetMask) -> bool {
-        false
-    }
 
     /// Shows `event` to the observer.
     fn observe_event(&self, observer: &[u8], event: &[u8]) -> ObserverOutcome;

@@ -44,8 +44,6 @@ pub struct Reductions {
     pub hashing: bool,
     /// Identifies states that differ by a permutation of interchangeable nodes.
     pub symmetry: bool,
-    /// Extends `symmetry` to the members of an `ordered` family whose indices no code reads.
-    pub indexed_symmetry: bool,
     /// Removes messages that no destination can ever receive.
     pub dead_messages: bool,
     /// Takes a silent step only together with the next visible step of its node.
@@ -74,10 +72,6 @@ pub struct Reductions {
     pub optional_ends: bool,
     /// Gives a decoupled configuration every earlier disk of its node, instead of a choice of one.
     pub collected_backups: bool,
-    /// Makes a step that only spends a shared budget local, and limits the sum by a constraint.
-    pub local_budgets: bool,
-    /// Lets decoupled search decide deadlocks and leaked frames if every wait has a deadline.
-    pub bounded_waits: bool,
     /// Treats each group of replicas as one member of a decoupled state, if there are several.
     pub merged_groups: bool,
 }
@@ -92,7 +86,6 @@ impl Reductions {
         Self {
             hashing: is_on,
             symmetry: is_on,
-            indexed_symmetry: is_on,
             dead_messages: is_on,
             deferral: is_on,
             deferred_views: is_on,
@@ -107,8 +100,6 @@ impl Reductions {
             answered_messages: is_on,
             optional_ends: is_on,
             collected_backups: is_on,
-            local_budgets: is_on,
-            bounded_waits: is_on,
             merged_groups: is_on,
         }
     }

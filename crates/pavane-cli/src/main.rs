@@ -12,8 +12,6 @@ mod mutants;
 mod new;
 mod output;
 mod project;
-#[cfg(test)]
-mod reference_tests;
 mod workspace;
 
 use std::io::Write;
@@ -57,8 +55,6 @@ enum Command {
     /// Starts and operates a cluster
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
-    /// Joins a machine to the cluster of `pavane cluster apply`, and runs its nodes until SIGTERM
-    Agent(cluster::AgentArguments),
     /// Prints a completion script for a shell
     ///
     /// For example: source <(pavane completions bash)
@@ -82,8 +78,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Replay(arguments) => {
             return Ok(check::run_replay(arguments)?.get_exit_code().into());
         }
-        Command::Cluster(command) => return cluster::run_cluster(command),
-        Command::Agent(arguments) => cluster::run_agent(arguments)?,
+        Command::Cluster(command) => cluster::run_cluster(command)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "pavane", &mut script);
@@ -94,7 +89,6 @@ fn run_command(command: Command) -> Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
-    cluster::run_if_controller();
     run_command(Command::parse()).unwrap_or_else(|error| {
         _ = writeln!(std::io::stderr(), "error: {error:#}");
         ExitCode::from(ERROR_EXIT_CODE)

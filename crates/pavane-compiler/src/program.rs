@@ -498,17 +498,6 @@ pub(crate) struct Call {
 }
 
 impl Procedure {
-    /// Returns whether one frame of the initiator binds all other names, and passes none to a child frame.
-    pub fn is_bound_by_initiator(&self) -> bool {
-        self[Self::ROOT_BODY].participants == [Self::INITIATOR]
-            && self.actions.iter().all(|action| match &action.kind {
-                ActionKind::Bind { .. } => action.name == Self::INITIATOR,
-                ActionKind::Call(call) => call.participants.len() == 1,
-                ActionKind::Par(_) => false,
-                _ => true,
-            })
-    }
-
     /// Returns the field of `ProcedureInfo` with this name.
     pub fn has_only_plain_receives(&self) -> bool {
         let mut receivers = std::collections::BTreeSet::new();
@@ -521,17 +510,6 @@ impl Procedure {
             ref kind => !kind.can_block(),
         };
         !self.has_loops && self.regions.is_empty() && self.actions.iter().all(is_plain)
-    }
-
-    /// Returns the field of `ProcedureInfo` with this name.
-    pub fn has_only_bounded_waits(&self) -> bool {
-        let is_unbounded = |action: &Action| {
-            matches!(
-                action.kind,
-                ActionKind::Wait { timeout: None, .. } | ActionKind::Local(Effect::Defer, _)
-            )
-        };
-        !self.has_loops && !self.actions.iter().any(is_unbounded)
     }
 }
 

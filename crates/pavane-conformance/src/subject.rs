@@ -5,19 +5,15 @@ use crate::peer::DELAY;
 use crate::production::{Cluster, MEMBER_COUNT, Mechanism, Plan};
 use crate::source::{PATH_LIMIT, generate_program, print_program};
 use pavane::checker::conformance::check_conformance;
-use pavane::checker::machine::Machine;
 use pavane::checker::prelude::*;
-use pavane::checker::run::check_machine;
-use pavane::checker::search::{Progress, SearchOptions};
+use pavane::checker::search::SearchOptions;
 use pavane::checker::system::SystemMachine;
-use pavane::checker::transitions::Transitions;
 use pavane::{Call, NodeKind, System};
 use pavane_semantics::behaviour::Execution;
 use pavane_semantics::program::{NODE_COUNT, Program};
 use pavane_semantics::{Completion, allows_execution, list_behaviours};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
 
 /// The greatest number of states of one exploration.
 const STATE_LIMIT: usize = 20_000;
@@ -101,38 +97,6 @@ impl Subject {
             kind,
             scenario,
         }
-    }
-
-    /// Returns `None` unless the checker infers from the form of the program that it has no deadlock.
-    /// A search with a restart, losses and a failed `scope` must then find none, within its limit.
-    pub fn check_bounded_waits(&self) -> Option<Result<(), String>> {
-        let scenario = (self.scenario.clone())
-            .limit_timeouts(1)
-            .limit_starts("close", 1)
-            .allow_losses(2)
-            .allow_restarts("peer", 1, &[Disk::Intact]);
-        let machine =
-            SystemMachine::new(&self.system, &scenario, &[]).expect("the scenario is valid");
-        machine.has_bounded_waits(u64::MAX).then(|| {
-            let options = SearchOptions {
-                progress: Arc::new(Progress::with_state_limit(SAMPLED_STATE_LIMIT as u64)),
-                ..SearchOptions::default()
-            };
-            let transitions = Transitions::new(Arc::new(machine));
-            let exploration = check_machine(&transitions, Engine::Stateful, &options);
-            let sample = check_machine(
-                &transitions,
-                Engine::Random,
-                &SearchOptions {
-                    schedule_count: SIMULATED_SCHEDULE_COUNT,
-                    ..SearchOptions::default()
-                },
-            );
-            match exploration.counterexample.or(sample.counterexample) {
-                Some(found) => Err(format!("seed {}: {}", self.seed, found.violation)),
-                None => Ok(()),
-            }
-        })
     }
 
     /// Explores the program without faults and with each kind of fault.

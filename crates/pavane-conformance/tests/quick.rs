@@ -28,29 +28,10 @@ mod random {
         assert!(reports.is_empty(), "{reports:#?}");
         assert!(has_collected, "no program left an entry for the collector");
     }
-
-    #[test]
-    fn programs_with_bounded_waits_have_no_deadlock() {
-        let subjects = list_subjects()
-            .into_iter()
-            .chain(super::endings::list_all_subjects());
-        let results = Vec::from_iter(subjects.filter_map(|subject| subject.check_bounded_waits()));
-        println!("{} programs have only bounded waits", results.len());
-        assert!(
-            results.len() >= 10,
-            "only {} programs have only bounded waits",
-            results.len()
-        );
-        assert!(results.iter().all(Result::is_ok), "{results:#?}");
-    }
 }
 
 mod endings {
     include!(concat!(env!("OUT_DIR"), "/Endings.rs"));
-
-    pub fn list_all_subjects() -> Vec<super::Subject> {
-        list_subjects()
-    }
 
     #[test]
     fn shared_results_and_early_timeouts_conform() {

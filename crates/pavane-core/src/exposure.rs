@@ -34,11 +34,6 @@ pub fn track_exposure(tracked_ids: u128) -> u128 {
     EXPOSURE.replace(exposure).exposed_ids
 }
 
-/// Returns what the next call of [`track_exposure`] would.
-pub fn get_exposed_ids() -> u128 {
-    EXPOSURE.get().exposed_ids
-}
-
 /// Runs `function`, whose result no protocol code reads, without recording an exposure.
 #[inline]
 pub fn hide_exposure<R>(function: impl FnOnce() -> R) -> R {

@@ -87,10 +87,10 @@ pub use node::{Node, Write};
 pub use pacing::{BatchCounts, BatchSchedule};
 pub use parameters::{Parameter, ParameterInfo, ParameterValue, Parameters};
 pub use port::{DroppedEvents, ReplicatedStateMachine};
-pub use prefetch::{PrefetchBatch, prefetch_range, prefetch_value};
+pub use prefetch::{prefetch_range, prefetch_value};
 pub use program::{
     Arrival, Frame, FrameDecoder, GatherStatus, HeaderExpression, PartInfo, PointInfo,
-    ProcedureInfo, Readiness, Senders, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
+    ProcedureInfo, Readiness, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
     decode_frame, merge_timeout_flags,
 };
 #[doc(hidden)]

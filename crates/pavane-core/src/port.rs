@@ -26,7 +26,6 @@ pub struct ReplicatedStateMachine {
     pub(crate) is_paused: bool,
     pub(crate) worker_pool: crate::WorkerPool,
     pub(crate) local_group_count: usize,
-    pub(crate) spans_machines: bool,
     has_deferred_work: bool,
     /// Why the role takes no step in this term. The log sees it as running, and transfers it.
     pub(crate) start_refusal: Option<String>,
@@ -45,7 +44,6 @@ impl ReplicatedStateMachine {
             is_paused: false,
             worker_pool: Default::default(),
             local_group_count: group_count.max(1),
-            spans_machines: false,
             has_deferred_work: false,
             start_refusal: None,
             batch_counts: BatchCounts::default(),
@@ -103,11 +101,6 @@ impl ReplicatedStateMachine {
         self.local_group_count
     }
 
-    /// Whether the group has a replica on another machine, for timing only. It is false without a placement.
-    pub fn spans_machines(&self) -> bool {
-        self.spans_machines
-    }
-
     /// Calls [`crate::Durable::run_deferred_work`] on each field. After a call with `has_caught_up`, an entry
     /// that is applied before the end of the work can make it begin again.
     pub fn run_deferred_work(&mut self, has_caught_up: bool) {
@@ -123,14 +116,6 @@ impl ReplicatedStateMachine {
     /// so the log may drop those before it.
     pub fn get_checkpoint_index(&self) -> u64 {
         self.host.storage.get_checkpoint_position().unwrap_or(1)
-    }
-
-    /// Makes the next batch of a running role start or continue a checkpoint pass, even without changes.
-    pub fn advance_checkpoint(&mut self) {
-        if self.is_running() && !self.is_paused && !self.is_start_pending {
-            self.host.invalidate_decoded_state();
-            (self.host.storage.is_pass_forced, self.host.has_changes) = (true, true);
-        }
     }
 
     /// Returns the index of the first entry that the log should keep: the checkpoint, or an earlier

@@ -1,9 +1,7 @@
 //! Requests that outlive their frames, so that one step can answer many of them.
 
 use crate::credits::{Credits, Permits};
-use crate::{
-    BootNonce, Context, Data, Output, PartId, PrefetchBatch, Refusal, encode_into, prefetch_range,
-};
+use crate::{BootNonce, Context, Data, Output, PartId, Refusal, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, fmt, io, marker::PhantomData};
@@ -66,16 +64,6 @@ impl<T: Data> Responder<T> {
     /// Sends `refusal` to the client, like `refuse`. It panics where [`Self::respond`] does.
     pub fn refuse(self, refusal: Refusal, context: &mut Context) {
         self.send_result(Err(refusal), context);
-    }
-
-    /// Adds the memory that an answer reads to `batch`, so that the cache misses of many answers overlap.
-    #[inline]
-    pub fn prefetch_request(&self, batch: &mut PrefetchBatch, context: &Context) {
-        let deferred = &context.services.deferred;
-        if let Some(index) = deferred.find_index(self.part) {
-            let recent = &deferred.by_part[index].1.recent;
-            batch.add_value(&recent[self.counter as usize & (recent.len() - 1)]);
-        }
     }
 
     /// Calls the closure of a `defer` statement, whose parameter thereby needs no type.
@@ -157,9 +145,6 @@ impl Context<'_> {
 /// A table of tokens up to this length never shrinks.
 const MIN_SHRINK_LENGTH: usize = 1024;
 
-/// An insertion prefetches the element that lies this far ahead.
-const PREFETCH_DISTANCE: usize = 8;
-
 /// One deferred request.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Request {
@@ -198,10 +183,6 @@ impl RequestTable {
     fn insert_request(&mut self, request: Request) {
         self.count += 1;
         let index = request.counter as usize & (self.recent.len() - 1);
-        prefetch_range(
-            self.recent.as_ptr().wrapping_add(index + PREFETCH_DISTANCE),
-            1,
-        );
         if let Some(request) = self.recent[index].replace(request) {
             self.displaced.insert(request.counter, request);
         }

@@ -3,11 +3,8 @@
 //! The state of a request has left the cache by the time its answer arrives. A miss costs as much
 //! as a thousand instructions, unless it overlaps with others (journal/request-cost.md).
 
-use crate::{PrefetchBatch, prefetch_value};
+use crate::prefetch_value;
 use std::ops::{Index, IndexMut};
-
-/// The free slots that are prefetched together, so that their page walks overlap.
-const PREFETCH_SLOT_COUNT: usize = 8;
 
 /// Values by slot number. An insertion takes the slot that was freed last.
 pub struct Slots<T> {
@@ -49,14 +46,6 @@ impl<T> Slots<T> {
         self.values.get(slot).map(prefetch_value);
     }
 
-    /// Like [`Self::prefetch_slot`], with the other loads of `batch`.
-    #[inline]
-    pub fn prefetch_in_batch(&self, slot: usize, batch: &mut PrefetchBatch) {
-        if let Some(value) = self.values.get(slot) {
-            batch.add_value(value);
-        }
-    }
-
     /// Returns the slot of the next insertion.
     #[inline]
     pub fn get_vacant_slot(&self) -> usize {
@@ -73,17 +62,8 @@ impl<T> Slots<T> {
         }
         // Unlike an assignment, this drops nothing first, so `value` is constructed in its slot.
         self.values[slot].get_or_insert(value);
-        if self.free_slots.len().is_multiple_of(PREFETCH_SLOT_COUNT) {
-            self.prefetch_free_slots();
-        }
+        self.prefetch_slot(self.get_vacant_slot());
         slot
-    }
-
-    #[inline(never)]
-    fn prefetch_free_slots(&self) {
-        for &slot in self.free_slots.iter().rev().take(PREFETCH_SLOT_COUNT) {
-            self.prefetch_slot(slot as usize);
-        }
     }
 
     /// Removes the value at `slot`.

@@ -205,8 +205,11 @@ impl System {
             })
     }
 
-    /// Lists the parameters of the node and of all hosted roles, each with the name of its role.
-    pub fn list_parameters(&self) -> Vec<(&'static str, &'static crate::ParameterInfo)> {
+    /// Checks that each override names a parameter and fits its type.
+    ///
+    /// # Errors
+    /// A message that names the first override that does not.
+    pub fn validate_parameters(&self, parameters: &Parameters) -> Result<(), String> {
         let hosted = self.kinds.iter().flat_map(|kind| kind.roles);
         let roles = hosted.flat_map(|role| role.info.list_roles());
         let mut declared: Vec<_> = roles
@@ -217,15 +220,6 @@ impl System {
                 .iter()
                 .map(|info| (Settings::ROLE_NAME, info)),
         );
-        declared
-    }
-
-    /// Checks that each override names a parameter and fits its type.
-    ///
-    /// # Errors
-    /// A message that names the first override that does not.
-    pub fn validate_parameters(&self, parameters: &Parameters) -> Result<(), String> {
-        let declared = self.list_parameters();
         for (name, &value) in &parameters.0 {
             let is_named = |role: &str, field: &str| {
                 name == field || name.split_once('.') == Some((role, field))

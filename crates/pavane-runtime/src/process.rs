@@ -145,7 +145,7 @@ fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<S
         control.waker.wake_on_signal(signal)?;
     }
     // The start has parsed, copied and written a manifest that lists the whole cluster.
-    crate::allocator::release_free_memory();
+    crate::Allocator::purge_free_pages();
     crate::memory::unmap_file_pages();
     let mut server = server.serve_until_stopped()?;
     server.record_stop();

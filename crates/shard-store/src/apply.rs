@@ -2,11 +2,10 @@
 
 use crate::key_table::PREFETCH_KEY_COUNT;
 use crate::legacy_outcomes::LegacyOutcome;
-use crate::outcomes::{Link, RecordedOutcome, RequestKey};
+use crate::outcomes::{Link, RecordedOutcome};
 use crate::record::{Change, Payload, Record, read_change, write_payload};
-use crate::{Commit, Contents, Entry, Location};
+use crate::{Contents, Entry, Location};
 use global_order::Decision;
-use pavane::PrefetchBatch;
 use smallvec::SmallVec;
 use std::io;
 
@@ -29,45 +28,29 @@ impl Contents {
         Ok(())
     }
 
-    pub(crate) fn prefetch_changes(&self, changes: &[Change]) {
-        let (queue, batch) = (&self.outcomes.queue, &mut PrefetchBatch::default());
-        let mut commits = SmallVec::<[&Commit; PREFETCH_KEY_COUNT]>::new();
-        for change in changes {
-            match change {
-                Change::Commit { payload, .. } => {
-                    queue.prefetch_bucket(payload.get_request_key(), batch)
-                }
-                Change::Decision(decision, _) => {
-                    commits.extend(self.parts.get(&decision.id).map(|attempt| &attempt.commit))
-                }
-                _ => {}
+    fn prefetch_changes(&self, changes: &[Change]) {
+        let payloads = changes.iter().filter_map(|change| {
+            let Change::Commit { link, payload, .. } = change else {
+                return None;
+            };
+            if link.is_some() {
+                self.outcomes
+                    .queue
+                    .prefetch_bucket(payload.get_request_key());
             }
-        }
-        for commit in &commits {
-            batch.add_slice(&commit.writes);
-        }
-        batch.start_loads();
-        for commit in &commits {
-            queue.prefetch_bucket(RequestKey::new(&commit.client_id, commit.request_id), batch);
-            for value in commit
-                .writes
-                .iter()
-                .take(2)
-                .filter_map(|write| write.value.as_ref())
-            {
-                batch.add_slice(value);
-            }
-        }
-        let payloads = changes.iter().filter_map(|change| match change {
-            Change::Commit { payload, .. } => Some(payload),
+            Some(payload)
+        });
+        let attempts = changes.iter().filter_map(|change| match change {
+            Change::Decision(decision, _) => self.parts.get(&decision.id),
             _ => None,
         });
         let single_entries =
             payloads.flat_map(|payload| payload.iter_writes().map_while(Result::ok));
-        let part_entries =
-            (commits.iter().flat_map(|commit| &commit.writes)).map(Entry::predict_entry);
+        let part_entries = attempts
+            .flat_map(|attempt| &attempt.commit.writes)
+            .map(Entry::predict_entry);
         self.table
-            .prefetch_entries(single_entries.chain(part_entries), batch);
+            .prefetch_entries(single_entries.chain(part_entries));
     }
 
     /// Applies only the effect of `change` on the parts.
@@ -106,7 +89,7 @@ impl Contents {
     }
 
     #[inline]
-    pub(crate) fn apply_commit(
+    fn apply_commit(
         &mut self,
         location: Location,
         link: Option<Link>,

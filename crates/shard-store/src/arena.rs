@@ -4,7 +4,7 @@
 //! own header. See journal/store-memory-layout.md.
 
 use crate::Entry;
-use pavane::PrefetchBatch;
+use pavane::prefetch_range;
 
 /// The version, the length of the key, and a byte that is the phase times `SLOT_STEP_BYTES` plus the
 /// length of the padding after the value.
@@ -177,23 +177,20 @@ impl Arena {
         (index < class.slot_count).then(|| Handle::new(class_index, index))
     }
 
-    /// Starts to load the first `byte_count` bytes of each slot, after the addresses of their pages.
-    pub fn prefetch_slots(&self, handles: &[Handle], byte_count: usize, batch: &mut PrefetchBatch) {
-        for handle in handles {
-            let pages = &self.classes[usize::from(handle.class)].pages;
-            batch.add_range(pages.as_ptr().wrapping_add(handle.locate_slot().0), 1);
-        }
-        batch.start_loads();
-        for &handle in handles {
-            let slot = self.get_slot(handle);
-            batch.add_range(slot.as_ptr(), slot.len().min(byte_count));
-        }
-        batch.start_loads();
+    /// Starts to load the address that [`Self::prefetch_slot`] reads.
+    pub fn prefetch_page_address(&self, handle: Handle) {
+        let pages = &self.classes[usize::from(handle.class)].pages;
+        prefetch_range(pages.as_ptr().wrapping_add(handle.locate_slot().0), 1);
     }
 
-    /// Starts to load the first bytes of each slot, which hold most keys.
-    pub fn prefetch_keys(&self, handles: &[Handle]) {
-        self.prefetch_slots(handles, 64, &mut PrefetchBatch::default());
+    pub fn prefetch_slot(&self, handle: Handle) {
+        let slot = self.get_slot(handle);
+        prefetch_range(slot.as_ptr(), slot.len());
+    }
+
+    /// Starts to load the first bytes of a slot, which hold most keys.
+    pub fn prefetch_key(&self, handle: Handle) {
+        prefetch_range(self.get_slot(handle).as_ptr(), 64);
     }
 
     /// Divides all slots into ranges of at most `slot_count`.

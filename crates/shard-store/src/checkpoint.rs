@@ -416,8 +416,7 @@ impl Contents {
             *input = rest;
             entries.push(Entry::read_entry(input)?);
         }
-        self.table
-            .prefetch_entries(entries.iter().copied(), &mut Default::default());
+        self.table.prefetch_entries(entries.iter().copied());
         for entry in entries {
             self.table.set_entry(entry, self.get_due_phase(), |_, _| ());
         }

@@ -5,9 +5,8 @@
 
 use crate::Key;
 use crate::arena::{Arena, Handle, SlotRange};
-use crate::index_block::count_shared_bytes;
 use crate::index_page::IndexPage;
-use crate::key_index::{KeyIndex, encode_pages};
+use crate::key_index::{KeyIndex, count_shared_bytes, encode_pages};
 use pavane::WorkerPool;
 
 /// The keys of one worker in one step, which take a few milliseconds.
@@ -114,7 +113,7 @@ impl IndexBuilder {
             *pages = sort_range(arena, &lists.concat())
         });
         self.sorted_range_count += tasks.len();
-        (tasks.into_iter().flat_map(|task| task.1)).for_each(|page| self.index.push_page(page));
+        (tasks.into_iter().flat_map(|task| task.1)).for_each(|page| self.index.insert_page(page));
     }
 }
 
@@ -122,7 +121,10 @@ fn sort_range(arena: &Arena, handles: &[Handle]) -> Vec<IndexPage> {
     // Each slot is on another page of memory, so the keys are copied together first.
     let (mut bytes, mut ranges) = (Vec::new(), Vec::with_capacity(handles.len()));
     for group in handles.chunks(PREFETCH_KEY_COUNT) {
-        arena.prefetch_keys(group);
+        group
+            .iter()
+            .for_each(|&handle| arena.prefetch_page_address(handle));
+        group.iter().for_each(|&handle| arena.prefetch_key(handle));
         for &handle in group {
             let start = bytes.len();
             bytes.extend_from_slice(arena.get_entry(handle).key);
@@ -136,5 +138,5 @@ fn sort_range(arena: &Arena, handles: &[Handle]) -> Vec<IndexPage> {
     });
     let mut pairs = Vec::from_iter(keys.map(|key| (read_head(key, shared_length), key)));
     pairs.sort_unstable();
-    encode_pages(&Vec::from_iter(pairs.into_iter().map(|pair| pair.1)))
+    encode_pages(pairs.into_iter().map(|pair| pair.1))
 }

@@ -1,220 +1,326 @@
-//! The keys of a table in order: a root, pages, and [blocks](crate::index_block).
+//! The keys of a table in order, in a few bytes each.
+//!
+//! Keys are stored in blocks with front coding, as in LevelDB: each gives the length of the prefix
+//! that it shares with its predecessor, and its remaining bytes.
 
 use crate::Key;
-use crate::index_block::{
-    BLOCK_BYTES, BlockEditor, Cursor, IndexedKey, count_shared_bytes, split_block,
-};
-use crate::index_page::{IndexNode, IndexPage};
-use crate::partition::Fingerprint;
-use pavane::{PrefetchBatch, prefetch_range};
+use crate::index_page::IndexPage;
+use pavane::{prefetch_range, prefetch_value};
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
 
-const MAX_NEW_KEY_COUNT: usize = if cfg!(test) { 4 } else { 32 };
+/// A block is searched linearly, and split beyond this length.
+const BLOCK_BYTES: usize = 512;
+/// The step in which its allocation grows.
+const BLOCK_STEP_BYTES: usize = 64;
+const MAX_NEW_KEY_COUNT: usize = 32;
 /// A page is split at this many blocks.
 const PAGE_BLOCK_COUNT: usize = if cfg!(test) { 4 } else { 128 };
-
-/// The newest keys of an index, which are in no block yet. They are inserted together, so that their cache misses overlap.
-#[derive(Clone, Default)]
-pub struct NewKeys {
-    keys: Vec<Key>,
-    fingerprints: Vec<Fingerprint>,
-}
-
-impl NewKeys {
-    /// Whether `key`, which the hash table has under the fingerprint of `indexed_key`, is the one that it stands for.
-    #[inline]
-    pub fn is_match(&self, indexed_key: IndexedKey, key: &[u8]) -> bool {
-        let Some(fingerprint) = indexed_key.fingerprint else {
-            return key == indexed_key.prefix;
-        };
-        key.starts_with(indexed_key.prefix)
-            && !(self.fingerprints.contains(&fingerprint)
-                && self.keys.iter().any(|new_key| &new_key[..] == key))
-    }
-
-    /// Lists those from `start` on, in order.
-    pub fn list_keys(&self, start: &[u8]) -> Vec<&[u8]> {
-        let mut keys = Vec::from_iter(
-            self.keys
-                .iter()
-                .map(|key| &key[..])
-                .filter(|&key| key >= start),
-        );
-        keys.sort_unstable();
-        keys
-    }
-
-    fn remove_key(&mut self, index: usize) {
-        self.keys.swap_remove(index);
-        self.fingerprints.swap_remove(index);
-    }
-}
+/// Marks a suffix whose length follows in two bytes.
+const LONG_SUFFIX: u8 = u8::MAX;
 
 /// An ordered set of keys.
 #[derive(Clone, Default)]
 pub struct KeyIndex {
-    /// No page or block is empty.
-    root: IndexNode<IndexPage>,
-    pub new_keys: NewKeys,
-    editor: BlockEditor,
+    /// Pages by a lower bound of their keys. No block is empty.
+    pages: BTreeMap<Key, IndexPage>,
+    /// The newest keys, which are in no page yet. They are inserted together, so that their cache misses overlap.
+    new_keys: Vec<Key>,
+    /// Reused by `insert` and `remove`.
+    key_buffer: Vec<u8>,
+    encoding_buffer: Vec<u8>,
+}
+
+struct Cursor<'a> {
+    block: &'a [u8],
+    /// The encoding of the current key.
+    range: Range<usize>,
+    shared_length: usize,
+    key: &'a mut Vec<u8>,
+}
+
+impl<'a> Cursor<'a> {
+    fn new(block: &'a [u8], key: &'a mut Vec<u8>) -> Self {
+        Self {
+            block,
+            range: 0..0,
+            shared_length: 0,
+            key,
+        }
+    }
+
+    /// Like [`Self::advance`], but returns the suffix instead of updating `key`.
+    #[inline]
+    fn read_suffix(&mut self) -> Option<&'a [u8]> {
+        let start = self.range.end;
+        let (shared_length, suffix_length, header_length) = match self.block[start..] {
+            [shared, LONG_SUFFIX, low, high, ..] => (shared, u16::from_le_bytes([low, high]), 4),
+            [shared, suffix, ..] => (shared, suffix.into(), 2),
+            _ => {
+                self.range = start..start;
+                return None;
+            }
+        };
+        self.range = start..start + header_length + usize::from(suffix_length);
+        self.shared_length = shared_length.into();
+        Some(&self.block[start + header_length..self.range.end])
+    }
+
+    /// Moves to the next key. At the end it returns false, and `range` is empty.
+    fn advance(&mut self) -> bool {
+        let Some(suffix) = self.read_suffix() else {
+            return false;
+        };
+        self.key.truncate(self.shared_length);
+        self.key.extend_from_slice(suffix);
+        true
+    }
+
+    /// Moves to the first key that is at least `target`, and returns the length of the prefix that
+    /// the key before it shares with `target`.
+    fn seek(&mut self, target: &[u8]) -> usize {
+        let mut shared_length = 0;
+        while let Some(suffix) = self.read_suffix() {
+            // Such a key differs from `target` in the same byte as its predecessor.
+            if self.shared_length > shared_length {
+                continue;
+            }
+            let (prefix, rest) = target.split_at(self.shared_length);
+            let count = count_shared_bytes(suffix, rest);
+            if suffix.get(count) >= rest.get(count) {
+                prefix.clone_into(self.key);
+                self.key.extend_from_slice(suffix);
+                break;
+            }
+            shared_length = prefix.len() + count;
+        }
+        shared_length
+    }
+}
+
+#[inline]
+pub fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+    let mut count = 0;
+    for (&left, &right) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
+        let difference = u64::from_le_bytes(left) ^ u64::from_le_bytes(right);
+        count += difference.trailing_zeros() as usize / 8;
+        if difference != 0 {
+            return count;
+        }
+    }
+    let pairs = left[count..].iter().zip(&right[count..]);
+    count + pairs.take_while(|(left, right)| left == right).count()
+}
+
+fn encode_key(key: &[u8], shared_length: usize, output: &mut Vec<u8>) {
+    let shared_length = u8::try_from(shared_length).unwrap_or(u8::MAX);
+    let suffix = &key[shared_length.into()..];
+    output.push(shared_length);
+    if suffix.len() < LONG_SUFFIX.into() {
+        output.push(suffix.len() as u8);
+    } else {
+        output.push(LONG_SUFFIX);
+        output.extend_from_slice(&(suffix.len() as u16).to_le_bytes());
+    }
+    output.extend_from_slice(suffix);
+}
+
+fn bound_above(key: &[u8]) -> (Bound<&[u8]>, Bound<&[u8]>) {
+    (Bound::Unbounded, Bound::Included(key))
+}
+
+/// Replaces `range` of `block` with `replacement`.
+fn replace_range(block: &mut Vec<u8>, range: Range<usize>, replacement: &[u8]) {
+    let (old_length, length) = (block.len(), block.len() - range.len() + replacement.len());
+    let capacity = length.next_multiple_of(BLOCK_STEP_BYTES);
+    if length > old_length {
+        block.reserve_exact(capacity - old_length);
+        block.resize(length, 0);
+    }
+    block.copy_within(range.end..old_length, range.start + replacement.len());
+    block[range.start..][..replacement.len()].copy_from_slice(replacement);
+    block.truncate(length);
+    block.shrink_to(capacity);
+}
+
+/// Moves the upper half of the keys of `block` to a new one, and returns that after its lower bound.
+fn split_block(block: &mut Vec<u8>) -> Option<(Vec<u8>, Vec<u8>)> {
+    let (mut key, mut previous_key) = (Vec::new(), Vec::new());
+    let mut cursor = Cursor::new(block, &mut key);
+    while cursor.advance() && cursor.range.start < block.len() / 2 && cursor.range.end < block.len()
+    {
+        previous_key.clone_from(cursor.key);
+    }
+    let range = Some(cursor.range).filter(|range| range.start > 0)?;
+    let mut first_key = Vec::new();
+    encode_key(&key, 0, &mut first_key);
+    let upper_block = [&first_key, &block[range.end..]].concat();
+    *block = block[..range.start].to_vec();
+    key.truncate(count_shared_bytes(&previous_key, &key) + 1);
+    Some((key, upper_block))
 }
 
 /// Returns the pages of `keys`, which ascend.
-pub fn encode_pages(keys: &[&[u8]]) -> Vec<IndexPage> {
-    let shared_lengths = Vec::from_iter(
-        keys.windows(2)
-            .map(|pair| count_shared_bytes(pair[0], pair[1])),
-    );
-    let (mut pages, mut block, mut bound) = (Vec::<IndexPage>::new(), Vec::new(), &[][..]);
-    for (index, &key) in keys.iter().enumerate() {
-        let previous_length = index.checked_sub(1).map(|index| shared_lengths[index]);
-        let indexed_key = match previous_length.zip(shared_lengths.get(index)) {
-            Some((previous, &next)) => IndexedKey::truncate_key(key, previous.max(next)),
-            None => IndexedKey::from_key(key),
-        };
-        if block.is_empty() {
-            bound = previous_length.map_or(key, |length| &key[..length + 1]);
+pub fn encode_pages<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Vec<IndexPage> {
+    let (mut pages, mut keys) = (Vec::<IndexPage>::new(), keys.peekable());
+    let (mut block, mut previous_key) = (Vec::new(), None);
+    while let Some(first_key) = keys.next() {
+        let bound_length = previous_key.map_or(first_key.len(), |key| {
+            count_shared_bytes(key, first_key) + 1
+        });
+        let last_key = previous_key.insert(first_key);
+        block.clear();
+        encode_key(first_key, 0, &mut block);
+        while let Some(key) = keys.next_if(|_| block.len() < BLOCK_BYTES * 7 / 8) {
+            encode_key(key, count_shared_bytes(last_key, key), &mut block);
+            *last_key = key;
         }
-        indexed_key.encode_key(
-            previous_length.filter(|_| !block.is_empty()).unwrap_or(0),
-            &mut block,
-        );
-        if block.len() >= BLOCK_BYTES * 7 / 8 || index + 1 == keys.len() {
-            if pages
-                .last()
-                .is_none_or(|page| page.children.len() + 1 == PAGE_BLOCK_COUNT)
-            {
-                pages.push(IndexPage::default());
-            }
-            let page = pages.last_mut().expect("a page has room");
-            page.insert_child(page.children.len(), bound, block.clone());
-            block.clear();
+        if pages
+            .last()
+            .is_none_or(|page| page.blocks.len() + 1 == PAGE_BLOCK_COUNT)
+        {
+            pages.push(IndexPage::default());
         }
+        let page = pages.last_mut().expect("a page has room");
+        page.insert_block(page.blocks.len(), &first_key[..bound_length], block.clone());
     }
     pages
 }
 
 impl KeyIndex {
-    /// Adds `page`, whose lower bound exceeds all keys of the index.
-    pub fn push_page(&mut self, page: IndexPage) {
-        self.insert_page(self.root.children.len(), page);
+    /// Adds `page`. No key of the index lies between its lower bound and its last key, and none after them in the preceding page.
+    pub fn insert_page(&mut self, page: IndexPage) {
+        self.pages.insert(page.get_bound(0).into(), page);
     }
 
-    fn insert_page(&mut self, index: usize, page: IndexPage) {
-        self.root
-            .insert_child(index, &Key::from(page.get_bound(0)), page);
-    }
-
-    /// Adds `key`, which must be absent and have `hash`. `resolve_key` returns the key of the table that
-    /// [matches](NewKeys::is_match) a truncated one.
-    pub fn insert<'a>(
-        &mut self,
-        key: &[u8],
-        hash: u64,
-        resolve_key: impl Fn(&NewKeys, IndexedKey) -> &'a [u8],
-    ) {
-        self.new_keys.keys.push(key.into());
-        self.new_keys
-            .fingerprints
-            .push(Fingerprint::from_hash(hash));
-        if self.new_keys.keys.len() == MAX_NEW_KEY_COUNT {
+    /// Adds `key`, which must be absent.
+    pub fn insert(&mut self, key: &[u8]) {
+        self.new_keys.push(key.into());
+        if self.new_keys.len() == MAX_NEW_KEY_COUNT {
             self.prefetch_new_keys();
-            for index in (0..MAX_NEW_KEY_COUNT).rev() {
-                self.insert_new_key(index, &resolve_key);
-                self.new_keys.remove_key(index);
-            }
+            let mut keys = std::mem::take(&mut self.new_keys);
+            keys.drain(..).for_each(|key| self.insert_into_page(&key));
+            self.new_keys = keys;
         }
     }
 
     fn prefetch_new_keys(&self) {
-        let keys = &self.new_keys.keys;
-        let pages = keys
-            .iter()
-            .filter_map(|key| self.root.children.get(self.root.find_child_index(key)));
-        let pages = Vec::from_iter(pages);
-        let batch = &mut PrefetchBatch::default();
-        pages.iter().for_each(|&page| batch.add_value(page));
-        batch.start_loads();
-        pages.iter().for_each(|page| page.prefetch_bounds(batch));
-        batch.start_loads();
-        let blocks =
-            (pages.iter().zip(keys)).map(|(page, key)| &page.children[page.find_child_index(key)]);
-        let blocks = Vec::from_iter(blocks);
-        blocks.iter().for_each(|&block| batch.add_value(block));
-        batch.start_loads();
-        blocks.iter().for_each(|block| batch.add_slice(block));
-        batch.start_loads();
+        let pages = Vec::from_iter(self.new_keys.iter().filter_map(|key| {
+            let (_, page) = self.pages.range::<[u8], _>(bound_above(key)).next_back()?;
+            page.prefetch_bounds();
+            Some((key, page))
+        }));
+        let blocks = pages
+            .into_iter()
+            .map(|(key, page)| &page.blocks[page.find_block_index(key)]);
+        for block in Vec::from_iter(blocks.inspect(|&block| prefetch_value(block))) {
+            prefetch_range(block.as_ptr(), block.len());
+        }
     }
 
-    fn insert_new_key<'a>(
-        &mut self,
-        index: usize,
-        resolve_key: impl Fn(&NewKeys, IndexedKey) -> &'a [u8],
-    ) {
-        if self.root.children.is_empty() {
-            let mut page = IndexPage::default();
-            page.insert_child(0, &[], Vec::new());
-            self.push_page(page);
+    fn insert_into_page(&mut self, key: &[u8]) {
+        let Some((_, page)) = self
+            .pages
+            .range_mut::<[u8], _>(bound_above(key))
+            .next_back()
+        else {
+            let (mut page, mut block) = (IndexPage::default(), Vec::new());
+            encode_key(key, 0, &mut block);
+            page.insert_block(0, &[], block);
+            return self.insert_page(page);
+        };
+        let block_index = page.find_block_index(key);
+        let (block, replacement) = (&mut page.blocks[block_index], &mut self.encoding_buffer);
+        let mut cursor = Cursor::new(block, &mut self.key_buffer);
+        replacement.clear();
+        encode_key(key, cursor.seek(key), replacement);
+        let range = cursor.range;
+        if !range.is_empty() {
+            encode_key(cursor.key, count_shared_bytes(key, cursor.key), replacement);
         }
-        let key = &self.new_keys.keys[index];
-        let page_index = self.root.find_child_index(key);
-        let page = &mut self.root.children[page_index];
-        let block_index = page.find_child_index(key);
-        let block = &mut page.children[block_index];
-        self.editor
-            .insert_key(block, key, |other| resolve_key(&self.new_keys, other));
+        replace_range(block, range, replacement);
+
         if block.len() > BLOCK_BYTES
             && let Some((bound, upper_block)) = split_block(block)
         {
-            page.insert_child(block_index + 1, &bound, upper_block);
-            if page.children.len() >= PAGE_BLOCK_COUNT {
-                let upper_page = page.split_node();
-                self.insert_page(page_index + 1, upper_page);
+            page.insert_block(block_index + 1, &bound, upper_block);
+            if page.blocks.len() >= PAGE_BLOCK_COUNT {
+                let upper_page = page.split_page();
+                self.insert_page(upper_page);
             }
         }
     }
 
     /// Removes `key`, which must be present.
     pub fn remove(&mut self, key: &[u8]) {
-        if let Some(index) = self
-            .new_keys
-            .keys
-            .iter()
-            .position(|new_key| &new_key[..] == key)
-        {
-            return self.new_keys.remove_key(index);
+        if let Some(index) = self.new_keys.iter().position(|new_key| &new_key[..] == key) {
+            return drop(self.new_keys.swap_remove(index));
         }
-        let page_index = self.root.find_child_index(key);
-        let page = &mut self.root.children[page_index];
-        let block_index = page.find_child_index(key);
-        let block = &mut page.children[block_index];
+        let (bound, page) = (self
+            .pages
+            .range_mut::<[u8], _>(bound_above(key))
+            .next_back())
+        .expect("the key has a page");
+        let block_index = page.find_block_index(key);
+        let (block, replacement) = (&mut page.blocks[block_index], &mut self.encoding_buffer);
         prefetch_range(block.as_ptr(), block.len());
-        self.editor.remove_key(block, key);
-        if block.is_empty() {
-            page.remove_child(block_index);
+        let mut cursor = Cursor::new(block, &mut self.key_buffer);
+        cursor.seek(key);
+        let (start, shared_length) = (cursor.range.start, cursor.shared_length);
+        replacement.clear();
+        if cursor.advance() {
+            encode_key(
+                cursor.key,
+                shared_length.min(cursor.shared_length),
+                replacement,
+            );
         }
-        if page.children.is_empty() {
-            self.root.remove_child(page_index);
+        let end = cursor.range.end;
+        replace_range(block, start..end, replacement);
+        if block.is_empty() {
+            page.remove_block(block_index);
+        }
+        if page.blocks.is_empty() {
+            let bound = bound.clone();
+            self.pages.remove(&bound);
         }
     }
 
-    /// Calls `visit` with each key of the blocks from `start` on, in order, until it returns false. The first one
-    /// may precede `start` if it is truncated.
-    pub fn visit_keys(&self, start: &[u8], mut visit: impl FnMut(IndexedKey) -> bool) {
-        let pages = &self.root.children[self.root.find_child_index(start)..];
-        let block_index = pages.first().map_or(0, |page| page.find_child_index(start));
-        let (mut prefix, mut start) = (Vec::new(), Some(start));
-        for block in pages
-            .iter()
-            .flat_map(|page| &page.children)
-            .skip(block_index)
-        {
-            let mut cursor = Cursor::new(block, &mut prefix);
-            cursor.seek(start.take().unwrap_or_default());
-            while !cursor.is_at_end() {
-                if !visit(cursor.get_key()) {
+    /// Calls `visit` with each key from `start` on, in order, until it returns false.
+    pub fn visit_keys(&self, start: &[u8], mut visit: impl FnMut(&[u8]) -> bool) {
+        let mut new_keys = Vec::from_iter(
+            self.new_keys
+                .iter()
+                .map(|key| &key[..])
+                .filter(|&key| key >= start),
+        );
+        new_keys.sort_unstable();
+        let (mut new_keys, mut should_continue) = (new_keys.into_iter().peekable(), true);
+        self.visit_pages(start, |key| {
+            let mut earlier_keys =
+                std::iter::from_fn(|| new_keys.next_if(|&new_key| new_key < key));
+            should_continue = earlier_keys.all(&mut visit) && visit(key);
+            should_continue
+        });
+        if should_continue {
+            new_keys.all(visit);
+        }
+    }
+
+    fn visit_pages(&self, start: &[u8], mut visit: impl FnMut(&[u8]) -> bool) {
+        let (first_bound, block_index) =
+            (self.pages.range::<[u8], _>(bound_above(start)).next_back())
+                .map_or((start, 0), |(bound, page)| {
+                    (bound, page.find_block_index(start))
+                });
+        let pages = (self.pages).range::<[u8], _>((Bound::Included(first_bound), Bound::Unbounded));
+        let mut key = Vec::new();
+        for block in pages.flat_map(|(_, page)| &page.blocks).skip(block_index) {
+            let mut cursor = Cursor::new(block, &mut key);
+            while cursor.advance() {
+                if cursor.key.as_slice() >= start && !visit(cursor.key) {
                     return;
                 }
-                cursor.advance();
             }
         }
     }
@@ -225,69 +331,34 @@ mod tests {
     use super::*;
     use proptest::{collection::vec, prelude::*};
     use std::collections::BTreeSet;
-    use xxhash_rust::xxh3::xxh3_64;
 
-    /// Short alphabets make keys share prefixes; the long ones exceed both one-byte lengths. A tail allows truncation.
+    /// Short alphabets make keys share prefixes; the long ones exceed both one-byte lengths.
     fn generate_key() -> impl Strategy<Value = Vec<u8>> {
-        let prefix_length = prop_oneof![8 => Just(0), 2 => Just(20), 1 => 120..135usize, 1 => 250..260usize, 1 => Just(600)];
-        (
-            prefix_length,
-            vec(0..3u8, 0..7),
-            prop_oneof![Just(0), 6..9usize],
-        )
-            .prop_map(|(length, middle, tail_length)| {
-                [vec![1; length], middle, vec![2; tail_length]].concat()
-            })
-    }
-
-    /// Ignores the fingerprints of the keys in blocks, so a prefix must be unique by itself.
-    fn resolve_key<'a>(
-        keys: &'a BTreeSet<Vec<u8>>,
-        new_keys: &NewKeys,
-        indexed_key: IndexedKey,
-    ) -> &'a [u8] {
-        let is_new = |key: &[u8]| new_keys.keys.contains(&key.into());
-        let mut matches = keys
-            .iter()
-            .filter(|key| new_keys.is_match(indexed_key, key) && !is_new(key));
-        let key = matches.next().unwrap();
-        assert_eq!(matches.next(), None);
-        assert!(
-            indexed_key
-                .fingerprint
-                .is_none_or(|actual| actual == Fingerprint::from_hash(xxh3_64(key)))
-        );
-        key
+        let prefix_length =
+            prop_oneof![8 => Just(0), 2 => Just(20), 1 => 250..260usize, 1 => Just(600)];
+        (prefix_length, vec(0..3u8, 0..6))
+            .prop_map(|(length, suffix)| [vec![1; length], suffix].concat())
     }
 
     proptest! {
         #[test]
-        fn index_matches_an_ordered_set(
-            sorted_keys in vec(generate_key(), 0..100), keys in vec(generate_key(), 0..600), start in generate_key(),
-        ) {
-            let (mut index, mut expected) = (KeyIndex::default(), BTreeSet::from_iter(sorted_keys));
-            for range in Vec::from_iter(expected.iter().map(Vec::as_slice)).chunks(30) {
-                encode_pages(range).into_iter().for_each(|page| index.push_page(page));
-            }
+        fn index_matches_an_ordered_set(keys in vec(generate_key(), 0..600), start in generate_key()) {
+            let (mut index, mut expected) = (KeyIndex::default(), BTreeSet::new());
             for key in keys {
                 if expected.remove(&key) {
                     index.remove(&key);
                 } else {
-                    expected.insert(key.clone());
-                    index.insert(&key, xxh3_64(&key), |new_keys, other| resolve_key(&expected, new_keys, other));
+                    index.insert(&key);
+                    expected.insert(key);
                 }
             }
             for start in [Vec::new(), start] {
                 let mut actual = Vec::new();
                 index.visit_keys(&start, |key| {
-                    actual.push(resolve_key(&expected, &index.new_keys, key));
+                    actual.push(key.to_vec());
                     true
                 });
-                prop_assert!(actual.is_sorted() && actual.get(1).is_none_or(|&key| key > &start[..]));
-                actual.retain(|&key| key >= &start[..]);
-                actual.extend(index.new_keys.list_keys(&start));
-                actual.sort_unstable();
-                prop_assert!(actual.into_iter().eq(expected.range(start..)));
+                prop_assert_eq!(actual, expected.range(start..).cloned().collect::<Vec<_>>());
             }
         }
     }
@@ -296,9 +367,8 @@ mod tests {
     fn removals_free_their_blocks() {
         let mut index = KeyIndex::default();
         let keys = Vec::from_iter((0..10_000u32).map(u32::to_be_bytes));
-        keys.iter()
-            .for_each(|key| index.insert(key, 0, |_, _| unreachable!("no key is truncated")));
+        keys.iter().for_each(|key| index.insert(key));
         keys.iter().for_each(|key| index.remove(key));
-        assert!(index.root.children.is_empty());
+        assert!(index.pages.is_empty());
     }
 }

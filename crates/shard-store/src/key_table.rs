@@ -3,12 +3,11 @@
 use crate::Entry;
 use crate::Key;
 use crate::arena::{Arena, Handle};
-use crate::index_block::IndexedKey;
 use crate::index_builder::IndexBuilder;
-use crate::key_index::{KeyIndex, NewKeys};
-use crate::partition::{Fingerprint, PARTITION_COUNT, Partition, get_partition_index};
+use crate::key_index::KeyIndex;
+use crate::partition::{PARTITION_COUNT, Partition, get_partition_index};
 use crate::replay_queue::ReplayQueue;
-use pavane::{PrefetchBatch, WorkerPool};
+use pavane::WorkerPool;
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,23 +45,6 @@ pub struct KeyTable {
     byte_count: usize,
 }
 
-fn hash_indexed_key(key: IndexedKey) -> u64 {
-    (key.fingerprint).map_or_else(|| xxh3_64(key.prefix), Fingerprint::to_hash)
-}
-
-/// Returns the slot of `key`, whose [`hash_indexed_key`] is `hash`.
-fn resolve_key(
-    partitions: &[Partition],
-    arena: &Arena,
-    new_keys: &NewKeys,
-    hash: u64,
-    key: IndexedKey,
-) -> Handle {
-    let is_match = |handle| new_keys.is_match(key, arena.get_entry(handle).key);
-    let found = partitions[get_partition_index(hash)].find_handle(hash, is_match);
-    found.expect("the index holds only stored keys").1
-}
-
 impl KeyTable {
     /// Returns the entry of `key`, which may be an absent one.
     pub fn get_entry<'a>(&'a self, key: &'a [u8]) -> Entry<'a> {
@@ -89,30 +71,24 @@ impl KeyTable {
     ///
     /// An access takes three dependent cache misses: the bucket, the address of the page, and the slot.
     /// Each loop here starts one of them for a group of keys, so a group waits about as long as one key.
-    /// The loads in `batch` start with those of the first buckets.
-    pub fn prefetch_entries<'a>(
-        &self,
-        entries: impl Iterator<Item = Entry<'a>>,
-        batch: &mut PrefetchBatch,
-    ) {
+    pub fn prefetch_entries<'a>(&self, entries: impl Iterator<Item = Entry<'a>>) {
         if self.is_queuing {
-            return batch.start_loads();
+            return;
         }
         let mut group = SmallVec::<[(u64, Entry); PREFETCH_KEY_COUNT]>::new();
-        entries.for_each(|entry| {
+        for entry in entries {
             let hash = xxh3_64(entry.key);
-            self.partitions[get_partition_index(hash)].prefetch_bucket(hash, batch);
+            self.partitions[get_partition_index(hash)].prefetch_bucket(hash);
             group.push((hash, entry));
             if group.len() == PREFETCH_KEY_COUNT {
-                self.prefetch_slots(&group, batch);
+                self.prefetch_slots(&group);
                 group.clear();
             }
-        });
-        self.prefetch_slots(&group, batch);
+        }
+        self.prefetch_slots(&group);
     }
 
-    fn prefetch_slots(&self, group: &[(u64, Entry)], batch: &mut PrefetchBatch) {
-        batch.start_loads();
+    fn prefetch_slots(&self, group: &[(u64, Entry)]) {
         let mut handles = SmallVec::<[Handle; 2 * PREFETCH_KEY_COUNT]>::new();
         for &(hash, entry) in group {
             let found = self.partitions[get_partition_index(hash)].find_handle(hash, |_| true);
@@ -121,10 +97,13 @@ impl KeyTable {
                 .get_version()
                 .and_then(|_| self.arena.predict_slot(entry, previous));
             for handle in [previous, next].into_iter().flatten() {
+                self.arena.prefetch_page_address(handle);
                 handles.push(handle);
             }
         }
-        self.arena.prefetch_slots(&handles, usize::MAX, batch);
+        for &handle in &handles {
+            self.arena.prefetch_slot(handle);
+        }
     }
 
     /// Stores `entry`, or removes its key if it is an absent one. `observe` sees the previous entry
@@ -154,13 +133,7 @@ impl KeyTable {
             if entry.get_version().is_some() {
                 partition.insert_handle(hash, self.arena.store_entry(entry, phase, None));
                 if let Some(index) = index {
-                    let (partitions, arena) = (&self.partitions[..], &self.arena);
-                    index.insert(entry.key, hash, |new_keys, other| {
-                        let hash = hash_indexed_key(other);
-                        arena
-                            .get_entry(resolve_key(partitions, arena, new_keys, hash, other))
-                            .key
-                    });
+                    index.insert(entry.key);
                 }
             }
             return;
@@ -220,7 +193,12 @@ impl KeyTable {
         let queue = std::mem::take(&mut self.replay_queue);
         let unused_handles = queue.apply_writes(&mut self.partitions[..], &self.arena, pool);
         for group in unused_handles.chunks(PREFETCH_KEY_COUNT) {
-            self.arena.prefetch_keys(group);
+            group
+                .iter()
+                .for_each(|&handle| self.arena.prefetch_page_address(handle));
+            group
+                .iter()
+                .for_each(|&handle| self.arena.prefetch_key(handle));
             for &handle in group {
                 self.byte_count -= self.arena.get_entry(handle).count_bytes();
                 self.arena.free_slot(handle);
@@ -253,54 +231,17 @@ impl KeyTable {
         }
     }
 
-    /// Lists the keys from `start` on, without the index.
-    fn sort_keys(&self, start: &[u8]) -> Vec<&[u8]> {
+    /// A role starts only with a current index. Any earlier reader sorts the keys.
+    fn visit_keys(&self, start: &[u8], mut visit: impl FnMut(&[u8]) -> bool) {
+        if let IndexState::Current(index) = &self.index {
+            return index.visit_keys(start, visit);
+        }
         let ranges = self.arena.list_slot_ranges(u16::MAX.into()).into_iter();
         let keys =
             (ranges.flat_map(|range| self.arena.iter_entries(range))).map(|(_, entry)| entry.key);
         let keys =
             BTreeSet::from_iter(keys.filter(|&key| key >= start && self.find_slot(key).is_some()));
-        Vec::from_iter(keys)
-    }
-
-    /// Calls `visit` with the slot of each key that [`KeyIndex::visit_keys`] finds. Returns false once `visit` has.
-    fn visit_slots(
-        &self,
-        index: &KeyIndex,
-        start: &[u8],
-        mut visit: impl FnMut(Handle) -> bool,
-    ) -> bool {
-        let mut visit_group = |group: &mut Vec<(u64, Key, Option<Fingerprint>)>| {
-            let lookups = group
-                .iter()
-                .map(|&(hash, ..)| (hash, Entry::create_absent(&[])));
-            let batch = &mut PrefetchBatch::default();
-            for &(hash, ..) in group.iter() {
-                self.partitions[get_partition_index(hash)].prefetch_bucket(hash, batch);
-            }
-            self.prefetch_slots(&SmallVec::<[_; VISIT_KEY_COUNT]>::from_iter(lookups), batch);
-            group.drain(..).all(|(hash, ref prefix, fingerprint)| {
-                let key = IndexedKey {
-                    prefix,
-                    fingerprint,
-                };
-                visit(resolve_key(
-                    &self.partitions[..],
-                    &self.arena,
-                    &index.new_keys,
-                    hash,
-                    key,
-                ))
-            })
-        };
-        let (mut group, mut should_continue) = (Vec::with_capacity(VISIT_KEY_COUNT), true);
-        index.visit_keys(start, |key| {
-            let hash = hash_indexed_key(key);
-            group.push((hash, key.prefix.into(), key.fingerprint));
-            should_continue = group.len() < VISIT_KEY_COUNT || visit_group(&mut group);
-            should_continue
-        });
-        should_continue && visit_group(&mut group)
+        keys.into_iter().all(&mut visit);
     }
 
     /// It omits the effect of queued writes.
@@ -318,29 +259,23 @@ impl KeyTable {
     /// Calls `visit` with each entry from the key `start` on and its phase, in order, until it
     /// returns false.
     pub fn visit_entries<'a>(&'a self, start: &[u8], mut visit: impl FnMut(Entry<'a>, u8) -> bool) {
-        let mut visit_slot =
-            |handle| visit(self.arena.get_entry(handle), self.arena.get_phase(handle));
-        let get_slot = |key| self.find_slot(key).expect("the key is stored");
-        // A role starts only with a current index. Any earlier reader sorts the keys.
-        let IndexState::Current(index) = &self.index else {
-            self.sort_keys(start)
-                .into_iter()
-                .map(get_slot)
-                .all(visit_slot);
-            return;
+        let mut visit_group = |keys: &mut Vec<Key>| {
+            self.prefetch_entries(keys.iter().map(|key| Entry::create_absent(key)));
+            keys.drain(..).all(|key| {
+                let handle = self
+                    .find_slot(&key)
+                    .expect("the index holds only stored keys");
+                visit(self.arena.get_entry(handle), self.arena.get_phase(handle))
+            })
         };
-        let mut new_keys = index.new_keys.list_keys(start).into_iter().peekable();
-        let should_continue = self.visit_slots(index, start, |handle| {
-            let key = self.arena.get_entry(handle).key;
-            let earlier_keys = std::iter::from_fn(|| new_keys.next_if(|&new_key| new_key < key));
-            key < start
-                || earlier_keys
-                    .map(get_slot)
-                    .chain([handle])
-                    .all(&mut visit_slot)
+        let (mut keys, mut should_continue) = (Vec::with_capacity(VISIT_KEY_COUNT), true);
+        self.visit_keys(start, |key| {
+            keys.push(key.into());
+            should_continue = keys.len() < VISIT_KEY_COUNT || visit_group(&mut keys);
+            should_continue
         });
         if should_continue {
-            new_keys.map(get_slot).all(visit_slot);
+            visit_group(&mut keys);
         }
     }
 }
@@ -417,17 +352,17 @@ mod tests {
     }
 
     proptest! {
-        /// A quarter of the writes are deletions. The prefixes of the keys exceed a head. They end in zeros, or in a tail that allows truncation.
+        /// A quarter of the writes are deletions. The prefixes of the keys exceed a head, and they end in zeros.
         #[test]
         fn an_index_that_is_built_late_matches_a_set(
-            steps in vec((vec((0..3usize, vec(0..3u8, 0..7), prop_oneof![Just(0), Just(7)], 0..4usize), 0..400), 0..30usize), 1..4),
+            steps in vec((vec((0..3usize, vec(0..3u8, 0..7), 0..4usize), 0..400), 0..30usize), 1..4),
             thread_count in 1..4usize,
         ) {
             let pool = WorkerPool::new(thread_count, |tasks| tasks.into_iter().rev().for_each(|task| task()));
             let (mut table, mut expected) = (KeyTable::default(), BTreeSet::new());
             for (writes, step_count) in steps {
-                for (prefix_index, suffix, tail_length, size_index) in writes {
-                    let key = [vec![1; [2, 12, 300][prefix_index]], suffix, vec![2; tail_length]].concat();
+                for (prefix_index, suffix, size_index) in writes {
+                    let key = [vec![1; [2, 12, 300][prefix_index]], suffix].concat();
                     expected.remove(&key);
                     let version = u64::from(size_index < 3 && expected.insert(key.clone()));
                     let value = vec![0; 1100 * size_index * version as usize];
@@ -448,60 +383,6 @@ mod tests {
             }
             let byte_count = expected.iter().map(|key| table.get_entry(key).count_bytes()).sum();
             prop_assert_eq!((table.count_keys(), table.get_byte_count()), (expected.len(), byte_count));
-        }
-    }
-
-    /// Returns two keys with one fingerprint, that differ only in their last four bytes.
-    fn find_colliding_keys() -> [Vec<u8>; 2] {
-        let mut keys_by_fingerprint = BTreeMap::new();
-        let pair = (0u32..).find_map(|number| {
-            let key = [&[5; 8][..], &number.to_be_bytes()].concat();
-            let hash = xxh3_64(&key);
-            Some([
-                keys_by_fingerprint.insert(Fingerprint::from_hash(hash).0, key.clone())?,
-                key,
-            ])
-        });
-        pair.unwrap()
-    }
-
-    #[test]
-    fn a_new_key_with_the_prefix_and_fingerprint_of_a_truncated_one_is_listed_once() {
-        let [lower, higher] = find_colliding_keys();
-        for (first, second) in [(&lower, &higher), (&higher, &lower)] {
-            let others = (0..20u16).map(|number| number.to_le_bytes().to_vec());
-            let keys = [
-                vec![1],
-                vec![9],
-                vec![9, 9, 9],
-                vec![1, 1, 1],
-                first.clone(),
-            ]
-            .into_iter();
-            let keys = keys
-                .chain(others.clone().take(3))
-                .chain([second.clone()])
-                .chain(others.skip(3));
-            let (mut table, mut expected) = (KeyTable::default(), BTreeSet::new());
-            for key in keys {
-                table.set_entry(
-                    Entry {
-                        version: 1,
-                        key: &key,
-                        value: &[],
-                    },
-                    0,
-                    |_, _| {},
-                );
-                expected.insert(key);
-                for start in [&[][..], &lower, &higher] {
-                    assert!(
-                        list_keys(&table, start)
-                            .iter()
-                            .eq(expected.range(start.to_vec()..))
-                    );
-                }
-            }
         }
     }
 

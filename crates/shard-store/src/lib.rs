@@ -14,7 +14,6 @@ mod content_hash;
 mod entry;
 mod forgotten;
 mod history;
-mod index_block;
 mod index_builder;
 mod index_page;
 pub mod json_integer;
@@ -60,8 +59,8 @@ use global_order::{Decision, Run, TransactionId};
 use key_table::KeyTable;
 use legacy_outcomes::LegacyOutcomes;
 use outcomes::{Outcomes, RequestKey};
-use pavane::{Durable, PrefetchBatch, UndoMethod, WorkerPool, encode_into};
-use record::{Change, Record, write_commit, write_decision, write_payload};
+use pavane::{Durable, UndoMethod, WorkerPool, encode_into};
+use record::{Change, Record, read_change, write_commit, write_decision, write_payload};
 use std::{collections::BTreeMap, io, ops::Range};
 use undo::UndoBuffer;
 
@@ -179,33 +178,26 @@ impl Store {
     }
 
     /// Overlaps the cache misses of coming lookups of `keys`, and of running `commits`.
-    pub fn prefetch_batch<'a>(
-        &self,
-        keys: &'a [Key],
-        commits: impl Iterator<Item = &'a Commit> + Clone,
-    ) {
+    pub fn prefetch_batch(&self, keys: &[Key], commits: &[Commit]) {
         let Outcomes { queue, clients, .. } = &self.contents.outcomes;
-        let batch = &mut PrefetchBatch::default();
-        let requests = (commits.clone())
-            .map(|commit| RequestKey::new(&commit.client_id, commit.request_id))
-            .inspect(|key| clients.prefetch_floor(key.client_key));
-        let chains = queue.prefetch_chains(requests, batch);
-        let condition_keys = commits.clone().flat_map(|commit| {
-            // A compare-and-set also writes its key.
-            let written_key = commit.writes.first().map(|write| &write.key);
-            (commit.conditions.iter().map(|condition| &condition.key))
-                .filter(move |&key| Some(key) != written_key)
-        });
-        let lookups = (keys.iter().chain(condition_keys)).map(|key| Entry::create_absent(key));
-        let writes = (commits.flat_map(|commit| &commit.writes)).map(Entry::predict_entry);
-        (self.contents.table).prefetch_entries(lookups.chain(writes), batch);
-        queue.prefetch_elements(chains, batch);
-    }
-
-    /// Overlaps the cache misses of appending the parts that `decisions` commit.
-    pub fn prefetch_decisions(&self, decisions: &[Decision]) {
-        let changes = (decisions.iter()).map(|&decision| Change::Decision(decision, None));
-        self.contents.prefetch_changes(&Vec::from_iter(changes));
+        let requests =
+            (commits.iter()).map(|commit| RequestKey::new(&commit.client_id, commit.request_id));
+        for key in requests.clone() {
+            queue.prefetch_bucket(key);
+            clients.prefetch_floor(key.client_key);
+        }
+        let conditions = commits.iter().flat_map(|commit| &commit.conditions);
+        let read_keys = keys
+            .iter()
+            .chain(conditions.map(|condition| &condition.key));
+        let writes = commits
+            .iter()
+            .flat_map(|commit| &commit.writes)
+            .map(Entry::predict_entry);
+        self.contents
+            .table
+            .prefetch_entries(read_keys.map(|key| Entry::create_absent(key)).chain(writes));
+        requests.for_each(|key| queue.prefetch_element(key));
     }
 
     /// Calls `visit` with each entry from the key `start` on, in order, until it returns false.
@@ -266,12 +258,12 @@ impl Store {
             Append::Single {
                 commit, version, ..
             } => {
-                let start = write_commit(location, link, &mut self.changes, |output| {
+                let start = self.changes.len();
+                write_commit(location, link, &mut self.changes, |output| {
                     write_payload(commit, version, &[], output)
                 });
-                Payload::read_payload(&self.changes[start..]).and_then(|payload| {
-                    self.contents.apply_commit(location, link, payload, observe)
-                })
+                read_change(&mut &self.changes[start..])
+                    .and_then(|change| self.contents.apply_change(change, observe))
             }
             Append::Part(decision) => {
                 write_decision(decision, link, &mut self.changes);
@@ -304,27 +296,9 @@ impl Store {
         self.log_record(Record::Abort(id));
     }
 
-    fn trim_history(&mut self, index: u64, position: u64) {
+    /// Drops the single-shard commits below `index` and the transactions below `position`.
+    pub fn trim_history(&mut self, index: u64, position: u64) {
         self.log_record(Record::TrimHistory { index, position });
-    }
-
-    /// Drops some of the single-shard commits below `index` and of the transactions below `position`: a leader
-    /// copies them into its undo record. Repeat it until [`Self::get_history_start`] is `position`.
-    pub fn continue_trim(&mut self, index: u64, position: u64) {
-        let Contents {
-            singles,
-            transactions,
-            ..
-        } = &self.contents;
-        match singles.limit_trim(index) {
-            limit if limit < index => self.trim_history(limit, transactions.start),
-            _ => self.trim_history(index, transactions.limit_trim(position)),
-        }
-    }
-
-    /// Returns the `position` of the last completed trim, or one between that and the `position` of a later trim.
-    pub fn get_history_start(&self) -> u64 {
-        self.contents.transactions.start.max(1)
     }
 
     fn run_replay(

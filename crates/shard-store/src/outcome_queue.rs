@@ -7,8 +7,7 @@
 use crate::Location;
 use crate::outcomes::{RecordedOutcome, RequestKey};
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{PrefetchBatch, prefetch_range};
-use smallvec::SmallVec;
+use pavane::{prefetch_range, prefetch_value};
 use std::collections::VecDeque;
 use std::{fmt, io, ops::Range};
 
@@ -17,11 +16,6 @@ const PAGE_LENGTH: u64 = 1024;
 const MIN_BUCKET_COUNT: usize = 16;
 /// The elements that each append moves to the first table, while there are several.
 const REHASH_STEP_COUNT: u64 = 4;
-/// One in this many appends takes the steps of all, so that their cache misses overlap.
-const REHASH_INTERVAL: u64 = if cfg!(test) { 2 } else { 16 };
-/// The buckets of the next table that each append clears. The first touch of a page can take 20 µs on a virtual
-/// machine, and hashed accesses would touch all pages of a new table within a few batches.
-const CLEARED_BUCKET_COUNT: usize = if cfg!(test) { 16 } else { 64 };
 /// An append prefetches the element that lies this far ahead.
 const PREFETCH_DISTANCE: usize = 8;
 
@@ -82,13 +76,9 @@ struct BucketTable {
     heads: Vec<Pointer>,
 }
 
-fn compute_bucket_count(queue_length: usize) -> usize {
-    queue_length.next_power_of_two().max(MIN_BUCKET_COUNT)
-}
-
 impl BucketTable {
     fn new(end: u64, queue_length: usize) -> Self {
-        let heads = vec![0; compute_bucket_count(queue_length)];
+        let heads = vec![0; queue_length.next_power_of_two().max(MIN_BUCKET_COUNT)];
         Self { end, heads }
     }
 
@@ -101,9 +91,6 @@ impl BucketTable {
     }
 }
 
-/// The next pointer of each of several chains, with the index below which it points.
-pub struct Chains<'a>(SmallVec<[(&'a Pointer, u64); 64]>);
-
 /// Elements keep their indices when a prefix is dropped.
 #[derive(Clone, Default)]
 pub struct OutcomeQueue {
@@ -111,8 +98,6 @@ pub struct OutcomeQueue {
     /// The first page begins at the multiple of `PAGE_LENGTH` at or below the start of `range`.
     pages: VecDeque<Vec<Element>>,
     tables: VecDeque<BucketTable>,
-    /// The cleared part of the table that will replace the first one.
-    next_heads: Vec<Pointer>,
     /// The first indices of the pages that have had the outcome of a single-shard commit, in order.
     single_page_starts: VecDeque<u64>,
 }
@@ -215,48 +200,23 @@ impl OutcomeQueue {
             .find(|(_, element)| element.key == key)
     }
 
-    /// Loads the bucket to which [`Self::push_back`] adds `key`.
-    #[inline]
-    pub fn prefetch_bucket(&self, key: RequestKey, batch: &mut PrefetchBatch) {
-        if let Some(table) = self.tables.back() {
-            batch.add_range(&table.heads[table.find_bucket(key)], 1);
+    fn find_newest_head(&self, key: RequestKey) -> Option<&Pointer> {
+        let table = self.tables.back()?;
+        Some(&table.heads[table.find_bucket(key)])
+    }
+
+    /// Starts to load the bucket of `key`.
+    pub fn prefetch_bucket(&self, key: RequestKey) {
+        if let Some(head) = self.find_newest_head(key) {
+            prefetch_value(head);
         }
     }
 
-    /// Loads the buckets of `keys`, and returns the start of their chains.
-    pub fn prefetch_chains(
-        &self,
-        keys: impl Iterator<Item = RequestKey>,
-        batch: &mut PrefetchBatch,
-    ) -> Chains<'_> {
-        let mut links = SmallVec::new();
-        for key in keys {
-            for table in &self.tables {
-                let head = &table.heads[table.find_bucket(key)];
-                batch.add_range(head, 1);
-                links.push((head, table.end));
-            }
-        }
-        Chains(links)
-    }
-
-    /// Loads the elements of `chains`, one of each at a time.
-    pub fn prefetch_elements<'a>(
-        &'a self,
-        Chains(mut links): Chains<'a>,
-        batch: &mut PrefetchBatch,
-    ) {
-        while links.len() > 1 {
-            links.retain(|link| {
-                let Some(index) = self.resolve_pointer(*link.0, link.1) else {
-                    return false;
-                };
-                let element = self.get_element(index);
-                batch.add_value(element);
-                *link = (&element.previous, index);
-                true
-            });
-            batch.start_loads();
+    /// Starts to load the first element that [`Self::find_outcome`] compares with `key`.
+    pub fn prefetch_element(&self, key: RequestKey) {
+        let head = self.find_newest_head(key);
+        if let Some(index) = head.and_then(|&head| self.resolve_pointer(head, self.range.end)) {
+            prefetch_value(self.get_element(index));
         }
     }
 
@@ -269,34 +229,21 @@ impl OutcomeQueue {
     }
 
     fn resize_first_table(&mut self) {
-        if self.tables[0].is_sized_for(self.get_length()) {
-            return;
-        }
-        let (bucket_count, heads) = (
-            compute_bucket_count(self.get_length()),
-            &mut self.next_heads,
-        );
-        heads.reserve_exact(bucket_count.saturating_sub(heads.len()));
-        heads.resize(bucket_count.min(heads.len() + CLEARED_BUCKET_COUNT), 0);
-        if heads.len() == bucket_count {
-            heads.shrink_to_fit();
-            self.tables.push_front(BucketTable {
-                end: self.range.start,
-                heads: std::mem::take(heads),
-            });
+        if !self.tables[0].is_sized_for(self.get_length()) {
+            self.tables
+                .push_front(BucketTable::new(self.range.start, self.get_length()));
         }
     }
 
     fn rehash_elements(&mut self) {
         let start = self.tables[0].end;
-        let end = (self.range.end).min(start.saturating_add(REHASH_INTERVAL * REHASH_STEP_COUNT));
-        let (table, batch) = (&self.tables[0], &mut PrefetchBatch::default());
-        let buckets = SmallVec::<[_; 64]>::from_iter(
-            (start..end).map(|index| table.find_bucket(self.get_element(index).key)),
-        );
-        (buckets.iter()).for_each(|&bucket| batch.add_range(&table.heads[bucket], 1));
-        batch.start_loads();
-        for (index, bucket) in (start..end).zip(buckets) {
+        let end = self.range.end.min(start.saturating_add(REHASH_STEP_COUNT));
+        for index in end..self.range.end.min(end.saturating_add(REHASH_STEP_COUNT)) {
+            let table = &self.tables[0];
+            prefetch_value(&table.heads[table.find_bucket(self.get_element(index).key)]);
+        }
+        for index in start..end {
+            let bucket = self.tables[0].find_bucket(self.get_element(index).key);
             let head = &mut self.tables[0].heads[bucket];
             self.get_element_mut(index).previous = std::mem::replace(head, create_pointer(index));
         }
@@ -319,7 +266,7 @@ impl OutcomeQueue {
             self.tables.push_back(BucketTable::new(index, length));
         }
         self.resize_first_table();
-        if self.tables.len() > 1 && index.is_multiple_of(REHASH_INTERVAL) {
+        if self.tables.len() > 1 {
             self.rehash_elements();
         }
         self.range.end = index.saturating_add(1);
@@ -432,21 +379,6 @@ impl fmt::Debug for OutcomeQueue {
 mod tests {
     use super::*;
     use proptest::{collection::vec, prelude::*};
-
-    #[test]
-    fn append_clears_a_bounded_part_of_the_next_table() {
-        let (mut queue, mut previous_count) = (OutcomeQueue::default(), MIN_BUCKET_COUNT);
-        for index in 0..100_000 {
-            let outcome = RecordedOutcome::new(RequestKey::new(b"client", index), 1, None, index);
-            queue.push_back(index, outcome);
-            let lengths = queue.tables.iter().map(|table| table.heads.len());
-            let bucket_count = lengths.sum::<usize>() + queue.next_heads.len();
-            assert!(bucket_count <= previous_count + CLEARED_BUCKET_COUNT);
-            previous_count = bucket_count;
-        }
-        assert_eq!(queue.tables.len(), 1);
-        assert!(queue.tables[0].is_sized_for(queue.get_length()));
-    }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(32))]

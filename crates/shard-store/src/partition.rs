@@ -4,7 +4,7 @@
 //! is known in advance, and growth reads no entry. See journal/store-memory-layout.md.
 
 use crate::arena::Handle;
-use pavane::PrefetchBatch;
+use pavane::prefetch_range;
 
 const TAG_BITS: u32 = u64::BITS - Handle::BITS;
 const MIN_BUCKET_COUNT: usize = 4;
@@ -15,21 +15,6 @@ pub const PARTITION_COUNT: usize = 64;
 /// Uses bits that a [`Partition`] does not.
 pub fn get_partition_index(hash: u64) -> usize {
     hash as usize % PARTITION_COUNT
-}
-
-/// The bits of a hash that select its partition and its tag.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Fingerprint(pub [u8; 4]);
-
-impl Fingerprint {
-    pub fn from_hash(hash: u64) -> Self {
-        Self((((hash >> Handle::BITS) as u32) << u8::BITS | u32::from(hash as u8)).to_le_bytes())
-    }
-
-    /// Returns a hash that finds the same buckets as the original one.
-    pub fn to_hash(self) -> u64 {
-        u64::from(u32::from_le_bytes(self.0) >> u8::BITS) << Handle::BITS | u64::from(self.0[0])
-    }
 }
 
 /// Each bucket is 0, or a tag above the bits of a handle. At most four fifths are in use.
@@ -75,13 +60,12 @@ impl Partition {
         }
     }
 
-    #[inline]
-    pub fn prefetch_bucket(&self, hash: u64, batch: &mut PrefetchBatch) {
+    pub fn prefetch_bucket(&self, hash: u64) {
         let bucket = self
             .buckets
             .as_ptr()
             .wrapping_add(self.get_first_index(hash));
-        batch.add_range(bucket, size_of::<[u64; 8]>());
+        prefetch_range(bucket, size_of::<[u64; 8]>());
     }
 
     /// Returns the first handle under `hash` that matches, with the index of its bucket.

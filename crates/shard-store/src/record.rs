@@ -15,9 +15,6 @@ use global_order::{Decision, TransactionId};
 use pavane::{decode, encode_into, read_slice, write_slice};
 use std::io;
 
-/// The tag of [`Record::Commit`]. Most records have it, and decoding a [`Record`] is slow.
-pub const COMMIT_TAG: u8 = 6;
-
 const POSITION_FLAG: u8 = 1;
 const LEGACY_LINK_FLAG: u8 = 2;
 pub const LINK_FLAG: u8 = 4;
@@ -208,8 +205,7 @@ pub fn convert_legacy_payload(bytes: &[u8]) -> io::Result<Vec<u8>> {
     Ok(output)
 }
 
-#[inline]
-fn write_header(location: Location, link: Option<Link>, output: &mut Vec<u8>) {
+fn write_header(record: Record, location: Location, link: Option<Link>, output: &mut Vec<u8>) {
     let (flags, number) = match location {
         Location::Index(index) => (0, index),
         Location::Position(position) => (POSITION_FLAG, position),
@@ -218,7 +214,7 @@ fn write_header(location: Location, link: Option<Link>, output: &mut Vec<u8>) {
         Link::Queue { .. } => LINK_FLAG,
         Link::Legacy { .. } => LEGACY_LINK_FLAG,
     });
-    output.push(flags | link_flag);
+    encode_into(&(record, flags | link_flag), output);
     write_integer(number, output);
     match link {
         Some(Link::Queue {
@@ -240,7 +236,7 @@ fn write_header(location: Location, link: Option<Link>, output: &mut Vec<u8>) {
     }
 }
 
-/// Reads what [`write_header`] writes.
+/// Reads what [`write_header`] writes after the record.
 #[inline]
 fn read_header(input: &mut &[u8]) -> io::Result<(Location, Option<Link>)> {
     let (flags, number) = (u8::deserialize(input)?, read_integer(input)?);
@@ -266,26 +262,25 @@ fn read_header(input: &mut &[u8]) -> io::Result<(Location, Option<Link>)> {
     Ok((location, link))
 }
 
-/// Appends a commit, whose payload `write` appends. Returns the offset of that payload in `output`.
+/// Appends a commit, whose payload `write` appends.
 pub fn write_commit(
     location: Location,
     link: Option<Link>,
     output: &mut Vec<u8>,
     write: impl FnOnce(&mut Vec<u8>),
-) -> usize {
-    output.push(COMMIT_TAG);
-    write_header(location, link, output);
-    write_slice(output, |output| {
-        let start = output.len();
-        write(output);
-        start
-    })
+) {
+    write_header(Record::Commit, location, link, output);
+    write_slice(output, write);
 }
 
 /// Appends the commit of a prepared part.
 pub fn write_decision(decision: Decision, link: Option<Link>, output: &mut Vec<u8>) {
-    encode_into(&Record::Decision, output);
-    write_header(Location::Position(decision.position), link, output);
+    write_header(
+        Record::Decision,
+        Location::Position(decision.position),
+        link,
+        output,
+    );
     write_id(decision.id, output);
     write_integer(decision.version, output);
 }
@@ -293,20 +288,16 @@ pub fn write_decision(decision: Decision, link: Option<Link>, output: &mut Vec<u
 /// Splits the first change off `input`.
 #[inline]
 pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
-    let Some(rest) = input.strip_prefix(&[COMMIT_TAG]) else {
-        return read_other_change(input);
-    };
-    *input = rest;
-    let (location, link) = read_header(input)?;
-    Ok(Change::Commit {
-        location,
-        link,
-        payload: Payload::read_payload(read_slice(input)?)?,
-    })
-}
-
-fn read_other_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
     Ok(match Record::deserialize(input)? {
+        Record::Commit => {
+            let (location, link) = read_header(input)?;
+            let payload = Payload::read_payload(read_slice(input)?)?;
+            Change::Commit {
+                location,
+                link,
+                payload,
+            }
+        }
         Record::Prepare => {
             read_part(input).map(|(id, attempt)| Change::Prepare(id, attempt.into()))?
         }
@@ -483,10 +474,5 @@ mod tests {
             prop_assert_eq!(encoded, pavane::encode(&expected.entry));
             prop_assert_eq!(payload.to_fragment(3), expected);
         }
-    }
-
-    #[test]
-    fn the_commit_tag_is_that_of_its_record() {
-        assert_eq!(pavane::encode(&Record::Commit), [COMMIT_TAG]);
     }
 }

@@ -5,8 +5,7 @@
 use crate::Entry;
 use crate::arena::{Arena, Handle};
 use crate::partition::{PARTITION_COUNT, Partition, get_partition_index};
-use pavane::{PrefetchBatch, WorkerPool};
-use smallvec::SmallVec;
+use pavane::WorkerPool;
 
 /// The size of a batch, for which [`ReplayQueue::count_batches`] counts this much more for each write.
 const BATCH_BYTES: usize = if cfg!(test) { 16 << 10 } else { 8 << 20 };
@@ -82,16 +81,15 @@ fn apply_group(
     writes: &[QueuedWrite],
     unused_handles: &mut Vec<Handle>,
 ) {
-    let batch = &mut PrefetchBatch::default();
-    (writes.iter()).for_each(|write| partition.prefetch_bucket(write.hash, batch));
-    batch.start_loads();
-    let mut handles = SmallVec::<[Handle; 2 * PREFETCH_WRITE_COUNT]>::new();
+    writes
+        .iter()
+        .for_each(|write| partition.prefetch_bucket(write.hash));
     for write in writes {
         if let Some((_, handle)) = partition.find_handle(write.hash, |_| true) {
-            handles.extend([handle, write.handle]);
+            arena.prefetch_key(handle);
+            arena.prefetch_key(write.handle);
         }
     }
-    arena.prefetch_keys(&handles);
     for &QueuedWrite {
         hash,
         handle,

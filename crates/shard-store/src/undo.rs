@@ -94,9 +94,6 @@ impl UndoBuffer {
     }
 
     fn save_history_prefix(&mut self, item: Item, history: &History, start: u64) {
-        let lengths = history.iter_segments_below(start).map(<[u8]>::len);
-        // Doubling would copy the segments again.
-        self.0.reserve(lengths.sum::<usize>() * 9 / 8);
         self.add_item(item, |output| {
             encode_into(&history.start, output);
             (history.iter_segments_below(start).rev()).for_each(|bytes| encode_into(bytes, output));

@@ -57,14 +57,7 @@ fn list_reservations(node: &NodeView) -> Option<Vec<String>> {
 
 /// Lists the scenarios that `pavane check` explores.
 pub fn list_scenarios() -> Vec<Scenario> {
-    vec![
-        create_scenario("one-room-two-travelers"),
-        create_scenario("one-seat-two-travelers").set_parameter("seat_count", 1),
-    ]
-}
-
-fn create_scenario(name: &str) -> Scenario {
-    Scenario::new(name)
+    let scenario = Scenario::new("one-room-two-travelers")
         .add_nodes(nodes::agency(), 1)
         .add_nodes(nodes::airline(), 1)
         .add_nodes(nodes::hotel(), 1)
@@ -89,8 +82,8 @@ fn create_scenario(name: &str) -> Scenario {
             list_reservations,
             |views: &[Vec<String>]| views[0] == views[1],
         )
-        .expect_response(
-            "a trip is not booked",
-            |_: &book_trip::Request, is_booked| !*is_booked,
-        )
+        .expect_response("a compensation", |_: &book_trip::Request, is_booked| {
+            !*is_booked
+        });
+    vec![scenario]
 }

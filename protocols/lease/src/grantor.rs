@@ -48,11 +48,6 @@ impl Grantor {
     pub(crate) fn watch_leases(&mut self, context: &Context) {
         self.participant.watched_prefix = Some(LEASE_PREFIX.into());
         self.next_unwatched_key = Some(LEASE_PREFIX.into());
-        // A shard without leases needs no step after its confirmation.
-        let participant = &self.participant;
-        (self.next_unwatched_key).take_if(|start| {
-            (participant.list_keys_from(LEASE_PREFIX.as_bytes(), start, 1)).is_empty()
-        });
         self.watch_next_leases(context);
     }
 

@@ -7,7 +7,7 @@ use crate::admission::count_request_bytes;
 use crate::large_commits::MIN_LARGE_BYTES;
 use crate::responses::send_outcome;
 use crate::{CommitResponse, Gateway, ReadResponse};
-use pavane::{PrefetchBatch, prelude::*};
+use pavane::prelude::*;
 use sequencer::Verdict;
 use std::collections::VecDeque;
 use two_phase_commit::{
@@ -67,31 +67,6 @@ impl Requests {
 
     pub(crate) fn is_answered(&self) -> bool {
         self.reads.is_empty() && self.commits.is_empty()
-    }
-
-    /// Overlaps the cache misses of answering the requests whose results `covered_count` covers.
-    fn prefetch_answers(&self, reply: &BatchReply, covered_count: u64, context: &Context) {
-        if self.reads.len() + self.commits.len() < 2 {
-            return;
-        }
-        let lines = &mut PrefetchBatch::default();
-        lines.add_deque(&self.reads);
-        lines.add_deque(&self.commits);
-        lines.add_slice(&self.batch.keys);
-        lines.add_slice(&reply.commits);
-        lines.start_loads();
-        for (_, responder) in &self.reads {
-            responder.prefetch_request(lines, context);
-        }
-        for (index, responder) in &self.commits {
-            if let Some(Some(answer)) = reply.commits.get(*index)
-                && answer.required_count <= covered_count
-            {
-                responder.prefetch_request(lines, context);
-                lines.add_slice(&self.batch.commits[*index].writes);
-            }
-        }
-        lines.start_loads();
     }
 
     fn is_full(&self) -> bool {
@@ -189,7 +164,6 @@ impl Batches {
             .pop_front()
             .expect("each instance of run_batch has a batch");
         queue.unanswered_bytes += requests.window_bytes;
-        requests.batch.prefetch_contents();
         requests
     }
 
@@ -237,7 +211,6 @@ impl Gateway {
         subscriber.cover_answer((shard, reply.session), reply.watermark, context);
         let covered_count = subscriber.get_covered_count(shard, reply.session);
         let mut awaited_count = u64::MAX;
-        requests.prefetch_answers(reply, covered_count, context);
         for _ in 0..requests.reads.len() {
             let (index, responder) = requests.reads.pop_front()?;
             match reply.reads.get(index) {

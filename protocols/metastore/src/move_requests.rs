@@ -14,7 +14,7 @@ pub struct ShardDescription {
     pub shard: u32,
     /// The index of the group that owns it.
     pub group: u32,
-    /// The number of its moves and cancellations.
+    /// The number of times that it has moved.
     pub epoch: u64,
     /// The move that has yet to end.
     pub running_move: Option<MoveDescription>,
@@ -113,10 +113,9 @@ impl Gateway {
         if !reports.is_complete() {
             return Err(refuse_as_unavailable());
         }
-        // The gateway's own map may have moves that an accepted loss has undone.
-        let (mut reassignments, mut moves) = (Reassignments::default(), Vec::new());
+        let mut moves = Vec::new();
         for (group, report) in reports.into_map().into_iter_ordered::<Shard>() {
-            reassignments.merge_reassignments(&report.reassignments);
+            self.merge_reassignments(&report.reassignments);
             moves.extend(report.outgoing.map(|outgoing| {
                 let description = MoveDescription {
                     source_group: context.get_index::<Shard>(group) as u32,
@@ -127,7 +126,6 @@ impl Gateway {
                 (outgoing.reassignment.interval, description)
             }));
         }
-        self.set_reassignments(reassignments);
         let describe_shard = |(shard, current): (u32, Reassignment)| ShardDescription {
             shard,
             group: current.group_index,

@@ -15,8 +15,6 @@ const SLOW_PROBE_COUNT: u32 = 5;
 const FOLLOWER_PROBE_TICKS: u32 = 16;
 /// The time between the probes of an idle group, each of which wakes all of its processes.
 const IDLE_PROBE_TICKS: u32 = 8;
-/// The same while its leader has rank 0, so that no transfer is due. Followers then take twice that.
-const BALANCED_PROBE_TICKS: u32 = 16;
 /// A group is idle after this time without an entry, and with fewer than [`LOAD_MARGIN`] outputs in a tick.
 const IDLE_TICKS: u32 = 32;
 const REPORT_EXPIRY_TICKS: u32 = 40;
@@ -176,7 +174,6 @@ pub struct Health {
     unready_peers: MemberSet,
     /// Whether this stopping leader has found no replica ready.
     pub(crate) has_asked_all: bool,
-    rank: u32,
     is_leader: bool,
     /// The time since `is_leader` changed.
     role_ticks: u32,
@@ -245,22 +242,9 @@ impl Health {
                 || self.count_reports(|report| report.is_leader && report.is_idle) > 0)
     }
 
-    /// Whether the group is idle, and has appended nothing since, given the `last_index` of its log.
-    pub(crate) fn is_idle_at(&self, last_index: u64) -> bool {
-        self.is_idle() && self.applied_index == last_index
-    }
-
     /// Returns the time from one start of `probe_group` to the next.
     pub(crate) fn get_period_ticks(&self) -> u32 {
-        let has_balanced_leader = || match self.is_leader {
-            true => self.rank == 0,
-            false => self.count_reports(|report| report.is_leader && report.rank == 0) > 0,
-        };
-        match self.is_idle() {
-            true if has_balanced_leader() => BALANCED_PROBE_TICKS,
-            true => IDLE_PROBE_TICKS,
-            false => 1,
-        }
+        if self.is_idle() { IDLE_PROBE_TICKS } else { 1 }
     }
 
     fn update_idle_ticks(&mut self, elapsed_ticks: u32, context: &Context) {
@@ -401,7 +385,6 @@ impl Leader {
     /// Runs one tick, and returns the report to send if a probe is due.
     pub(crate) fn begin_probe(&mut self, context: &Context) -> Option<HealthReport> {
         let (rank, health) = (self.get_rank(context), &mut self.health);
-        health.rank = rank;
         health.sample_machine(self.health_interval, context);
         let elapsed_ticks = health.skipped_ticks + 1;
         health.skipped_ticks = health.get_period_ticks() - 1;
@@ -419,7 +402,7 @@ impl Leader {
             metrics.round_trip_us = metrics.round_trip_us.max(latest_us);
             peaks.round_trip_us = peaks.round_trip_us.max(latest_us);
         }
-        health.ticks_until_probe = FOLLOWER_PROBE_TICKS.max(2 * health.get_period_ticks());
+        health.ticks_until_probe = FOLLOWER_PROBE_TICKS;
         Some(HealthReport {
             metrics,
             peaks,

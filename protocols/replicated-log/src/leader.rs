@@ -97,10 +97,6 @@ impl Leader {
     fn restart_quorum_timers(&mut self, context: &Context) {
         self.quorum_timer.set(self.quorum_timeout, context);
         self.set_stall_count(0, context);
-        if let Some(interval) = self.get_idle_heartbeat_interval() {
-            // An expiry before the next heartbeat would only wake the process.
-            self.stall_timer.set(interval + interval / 8, context);
-        }
     }
 
     /// The rest of `quorum_timeout` counts from the first expiry, so a pause does not use it up.
@@ -110,15 +106,6 @@ impl Leader {
             self.quorum_timer.set(remaining, context);
         }
         self.set_stall_count(self.stall_count + 1, context);
-    }
-
-    /// Returns the longer time between the heartbeats of an idle group. Followers keep their `election_timeout`,
-    /// so they detect a failure no later (journal/idle-groups.md).
-    fn get_idle_heartbeat_interval(&self) -> Option<Duration> {
-        let state = self.state.as_ref()?;
-        let max_interval = (self.election_timeout).saturating_sub(self.heartbeat_interval * 3 / 2);
-        (self.health.is_idle_at(state.last.index) && max_interval > self.heartbeat_interval)
-            .then(|| max_interval.min(2 * self.heartbeat_interval))
     }
 
     fn get_stall_timeout(&self) -> Duration {
@@ -312,14 +299,13 @@ impl Leader {
     }
 
     pub(crate) fn begin_round(&mut self, context: &Context) -> Round {
-        let interval = match self.get_idle_heartbeat_interval() {
-            _ if self.get_committed_entry().is_none() => {
-                self.heartbeat_interval / TAKEOVER_HEARTBEAT_FACTOR
-            }
-            Some(interval) if self.stall_count == 0 => interval,
-            _ => self.heartbeat_interval,
+        let factor = if self.get_committed_entry().is_none() {
+            TAKEOVER_HEARTBEAT_FACTOR
+        } else {
+            1
         };
-        self.heartbeat_timer.set(interval, context);
+        self.heartbeat_timer
+            .set(self.heartbeat_interval / factor, context);
         self.get_state().get_round()
     }
 

@@ -23,7 +23,6 @@ use pavane::{ScenarioFlag, prelude::*};
 use std::collections::BTreeMap;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-const ELECTION_TIMEOUT: Duration = Duration::from_millis(350);
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The least time between two reactions to a hint of the runtime.
 const HINT_INTERVAL: Duration = Duration::from_millis(10);
@@ -35,7 +34,6 @@ choreography! {
     protocol ReplicatedLog;
 
     /// Stores the log, votes, and applies committed entries to the replicated role.
-    #[pavane(legacy_enums(RestoreStage))]
     role Replica[] {
         /// The highest term seen. A replica votes only by raising it, so at most once in a term.
         durable term: Cell<Term>,
@@ -65,8 +63,6 @@ choreography! {
         durable operator_record: Cell<OperatorRecord>,
         /// The latest recoveries that precede an entry of `log`.
         durable epoch_starts: Cell<EpochStarts>,
-        /// The end of `log` before the appends that this replica has stored since it last was voting.
-        durable acknowledged_end: Cell<Option<EntryId>>,
         /// The last commit that each other member has announced.
         durable stored_commits: Cell<MemberMap<EntryId>>,
         /// The index of this process's last announcement.
@@ -145,7 +141,7 @@ choreography! {
         pin_timers: Timers<u64>,
 
         /// The time without a message from the leader after which it is presumed dead.
-        parameter election_timeout: Duration = ELECTION_TIMEOUT,
+        parameter election_timeout: Duration = Duration::from_millis(350),
         /// The longest random delay before an election.
         parameter election_jitter: Duration = Duration::from_millis(125),
         /// By default each replica has its rank in the placement, which selects its part of the
@@ -216,16 +212,13 @@ choreography! {
         parameter batch_interval: Duration = Duration::ZERO,
         /// The most batches that wait for a majority.
         parameter window_size: usize = 16,
-        /// The longest time between two rounds. An idle group doubles it, as far as `election_timeout` allows.
+        /// The longest time between two rounds.
         parameter heartbeat_interval: Duration = HEARTBEAT_INTERVAL,
-        /// As in `Replica`.
-        parameter election_timeout: Duration = ELECTION_TIMEOUT,
         /// The time without a majority after which the leader steps down.
         parameter quorum_timeout: Duration = QUORUM_TIMEOUT,
         /// The time between a leader's probes. All delays of the transfer policy are multiples of it.
         parameter health_interval: Duration = Duration::from_millis(125),
-        /// The time for which a round waits for a full replica, beyond twice a round trip and a sync. A group
-        /// on one machine waits three times that sum.
+        /// The time for which a round waits for a full replica, beyond twice a round trip and a sync.
         parameter witness_delay: Duration = Duration::from_millis(10),
         /// As in `Replica`.
         parameter election_rank: u32 = PLACEMENT_RANK,
@@ -472,7 +465,7 @@ choreography! {
         let replicas: [Replica] = leader.(context.list_group());
         leader.(self.create_probe(entry, context)) -> replicas.probe: LeaderMessage;
         replicas.(self.accept_probe(probe, leader, context))? -> leader.confirmations: join ()
-            until count(self.count_full_replicas(context)) or timeout (self.get_probe_timeout(context));
+            until count(self.count_full_replicas(context)) or timeout (self.get_lateness_timeout());
         leader.{ self.record_probe(entry, confirmations.is_met(), context); }
     }
 

@@ -3,39 +3,14 @@
 //! While all full replicas answer promptly, the witnesses are *released*: a round goes to the full replicas and
 //! needs all of them, which are a majority. Otherwise the witnesses are *engaged*: a round goes to the whole group
 //! and needs any majority. Each term begins that way. An entry is *stable* once every full replica has stored it.
-//!
-//! Separate machines slow down independently, so the witnesses stay engaged while even a few probes are late. On one
-//! machine they share the disk and cores that delay the full replicas, so they only replace a replica that has stopped.
 
 use crate::Leader;
 use crate::messages::{Append, Entry, EntryId, LeaderMessage, Retention};
 use pavane::prelude::*;
 use std::collections::VecDeque;
 
-/// When a leader engages and releases its witnesses.
-struct EngagementPolicy {
-    /// Multiplies the time after which a round or a probe is late.
-    timeout_factor: u32,
-    /// Divides the `witness_delay` of a probe.
-    probe_delay_divisor: u32,
-    /// The consecutive prompt probes that release the witnesses.
-    release_probe_count: u8,
-}
-
-fn get_engagement_policy(context: &Context) -> EngagementPolicy {
-    match context.get_port().spans_machines() {
-        true => EngagementPolicy {
-            timeout_factor: 1,
-            probe_delay_divisor: 3,
-            release_probe_count: 30,
-        },
-        false => EngagementPolicy {
-            timeout_factor: 3,
-            probe_delay_divisor: 1,
-            release_probe_count: 2,
-        },
-    }
-}
+/// The consecutive prompt probes that release the witnesses.
+const RELEASE_PROBE_COUNT: u8 = 2;
 
 /// The acknowledgements that a round needs.
 #[pavane::data]
@@ -56,15 +31,13 @@ pub struct FullReplicaProgress {
     stable: EntryId,
     /// The end of the log that is not stable, and was sent to no witness.
     withheld_entries: VecDeque<Entry>,
-    has_released_witnesses: bool,
-    /// The consecutive prompt probes while the witnesses are engaged.
     prompt_probe_count: u8,
 }
 
 impl Leader {
     /// Whether rounds go only to the full replicas.
     pub fn has_released_witnesses(&self) -> bool {
-        self.full_replicas.has_released_witnesses
+        self.full_replicas.prompt_probe_count == RELEASE_PROBE_COUNT
     }
 
     /// Returns the quorum of the round that is about to send `append`.
@@ -103,20 +76,14 @@ impl Leader {
     }
 
     /// Returns the time after which a full replica is late. Its reply may wait for two syncs.
-    fn compute_lateness_timeout(&self, delay: Duration, context: &Context) -> Duration {
-        let timeout = delay + 2 * self.health.estimate_round_time();
-        timeout * get_engagement_policy(context).timeout_factor
-    }
-
-    pub(crate) fn get_probe_timeout(&self, context: &Context) -> Duration {
-        let divisor = get_engagement_policy(context).probe_delay_divisor;
-        self.compute_lateness_timeout(self.witness_delay / divisor, context)
+    pub(crate) fn get_lateness_timeout(&self) -> Duration {
+        self.witness_delay + 2 * self.health.estimate_round_time()
     }
 
     fn restart_late_round_timer(&mut self, context: &Context) {
         if self.has_released_witnesses() && self.count_uncommitted_batches() > 0 {
-            let timeout = self.compute_lateness_timeout(self.witness_delay, context);
-            self.late_round_timer.set(timeout, context);
+            self.late_round_timer
+                .set(self.get_lateness_timeout(), context);
         } else {
             self.late_round_timer.cancel();
         }
@@ -145,7 +112,7 @@ impl Leader {
 
     /// Makes all later rounds go to the whole group, and returns an append of the entries that the witnesses lack.
     pub(crate) fn engage_witnesses(&mut self, context: &Context) -> Append {
-        self.full_replicas.has_released_witnesses = false;
+        self.full_replicas.prompt_probe_count = 0;
         let mut append = self.create_heartbeat(context);
         append.entries = std::mem::take(&mut self.full_replicas.withheld_entries).into();
         // The first entry of a term is never withheld, so the entry before these has the same term.
@@ -175,11 +142,8 @@ impl Leader {
         }
         if is_prompt {
             self.record_stable_entry(entry);
-            let progress = &mut self.full_replicas;
-            progress.prompt_probe_count += u8::from(!progress.has_released_witnesses);
-            if progress.prompt_probe_count == get_engagement_policy(context).release_probe_count {
-                (progress.has_released_witnesses, progress.prompt_probe_count) = (true, 0);
-            }
+            let count = &mut self.full_replicas.prompt_probe_count;
+            *count = RELEASE_PROBE_COUNT.min(*count + 1);
         } else if self.has_released_witnesses() {
             self.late_round_timer.set(Duration::ZERO, context);
         } else {

@@ -9,7 +9,7 @@ use crate::{
     Action, Attempt, Commit, Coordinator, Failures, Item, Key, Outcome, Participant,
     PrepareSequenceNumber, ReadResult, Reply, Waiter,
 };
-use pavane::{PrefetchBatch, prelude::*};
+use pavane::prelude::*;
 use sequencer::{SessionId, Transaction};
 use std::mem::take;
 
@@ -44,29 +44,6 @@ impl Batch {
             is_retry: failures.is_retry(),
             ..Self::default()
         }
-    }
-
-    /// Overlaps the cache misses of encoding the batch.
-    pub fn prefetch_contents(&self) {
-        if self.keys.len() + self.commits.len() + self.parts.len() < 2 {
-            return;
-        }
-        let lines = &mut PrefetchBatch::default();
-        lines.add_slice(&self.keys);
-        for commit in self.iter_commits() {
-            lines.add_slice(&commit.conditions);
-            lines.add_slice(&commit.writes);
-        }
-        lines.start_loads();
-        for write in self.iter_commits().flat_map(|commit| commit.writes.first()) {
-            lines.add_slice(write.value.as_deref().unwrap_or_default());
-        }
-        lines.start_loads();
-    }
-
-    /// Iterates over the commits, and over those of the parts.
-    fn iter_commits(&self) -> impl Iterator<Item = &Commit> + Clone {
-        (self.commits.iter()).chain(self.parts.iter().map(|part| &part.attempt.commit))
     }
 
     pub(crate) fn from_attempt(attempt: &Attempt, failures: Failures) -> Self {
@@ -222,9 +199,7 @@ impl Participant {
         context: &mut Context,
     ) {
         let keys = take(&mut batch.keys);
-        if keys.len() + batch.commits.len() + batch.parts.len() > 1 {
-            self.store.prefetch_batch(&keys, batch.iter_commits());
-        }
+        self.store.prefetch_batch(&keys, &batch.commits);
         if self.source.has_urgent_slice() {
             self.apply_slices(context);
         }

@@ -15,9 +15,6 @@ use shard_store::{Delta, Entry};
 /// The client id of markers in the global log. Their request id is their index in their group's log.
 pub const MOVE_CLIENT_ID: &str = "!move";
 
-/// The limit on one step of `purge_keys`, which then takes about a quarter of a leader's time.
-const MAX_PURGE_WEIGHT: usize = 1 << 11;
-
 /// Orders the markers of one group, also across an accepted loss that has shortened its log.
 #[pavane::data]
 #[derive(Copy, Default, PartialOrd, Ord)]
@@ -147,7 +144,7 @@ impl Participant {
         }
     }
 
-    /// Gives a shard away, takes one or keeps one in a new epoch, with a marker.
+    /// Gives a shard away or takes one, with a marker.
     pub(crate) fn change_ownership(&mut self, reassignment: Reassignment) -> MarkerId {
         self.moves.reassignments.add_reassignment(reassignment);
         self.update_owned_shards();
@@ -165,10 +162,10 @@ impl Participant {
         self.moves.needs_purge && !self.needs_reconciliation() && self.source.is_serving()
     }
 
-    /// Deletes the foreign keys among the next few.
+    /// Deletes the foreign keys among the next `step_weight_limit`.
     pub(crate) fn purge_keys(&mut self) {
         let (imported, mut delta) = (self.list_imported_intervals(), Delta::default());
-        let (mut budget, mut next_key) = (self.step_weight_limit.clamp(1, MAX_PURGE_WEIGHT), None);
+        let (mut budget, mut next_key) = (self.step_weight_limit.max(1), None);
         self.store.visit_entries(&self.purge_cursor, |entry| {
             if budget == 0 {
                 next_key = Some(entry.key.into());

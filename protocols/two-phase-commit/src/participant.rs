@@ -18,8 +18,8 @@ const PREPARE_SYNC_COUNT: u32 = 8;
 /// The multiple of `prepare_timeout` after which it expires in any case.
 const MAX_PREPARE_TIMEOUT_FACTOR: u32 = 4;
 /// Once its retry has arrived, a part expires after this fraction of `prepare_timeout`. An abort floor
-/// at once would overtake the votes that were held for a new leader of the sequencer.
-const RETRIED_TIMEOUT_DIVISOR: u32 = 50;
+/// at once would also abort the shard's recent transactions.
+const RETRIED_TIMEOUT_DIVISOR: u32 = 10;
 
 /// The age of outcomes is measured in this fraction of `outcome_retention`.
 pub(crate) const OUTCOME_MARK_COUNT: u32 = 16;

@@ -157,39 +157,39 @@ impl Participant {
         {
             return false;
         }
-        let reassignment = Reassignment {
-            interval,
-            epoch: epoch + 1,
-            group_index,
-        };
-        let copying = (self.moves.outgoing).filter(|outgoing| {
-            outgoing.phase == MovePhase::Copying
-                && outgoing.reassignment.interval.overlaps(interval)
-        });
-        if group_index == self.owned_shards.group_index {
-            // The new epoch refuses the cancelled request, which may arrive again, or only now.
-            let (phase, marker_id) = (MovePhase::Cancelled, self.change_ownership(reassignment));
-            if let Some(outgoing) = copying {
+        let is_own_index = group_index == self.owned_shards.group_index;
+        match self.moves.outgoing {
+            None if !is_own_index => {
+                let reassignment = Reassignment {
+                    interval,
+                    epoch: epoch + 1,
+                    group_index,
+                };
                 self.moves.outgoing = Some(OutgoingMove {
-                    phase,
-                    marker_id,
-                    ..outgoing
+                    reassignment,
+                    phase: MovePhase::Copying,
+                    marker_id: MarkerId::default(),
+                    version: 0,
                 });
-                self.export = None;
+                true
             }
-            return true;
+            Some(outgoing)
+                if outgoing.phase == MovePhase::Copying
+                    && outgoing.reassignment.interval.overlaps(interval) =>
+            {
+                if is_own_index {
+                    let (phase, marker_id) = (MovePhase::Cancelled, self.append_marker());
+                    self.moves.outgoing = Some(OutgoingMove {
+                        phase,
+                        marker_id,
+                        ..outgoing
+                    });
+                    self.export = None;
+                }
+                is_own_index || outgoing.reassignment.group_index == group_index
+            }
+            _ => is_own_index,
         }
-        if self.moves.outgoing.is_some() {
-            return copying
-                .is_some_and(|outgoing| outgoing.reassignment.group_index == group_index);
-        }
-        self.moves.outgoing = Some(OutgoingMove {
-            reassignment,
-            phase: MovePhase::Copying,
-            marker_id: MarkerId::default(),
-            version: 0,
-        });
-        true
     }
 
     /// Whether the outgoing move is in [`MovePhase::Copying`].

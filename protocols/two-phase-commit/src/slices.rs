@@ -8,9 +8,6 @@ use crate::locks::compute_weight;
 use pavane::prelude::*;
 use sequencer::{AppliedState, Decision, TransactionId};
 
-/// The decisions whose cache misses are overlapped.
-const PREFETCH_DECISION_COUNT: usize = 32;
-
 /// The passes over the prepared parts that a shard has yet to finish.
 #[pavane::data]
 #[derive(Default)]
@@ -103,16 +100,11 @@ impl Participant {
             if let Some(writer) = &mut self.archive_writer {
                 writer.add_run(slice.run);
             }
-            for decisions in slice.decisions.chunks(PREFETCH_DECISION_COUNT) {
+            for decision in slice.decisions {
                 if *budget > 0 {
-                    self.store.prefetch_decisions(decisions);
-                }
-                for &decision in decisions {
-                    if *budget > 0 {
-                        self.apply_decision(decision, budget, context);
-                    } else {
-                        self.deferred_decisions.push(decision);
-                    }
+                    self.apply_decision(decision, budget, context);
+                } else {
+                    self.deferred_decisions.push(decision);
                 }
             }
             *budget = budget.saturating_sub(1);
@@ -129,15 +121,13 @@ impl Participant {
         if self.source.applied.first_position > first_position {
             self.copy_early_commits(first_position);
             let first_index = self.source.get_first_retained_index();
+            self.store
+                .trim_history(first_index, self.source.applied.first_position);
             // A retry needs the position of its commit for as long as its outcome is recorded.
             let window_start = self
                 .store
                 .find_first_recorded_index(self.counters.progress.count);
             self.source.forget_positions(first_index.min(window_start));
-        }
-        if self.store.get_history_start() < self.source.applied.first_position {
-            let first_index = self.source.get_first_retained_index();
-            (self.store).continue_trim(first_index, self.source.applied.first_position);
         }
     }
 

@@ -7,8 +7,6 @@ use std::ops::Range;
 
 /// The queue drops its oldest entries beyond this size, whatever their age.
 const BYTE_LIMIT: usize = 32 << 20;
-/// It then drops this fraction of them at once, so that their cache misses overlap.
-const DROP_DIVISOR: usize = 1024;
 /// The memory of one element beyond its key and value.
 const ELEMENT_BYTES: usize = 52;
 /// The consecutive elements that share an [`Index`].
@@ -121,7 +119,7 @@ impl UndoQueue {
         });
         self.byte_count += byte_count;
         while self.byte_count > BYTE_LIMIT {
-            self.drop_oldest(self.elements.len().div_ceil(DROP_DIVISOR));
+            self.drop_oldest(1);
         }
     }
 

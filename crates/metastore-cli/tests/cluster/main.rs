@@ -18,7 +18,6 @@ mod durability;
 #[path = "../executables/mod.rs"]
 mod executables;
 mod failed_starts;
-mod fleet;
 mod full_groups;
 mod http;
 mod hung_disks;

@@ -1,6 +1,6 @@
 //! Runs a cluster through `pavane cluster`, with `disk_shim.c` loaded into every node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -10,11 +10,10 @@ use std::sync::Mutex;
 use serde::Deserialize;
 use tempfile::TempDir;
 
-use crate::agents::{Agents, INITIAL_MACHINE_COUNT, set_machines};
 use crate::executables::{PAVANE_PATH, PROFILE};
 use crate::http::{Connection, load_tls_config};
 use crate::nemesis::DiskFault;
-use crate::settings::{Schedule, Settings, get_test_directory};
+use crate::settings::{Settings, get_test_directory};
 
 /// Requires success, and returns the standard output.
 #[track_caller]
@@ -73,9 +72,6 @@ pub struct Cluster {
     addresses: Mutex<BTreeMap<String, SocketAddr>>,
     /// Whether the recording clients alone can fill a gateway's `request_limit`.
     pub has_low_request_limit: bool,
-    pub agents: Mutex<Agents>,
-    /// The machines that have ever had an agent.
-    pub machines: Mutex<BTreeSet<usize>>,
 }
 
 impl Cluster {
@@ -88,8 +84,6 @@ impl Cluster {
             nodes: Vec::new(),
             addresses: Mutex::default(),
             has_low_request_limit: false,
-            agents: Mutex::default(),
-            machines: Mutex::default(),
         };
         let directory = cluster.get_directory().to_owned();
         run_command(
@@ -110,16 +104,7 @@ impl Cluster {
             .entry("runtime")
             .or_insert(toml::Table::new().into());
         (runtime.as_table_mut().unwrap()).insert("allow_fault_injection".into(), true.into());
-        let has_agents = settings.schedule == Schedule::MachineFaults;
-        if has_agents {
-            set_machines(&mut topology, 0..INITIAL_MACHINE_COUNT, settings.seed);
-        }
         fs::write(directory.join("topology.toml"), topology.to_string()).unwrap();
-        if has_agents {
-            *cluster.pavane_path.lock().unwrap() = settings.get_pavane_path();
-            cluster.create_fleet(settings);
-            return cluster;
-        }
         match &settings.previous_release_directory {
             Some(checkout) => cluster.install_release(
                 checkout.join("target/release/pavane"),
@@ -166,15 +151,8 @@ impl Cluster {
         self.get_directory().join("tls").exists()
     }
 
-    pub fn get_address(&self, node: &Node) -> SocketAddr {
-        self.addresses.lock().unwrap()[&node.name]
-    }
-
     pub fn create_connection(&self, node: &Node) -> Connection {
-        self.connect_to_address(self.get_address(node))
-    }
-
-    pub fn connect_to_address(&self, address: SocketAddr) -> Connection {
+        let address = self.addresses.lock().unwrap()[&node.name];
         let load_config = || load_tls_config(&self.get_directory().join("tls"));
         Connection::new(address, self.has_tls().then(load_config))
     }
@@ -188,12 +166,8 @@ impl Cluster {
         groups.filter(|nodes| nodes[0].kind == "shard").count()
     }
 
-    pub fn create_pavane_command(&self) -> Command {
-        Command::new(&*self.pavane_path.lock().unwrap())
-    }
-
     pub fn create_command(&self, action: &str) -> Command {
-        let mut command = self.create_pavane_command();
+        let mut command = Command::new(&*self.pavane_path.lock().unwrap());
         command
             .args(["cluster", action, "--data-dir"])
             .arg(self.get_directory());
@@ -222,29 +196,14 @@ impl Cluster {
 
     #[track_caller]
     pub fn query_status(&self, arguments: &[&str]) -> Vec<Node> {
-        serde_json::from_value(self.query_raw_status(arguments)["nodes"].take()).unwrap()
-    }
-
-    /// Returns the output of `status --json`, and records the addresses in it.
-    #[track_caller]
-    pub fn query_raw_status(&self, arguments: &[&str]) -> serde_json::Value {
         let output = run_command(self.create_command("status").arg("--json").args(arguments));
-        let status: serde_json::Value = serde_json::from_str(&output).unwrap();
-        let nodes = Vec::<Node>::deserialize(&status["nodes"]).unwrap();
-        let addresses = nodes.into_iter().map(|node| (node.name, node.http_address));
+        let mut status: serde_json::Value = serde_json::from_str(&output).unwrap();
+        let nodes: Vec<Node> = serde_json::from_value(status["nodes"].take()).unwrap();
+        let addresses = nodes
+            .iter()
+            .map(|node| (node.name.clone(), node.http_address));
         self.addresses.lock().unwrap().extend(addresses);
-        status
-    }
-
-    pub fn kill_all_nodes(&self) {
-        let machines = Vec::from_iter(self.machines.lock().unwrap().iter().copied());
-        for &machine in &machines {
-            self.kill_machine(machine);
-        }
-        if machines.is_empty() {
-            let names = self.nodes.iter().map(|node| &node.name);
-            _ = self.create_command("kill").args(names).output();
-        }
+        nodes
     }
 }
 
@@ -254,6 +213,7 @@ impl Drop for Cluster {
             self.keep_directory();
             eprintln!("the nodes' logs are in {:?}", self.get_directory());
         }
-        self.kill_all_nodes();
+        let names = self.nodes.iter().map(|node| &node.name);
+        _ = self.create_command("kill").args(names).output();
     }
 }

@@ -50,7 +50,7 @@ pub fn run_check(settings: &Settings) -> Result<(), Failure> {
     let check_start_time = Instant::now();
     match &result {
         Ok((start_position, load_violation)) => {
-            cluster.kill_all_nodes();
+            cluster.apply_action("kill", &cluster.nodes);
             violations.extend(check_history(&records, *start_position, &mut counts));
             violations.extend(load_violation.clone());
         }
@@ -130,7 +130,6 @@ fn record_history(run: &Run) -> (u64, Option<String>) {
             Schedule::NodeFaults => nemesis.run_faults(deadline),
             Schedule::OverlappingFaults => nemesis.run_overlapping_faults(deadline),
             Schedule::ReplicaPairs => nemesis.run_pair_faults(),
-            Schedule::MachineFaults => nemesis.run_machine_faults(deadline),
             Schedule::BrokenLinks => nemesis.run_broken_links(deadline),
         }
         load.and_then(BackgroundLoad::collect_violations)

@@ -61,12 +61,6 @@ impl Connection {
         }
     }
 
-    pub fn set_address(&mut self, address: SocketAddr) {
-        if address != self.address {
-            (self.address, self.stream) = (address, None);
-        }
-    }
-
     fn open_stream(&self, timeout: Duration) -> io::Result<Box<dyn Stream>> {
         let socket = TcpStream::connect_timeout(&self.address, timeout)?;
         socket.set_nodelay(true)?;

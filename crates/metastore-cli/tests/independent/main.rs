@@ -2,7 +2,6 @@
 //! `docs/store/guarantees.md`. It shares no checking code with `metastore bench`; see `docs/internals/testing.md`.
 #![cfg(target_os = "linux")]
 
-mod agents;
 mod background;
 mod checks;
 mod client;
@@ -58,15 +57,6 @@ fn failures_of_any_two_replicas_preserve_the_guarantees() {
     require_guarantees(&Settings {
         schedule: Schedule::ReplicaPairs,
         topology_path: settings::get_test_directory().join("topologies/packed.toml"),
-        ..Settings::read_environment()
-    });
-}
-
-#[test]
-#[ignore = "takes several minutes"]
-fn faults_of_machines_under_agents_preserve_the_guarantees() {
-    require_guarantees(&Settings {
-        schedule: Schedule::MachineFaults,
         ..Settings::read_environment()
     });
 }

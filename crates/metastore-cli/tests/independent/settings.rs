@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use crate::executables::{METASTORE_PATH, PAVANE_PATH, PROFILE};
+use crate::executables::{METASTORE_PATH, PAVANE_PATH};
 
 /// Bounds every wait for progress. It is long, since it only delays a failing run.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The faults of a run.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug)]
 pub enum Schedule {
     /// Every kind of `Fault`. Their partitions also drop relayed messages.
     NodeFaults,
@@ -20,8 +20,6 @@ pub enum Schedule {
     OverlappingFaults,
     /// Each pair of replicas fails in each way, in all groups at once. The groups need five replicas.
     ReplicaPairs,
-    /// Agents run the nodes on several machines, which fail, are replaced and leave.
-    MachineFaults,
 }
 
 #[derive(Clone, Debug)]
@@ -32,8 +30,6 @@ pub struct Settings {
     pub seed: u64,
     /// Faults continue for this long, and at least until each kind was injected once.
     pub min_duration: Duration,
-    /// A longer wait for a commit beside a faulty minority fails the run, which keeps its logs.
-    pub failover_limit: Duration,
     pub topology_path: PathBuf,
     /// The output of `pavane build`. By default the workspace's nodes are built.
     pub executable_directory: Option<PathBuf>,
@@ -75,8 +71,6 @@ impl Settings {
             has_shard_moves: read_variable("PAVANE_FAULT_MOVES").unwrap_or(false),
             seed: read_variable("PAVANE_FAULT_SEED").unwrap_or(1),
             min_duration: Duration::from_secs(seconds),
-            failover_limit: read_variable("PAVANE_FAULT_FAILOVER_MS")
-                .map_or(Duration::MAX, Duration::from_millis),
             topology_path: read_path_variable("PAVANE_FAULT_TOPOLOGY").unwrap_or_else(|| {
                 get_test_directory().join(format!("topologies/{default_topology}.toml"))
             }),
@@ -92,14 +86,6 @@ impl Settings {
     pub fn get_pavane_path(&self) -> PathBuf {
         (self.command_directory.as_ref())
             .map_or_else(|| PAVANE_PATH.clone(), |directory| directory.join("pavane"))
-    }
-
-    /// Returns the arguments with which a command installs the nodes under test.
-    pub fn list_build_arguments(&self) -> Vec<&str> {
-        match &self.executable_directory {
-            Some(directory) => vec!["--executables", directory.to_str().unwrap()],
-            None => vec!["-p", "metastore", "--profile", PROFILE],
-        }
     }
 
     pub fn get_metastore_path(&self) -> PathBuf {

@@ -8,7 +8,6 @@ use super::model::{LOCAL_LABEL, Model};
 use super::moves::Move;
 use super::optional_ends::OptionalEnd;
 use super::settings::{Fallback, has_defect};
-use crate::machine::BudgetMask;
 use crate::transitions::MessageId;
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -22,8 +21,6 @@ struct StateEntry {
     effective: Bits,
     /// The indices of the maximal configurations with this state.
     maximal: SmallVec<[u32; 4]>,
-    /// The budgets of the actions and duplicates that need only credits.
-    budget_masks: SmallVec<[BudgetMask; 2]>,
 }
 
 struct Row {
@@ -43,7 +40,6 @@ pub struct Closure<'c, 'a> {
     entry_by_state: HashMap<LocalId, u32>,
     /// The items whose effect is the same in every state.
     common: StateEntry,
-    has_credits: bool,
 }
 
 impl<'c, 'a> Closure<'c, 'a> {
@@ -55,8 +51,6 @@ impl<'c, 'a> Closure<'c, 'a> {
     ) -> Self {
         Self {
             model,
-            has_credits: (dictionary.list_items().iter())
-                .any(|item| matches!(item, Item::Credit(_))),
             dictionary,
             is_open,
             rows: Vec::with_capacity(capacity),
@@ -72,14 +66,8 @@ impl<'c, 'a> Closure<'c, 'a> {
     }
 
     fn find_entry(&mut self, state: LocalId) -> usize {
-        let local_budgets = self.model.local_budgets;
         *self.entry_by_state.entry(state).or_insert_with(|| {
-            let mut entry = StateEntry::default();
-            if self.has_credits {
-                let masks = self.model.get_info(state).budget_masks.iter().copied();
-                (entry.budget_masks).extend(masks.filter(|mask| mask & !local_budgets == 0));
-            }
-            self.entries.push(entry);
+            self.entries.push(StateEntry::default());
             self.entries.len() as u32 - 1
         }) as usize
     }
@@ -137,12 +125,6 @@ impl<'c, 'a> Closure<'c, 'a> {
                     if model.list_delivery_moves(state, message).next().is_some() {
                         entry.effective.insert(index);
                     }
-                    if self.has_credits
-                        && let Some(budgets) = model.get_local_duplicate_budgets(message)
-                        && !entry.budget_masks.contains(&budgets)
-                    {
-                        entry.budget_masks.push(budgets);
-                    }
                     (&mut *entry, model.is_dead(state, message))
                 }
                 Item::Reply(reply) if model.is_own_reply(state, reply) => {
@@ -153,7 +135,7 @@ impl<'c, 'a> Closure<'c, 'a> {
                     self.common.effective.insert(index);
                     (&mut self.common, false)
                 }
-                Item::Quorum(_) | Item::Witness(_) | Item::Credit(_) => (&mut self.common, false),
+                Item::Quorum(_) | Item::Witness(_) => (&mut self.common, false),
             };
             target.known.insert(index);
             if is_dead {
@@ -216,21 +198,22 @@ impl<'c, 'a> Closure<'c, 'a> {
                 }
                 continue;
             }
-            let entry = &self.entries[row.entry as usize];
-            for &budgets in [0].iter().chain(&entry.budget_masks) {
-                self.dictionary.visit_moves(
-                    model,
-                    source,
-                    Cause::Budgets(budgets),
-                    &entry.effective,
-                    |dictionary, next, consumed| {
-                        if next.is_local_change() && !next.is_collected_backup {
-                            let result = dictionary.apply_move(model, source, next, consumed);
-                            results.push((result, next, None));
-                        }
-                    },
-                );
-            }
+            let messages = &self.entries[row.entry as usize].effective;
+            self.dictionary.visit_moves(
+                model,
+                source,
+                Cause::FREE,
+                messages,
+                |dictionary, next, consumed| {
+                    if next.is_local_change() && !next.is_collected_backup {
+                        results.push((
+                            dictionary.apply_move(model, source, next, consumed),
+                            next,
+                            None,
+                        ));
+                    }
+                },
+            );
             for waiver in source.items.intersect(&self.common.effective).iterate() {
                 let Item::RelaxedConstraint(value, count) = self.dictionary.get_item(waiver) else {
                     unreachable!("only waivers are effective in every state")

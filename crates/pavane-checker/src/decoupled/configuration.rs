@@ -41,8 +41,6 @@ pub enum Item {
     /// The member has not taken the optional end of the gather with this join and threshold, so the
     /// constraint on its quorum is waived.
     RelaxedConstraint(MessageId, u8),
-    /// The member has not spent this unit of the budget with this index.
-    Credit(u8),
 }
 
 impl Item {
@@ -55,7 +53,6 @@ impl Item {
             Self::Quorum(message) => (3, message),
             Self::Witness(message) => (4, message),
             Self::RelaxedConstraint(message, count) => (5 + u64::from(count), message),
-            Self::Credit(budget) => return 1 << 63 | u64::from(budget),
         };
         kind << 32 | u64::from(message.0)
     }
@@ -92,6 +89,15 @@ pub struct Configuration {
     pub state: LocalId,
     /// Indices into the [`Dictionary`] of the set.
     pub items: Bits,
+}
+
+impl Configuration {
+    pub fn new(state: LocalId) -> Self {
+        Self {
+            state,
+            items: Bits::default(),
+        }
+    }
 }
 
 /// The items of the configurations of one set. It only grows, so their indices stay valid.
@@ -143,7 +149,7 @@ impl Dictionary {
     }
 
     #[inline]
-    pub fn list_copies(&self, item: Item) -> impl DoubleEndedIterator<Item = usize> {
+    fn list_copies(&self, item: Item) -> impl DoubleEndedIterator<Item = usize> {
         let items = self.0.iter().enumerate();
         items.filter_map(move |(index, &other)| (other == item).then_some(index))
     }
@@ -225,19 +231,9 @@ impl Dictionary {
         messages: &Bits,
         mut visit: impl FnMut(&mut Self, Move<'m>, Option<MessageId>),
     ) {
-        // Listing the moves of a merged group records their coverage, so they must be affordable.
-        if let Cause::Budgets(budgets) | Cause::SharedDuplicate(_, budgets) = cause
-            && !self.has_credits(source, budgets & model.local_budgets)
-        {
-            return;
-        }
         let state = source.state;
         let mut visit_all = |dictionary: &mut Self, moves: Moves<'m>, consumed| {
-            for next in moves {
-                if dictionary.has_credits(source, next.local_budgets) {
-                    visit(dictionary, next, consumed);
-                }
-            }
+            moves.for_each(|next| visit(dictionary, next, consumed));
         };
         let moves = match cause {
             Cause::Budgets(budgets) => model.list_action_moves(state, budgets),
@@ -287,7 +283,6 @@ impl Dictionary {
             state: next.state,
             items: source.items.clone(),
         };
-        self.remove_credits(&mut result, next.local_budgets);
         for &item in &next.items {
             if matches!(item, Item::Reply(message) if self.has_item(&result, item) && model.is_held_message(message))
             {

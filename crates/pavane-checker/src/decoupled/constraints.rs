@@ -1,11 +1,8 @@
 //! Quorum constraints: their satisfiability and their simplification.
 
 use super::configuration::{Configuration, Item};
-use super::credits::{Credits, has_free_choice};
 use super::interner::Interner;
-use super::multicover::{
-    Contribution, Mask, WAIVER_SHIFT, retain_maximal_contributions, solve_multicover,
-};
+use super::multicover::{Mask, WAIVER_SHIFT, retain_maximal_masks, solve_multicover};
 use super::optional_ends::{find_waiver, remove_waived_constraint};
 use super::sets::{SetId, SetStore};
 use super::settings::has_defect;
@@ -16,32 +13,15 @@ use smallvec::SmallVec;
 
 pub const MAX_CONSTRAINT_COUNT: usize = WAIVER_SHIFT;
 
-/// The id of the maximal contributions that the configurations of one set have.
+/// The id of the maximal masks that the configurations of one set have.
 pub type MaskListId = u32;
 
-/// The mask list of each member, the count of each constraint, and the remaining credits.
-type Problem = (Box<[MaskListId]>, Box<[u8]>, Credits);
-
-/// What a choice of configurations must satisfy.
-#[derive(Clone, Copy)]
-pub struct Requirements<'r> {
-    pub constraints: &'r [Constraint],
-    /// The credits of a configuration that has spent none, which must cover what all have spent.
-    pub credits: Credits,
-}
-
-impl<'r> Requirements<'r> {
-    pub fn new(sets: &SetStore, state: &'r State) -> Self {
-        Self {
-            constraints: &state.center.constraints,
-            credits: sets.model.count_credits(&state.center.spent),
-        }
-    }
-}
+/// The mask list of each member, and the count of each constraint.
+type Problem = (Box<[MaskListId]>, Box<[u8]>);
 
 pub struct ConstraintSolver {
-    token_lists: Interner<(Vec<Constraint>, Credits)>,
-    mask_lists: Interner<Vec<Contribution>>,
+    token_lists: Interner<Vec<Constraint>>,
+    mask_lists: Interner<Vec<Mask>>,
     set_masks: Memo<(SetId, u32), MaskListId>,
     verdicts: Memo<Problem, bool>,
 }
@@ -64,35 +44,31 @@ impl ConstraintSolver {
         member: usize,
         configuration: &Configuration,
     ) -> bool {
-        let requirements = Requirements::new(sets, state);
+        let constraints = &state.center.constraints;
         let items = sets.get_set(state.members[member]).list_items();
         let mut mask_lists = self.list_mask_lists(sets, state);
-        mask_lists[member] = self.intern_mask_list(items, [configuration.clone()], requirements);
-        self.solve_mask_lists(mask_lists, requirements)
+        mask_lists[member] = self.intern_mask_list(items, [configuration.clone()], constraints);
+        self.solve_mask_lists(mask_lists, constraints)
     }
 
     pub fn is_satisfiable(&self, sets: &SetStore, state: &State) -> bool {
-        let ignores_credits = has_defect!(sets.model, UnsharedBudgets);
-        state.center.constraints.is_empty() && (ignores_credits || has_free_choice(sets, state))
+        let constraints = &state.center.constraints;
+        constraints.is_empty()
             || has_defect!(sets.model, IgnoredConstraints)
-            || self.solve_mask_lists(
-                self.list_mask_lists(sets, state),
-                Requirements::new(sets, state),
-            )
+            || self.solve_mask_lists(self.list_mask_lists(sets, state), constraints)
     }
 
     /// Returns the mask list of each member.
     pub fn list_mask_lists(&self, sets: &SetStore, state: &State) -> Vec<MaskListId> {
-        let requirements = Requirements::new(sets, state);
-        let key = (requirements.constraints.to_vec(), requirements.credits);
-        let tokens = self.token_lists.intern_value(key);
+        let constraints = &state.center.constraints;
+        let tokens = self.token_lists.intern_value(constraints.clone());
         let mask_lists = state.members.iter().map(|&set| {
             let packed = sets.get_set(set);
             let compute = || {
                 self.intern_mask_list(
                     packed.list_items(),
                     packed.list_configurations(),
-                    requirements,
+                    constraints,
                 )
             };
             *self.set_masks.get_or_insert(&(set, tokens), compute).1
@@ -105,30 +81,27 @@ impl ConstraintSolver {
         &self,
         items: &[Item],
         configurations: impl IntoIterator<Item = Configuration>,
-        requirements: Requirements,
+        constraints: &[Constraint],
     ) -> MaskListId {
-        let table = MaskTable::new(items, requirements);
+        let table = MaskTable::new(items, constraints);
         let masks = configurations
             .into_iter()
-            .map(|configuration| table.compute_contribution(&configuration));
+            .map(|configuration| table.compute_mask(&configuration));
         self.mask_lists
-            .intern_value(retain_maximal_contributions(masks.collect()))
+            .intern_value(retain_maximal_masks(masks.collect()))
     }
 
     pub fn solve_mask_lists(
         &self,
         mut mask_lists: Vec<MaskListId>,
-        Requirements {
-            constraints,
-            credits,
-        }: Requirements,
+        constraints: &[Constraint],
     ) -> bool {
         mask_lists.sort_unstable();
         let counts: Box<[u8]> = constraints
             .iter()
             .map(|constraint| constraint.count)
             .collect();
-        let key = (mask_lists.into_boxed_slice(), counts, credits);
+        let key = (mask_lists.into_boxed_slice(), counts);
         let solve = || {
             let mut options: Vec<_> = key
                 .0
@@ -137,34 +110,21 @@ impl ConstraintSolver {
                 .collect();
             options.sort_by_key(|masks| {
                 (
-                    masks.iter().any(|option| option.cost == Credits::NONE),
-                    masks.iter().all(|option| option.mask >> WAIVER_SHIFT == 0),
+                    masks.iter().all(|mask| mask >> WAIVER_SHIFT == 0),
                     masks.len(),
                 )
             });
-            solve_multicover(&options, &key.1, credits).is_some()
+            solve_multicover(&options, &key.1).is_some()
         };
         *self.verdicts.get_or_insert(&key, solve).1
     }
 }
 
-/// The [`Requirements`] in terms of one dictionary.
-pub struct MaskTable {
-    /// The indices of the items that count toward constraints, with their masks.
-    tokens: SmallVec<[(usize, Mask); 16]>,
-    /// The credits of the dictionary, with their indices.
-    credit_items: SmallVec<[(usize, Item); 8]>,
-    credits: Credits,
-}
+/// The indices in one dictionary of the items that count toward constraints, with their masks.
+pub struct MaskTable(SmallVec<[(usize, Mask); 16]>);
 
 impl MaskTable {
-    pub fn new(
-        items: &[Item],
-        Requirements {
-            constraints,
-            credits,
-        }: Requirements,
-    ) -> Self {
+    pub fn new(items: &[Item], constraints: &[Constraint]) -> Self {
         let mut table = SmallVec::new();
         for (bit, constraint) in constraints.iter().enumerate() {
             let find_index = |item| items.iter().position(|&other| other == item);
@@ -172,27 +132,16 @@ impl MaskTable {
             let waiver = constraint.get_waiver().and_then(find_index);
             table.extend(waiver.map(|index| (index, (1 << WAIVER_SHIFT | 1) << bit)));
         }
-        let indexed_items = items.iter().copied().enumerate();
-        Self {
-            tokens: table,
-            credit_items: indexed_items
-                .filter(|pair| matches!(pair.1, Item::Credit(_)))
-                .collect(),
-            credits,
-        }
+        Self(table)
     }
 
-    /// Returns the constraints that `configuration` counts toward or waives, and what it has spent.
-    pub fn compute_contribution(
-        &self,
-        Configuration { items, .. }: &Configuration,
-    ) -> Contribution {
-        let tokens = self.tokens.iter().filter(|pair| items.contains(pair.0));
-        let credits = (self.credit_items.iter()).filter(|pair| items.contains(pair.0));
-        Contribution {
-            mask: tokens.fold(0, |mask, pair| mask | pair.1),
-            cost: (self.credits).get_deficit(Credits::count_items(credits.map(|pair| pair.1))),
-        }
+    /// Returns the constraints that `configuration` counts toward or waives.
+    pub fn compute_mask(&self, configuration: &Configuration) -> Mask {
+        let held = self
+            .0
+            .iter()
+            .filter(|pair| configuration.items.contains(pair.0));
+        held.fold(0, |mask, pair| mask | pair.1)
     }
 }
 

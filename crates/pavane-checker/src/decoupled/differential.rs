@@ -1,7 +1,6 @@
 //! Expands the states of a decoupled search and compares them with those of an unreduced search.
 
-use super::constraints::{MaskTable, Requirements};
-use super::credits::Credits;
+use super::constraints::MaskTable;
 use super::locals::is_free_backup;
 use super::multicover::subtract_mask;
 use super::run_passes;
@@ -24,7 +23,7 @@ use std::sync::{Arc, Mutex};
 /// A global state without its network: the nodes, the observer and the spent budgets.
 type Projection = (Vec<StateId>, Box<[u8]>, SpentBudgets);
 
-/// Checks that decoupled search stands for exactly the node states, monitor states and least budgets that
+/// Checks that decoupled search stands for exactly the node states, monitor states and budgets that
 /// an unreduced search of `machine` reaches, with the same verdict. Returns the number of their
 /// combinations up to symmetry, or `None` if the unreduced search exceeds `state_limit` states.
 ///
@@ -123,8 +122,7 @@ impl Reference {
         Some(reference)
     }
 
-    /// Empties the accumulators, picks the smallest state of each orbit, and keeps only the least
-    /// budgets with which each is reached.
+    /// Empties the accumulators, and picks the smallest state of each orbit.
     fn normalize_projections(&self, projections: HashSet<Projection>) -> HashSet<Projection> {
         let permutations = list_permutations(self.transitions.get_layout());
         let mut images = HashMap::<StateId, Vec<StateId>>::default();
@@ -162,23 +160,10 @@ impl Reference {
                 spent,
             )
         };
-        let mut spendings = HashMap::<_, Vec<SpentBudgets>>::default();
-        for (nodes, observer, spent) in HashSet::from_iter(emptied).into_iter().map(normalize) {
-            let is_within = |left: &SpentBudgets, right: &SpentBudgets| {
-                left.iter().zip(right).all(|pair| pair.0 <= pair.1)
-            };
-            let least = spendings.entry((nodes, observer)).or_default();
-            if !least.iter().any(|other| is_within(other, &spent)) {
-                least.retain(|other| !is_within(&spent, other));
-                least.push(spent);
-            }
-        }
-        let projections = spendings
+        HashSet::from_iter(emptied)
             .into_iter()
-            .flat_map(|((nodes, observer), least)| {
-                (least.into_iter()).map(move |spent| (nodes.clone(), observer.clone(), spent))
-            });
-        projections.collect()
+            .map(normalize)
+            .collect()
     }
 
     /// Runs decoupled search and describes the first difference.
@@ -269,29 +254,25 @@ impl Reference {
             .list_node_states(&search.engine, state, None)
             .into_iter();
         choices
-            .map(|(nodes, cost)| {
-                let spent = std::array::from_fn(|budget| spent[budget] + cost.get_count(budget));
-                (nodes.into_values().collect(), observer.clone(), spent)
-            })
+            .map(|nodes| (nodes.into_values().collect(), observer.clone(), spent))
             .collect()
     }
 
-    /// Lists the choices of states by node for the members of `group`, each with the credits that it
-    /// has spent. This shares no code with the constraint solver.
+    /// Lists the choices of states by node for the members of `group`. This shares no code with the
+    /// constraint solver.
     fn list_node_states(
         &self,
         engine: &Engine,
         state: &State,
         group: Option<usize>,
-    ) -> Vec<(BTreeMap<usize, StateId>, Credits)> {
+    ) -> Vec<BTreeMap<usize, StateId>> {
         let (model, center) = (&engine.sets.model, &state.center);
         let counts: Vec<_> = center
             .constraints
             .iter()
             .map(|constraint| constraint.count)
             .collect();
-        let requirements = Requirements::new(&engine.sets, state);
-        let mut prefixes = HashSet::from_iter([(BTreeMap::new(), counts, requirements.credits)]);
+        let mut prefixes = HashSet::from_iter([(BTreeMap::new(), counts)]);
         for (member, &set) in state
             .members
             .iter()
@@ -305,7 +286,7 @@ impl Reference {
                     .get_representative(center, member)
                     .unwrap_or(member),
             );
-            let table = MaskTable::new(engine.sets.get_set(set).list_items(), requirements);
+            let table = MaskTable::new(engine.sets.get_set(set).list_items(), &center.constraints);
             let options =
                 engine
                     .sets
@@ -315,9 +296,7 @@ impl Reference {
                         let choices = if let Some(groups) = &model.groups {
                             let (group, state) =
                                 groups.get_state(model.locals.get_group_state(configuration.state));
-                            let choices =
-                                self.list_node_states(&groups.engine, state, Some(*group));
-                            choices.into_iter().map(|pair| pair.0).collect()
+                            self.list_node_states(&groups.engine, state, Some(*group))
                         } else {
                             model.visit_node_state(
                                 model.rename_state(configuration.state, swap),
@@ -327,29 +306,23 @@ impl Reference {
                                 },
                             )
                         };
-                        let option = table.compute_contribution(&configuration);
-                        choices.into_iter().map(move |choice| (choice, option))
+                        let mask = table.compute_mask(&configuration);
+                        choices.into_iter().map(move |choice| (choice, mask))
                     });
             let sources = std::mem::take(&mut prefixes);
-            for (choice, option) in HashSet::from_iter(options) {
-                for (mut nodes, mut counts, credits) in sources.iter().cloned() {
+            for (choice, mask) in HashSet::from_iter(options) {
+                for (mut nodes, mut counts) in sources.iter().cloned() {
                     nodes.extend(&choice);
                     for (index, count) in counts.iter_mut().enumerate() {
-                        *count = subtract_mask(*count, option.mask, index);
+                        *count = subtract_mask(*count, mask, index);
                     }
-                    prefixes.extend(
-                        credits
-                            .subtract(option.cost)
-                            .map(|rest| (nodes, counts, rest)),
-                    );
+                    prefixes.insert((nodes, counts));
                 }
             }
         }
         let satisfied = prefixes
             .into_iter()
-            .filter(|(_, counts, _)| counts.iter().all(|&count| count == 0));
-        satisfied
-            .map(|(nodes, _, rest)| (nodes, requirements.credits.get_deficit(rest)))
-            .collect()
+            .filter(|(_, counts)| counts.iter().all(|&count| count == 0));
+        satisfied.map(|(nodes, _)| nodes).collect()
     }
 }

@@ -82,8 +82,8 @@ impl Engine<'_> {
                 .symmetry
                 .get_representative(&center, member)
                 .unwrap_or(member)];
-            let (dictionary, configuration) = self.create_initial_configuration(state);
-            (self.sets).intern_configurations(&dictionary, vec![configuration])
+            self.sets
+                .intern_configurations(&Dictionary::default(), vec![Configuration::new(state)])
         });
         let get_key = |member| {
             self.symmetry
@@ -105,16 +105,6 @@ impl Engine<'_> {
             origins,
             ..CandidateState::new(state)
         }
-    }
-
-    /// Returns the configuration that holds all credits and no other item, with its dictionary.
-    pub fn create_initial_configuration(&self, state: LocalId) -> (Dictionary, Configuration) {
-        let items = Vec::from_iter(self.sets.model.count_credits(&[]).list_items());
-        let configuration = Configuration {
-            state,
-            items: (0..items.len()).collect(),
-        };
-        (Dictionary::new(&items), configuration)
     }
 
     pub fn rename_concrete_state(

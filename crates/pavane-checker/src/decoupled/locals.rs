@@ -22,8 +22,6 @@ pub struct LocalInfo {
     pub actions: Vec<(BudgetMask, Option<u64>)>,
     /// The index of the action that takes a backup without a budget.
     pub backup: Option<u32>,
-    /// The indices of the restarts among the actions.
-    pub restarts: Vec<u32>,
     /// The distinct budgets of the actions that spend some; sorted.
     pub budget_masks: Vec<BudgetMask>,
     pub views: Vec<Option<ViewId>>,
@@ -164,11 +162,6 @@ impl LocalInfo {
                 .clone()
                 .position(is_free_backup)
                 .map(|index| index as u32),
-            restarts: (0..)
-                .zip(actions.clone())
-                .filter(|pair| pair.1.kind == ActionKind::Restart)
-                .map(|pair| pair.0)
-                .collect(),
             budget_masks: actions.map(|action| action.budgets).collect(),
             views: info.views.iter().map(intern_view).collect(),
             goals: info.goals,

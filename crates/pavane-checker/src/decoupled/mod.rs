@@ -11,7 +11,6 @@ mod chunks;
 mod closure;
 mod configuration;
 mod constraints;
-mod credits;
 mod deferred;
 mod differential;
 mod frontier;
@@ -55,26 +54,24 @@ use crate::transitions::Transitions;
 /// A matching between anonymous members is a row of 128 bits for each.
 const NODE_LIMIT: usize = 127;
 
-/// The reason for which a search that has ended without a violation is incomplete.
-pub(crate) const PROGRESS_UNDECIDED: &str = "decoupled search found no safety violation in any \
-    ordering, but the scenario requires progress, which it cannot decide; require progress at a size \
-    that the stateful engine finishes";
-
 /// Decides the safety and `sometimes` properties. Deadlocks, leaked frames and progress are not
 /// checked: dominance keeps undelivered messages, so it does not preserve quiescent states. The
 /// result of a scenario that requires progress is therefore incomplete at best.
 pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploration {
-    let settings = Settings::new(options.reductions);
-    let mut result = run_passes(transitions, options, settings, &|_, _, _| {});
+    let mut result = run_passes(
+        transitions,
+        options,
+        Settings::new(options.reductions),
+        &|_, _, _| {},
+    );
     let layout = transitions.get_layout();
     let has_progress_goal = layout
         .view_properties
         .iter()
         .any(|property| property.kind == ViewPropertyKind::Progress);
     if (layout.requires_progress || has_progress_goal) && result.counterexample.is_none() {
-        result
-            .incomplete_reason
-            .get_or_insert(PROGRESS_UNDECIDED.into());
+        let reason = "the scenario requires progress, which decoupled search cannot decide";
+        result.incomplete_reason.get_or_insert(reason.into());
     }
     result
 }
@@ -180,7 +177,6 @@ fn list_reductions(model: &model::Model) -> Vec<&'static str> {
             "collected-backups",
             settings.dead_messages && settings.collected_backups,
         ),
-        ("local-budgets", settings.local_budgets),
         ("merged-groups", model.groups.is_some()),
     ];
     switches

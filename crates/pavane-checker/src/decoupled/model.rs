@@ -1,7 +1,6 @@
 //! The transition layer, seen by member: routes, labels and coverage.
 
 use super::accumulators::Accumulators;
-use super::credits::select_local_budgets;
 use super::groups::Groups;
 use super::interner::Interner;
 use super::locals::{LocalId, LocalInfo, Locals};
@@ -61,8 +60,6 @@ pub struct Model<'a> {
     pub transitions: &'a Transitions,
     pub settings: Settings,
     pub members: Members,
-    /// The budgets that configurations hold as credits. No [`Label`] has them.
-    pub local_budgets: BudgetMask,
     /// The inner search, if the members are merged groups.
     pub groups: Option<Box<Groups<'a>>>,
     pub labels: Interner<Label>,
@@ -88,11 +85,6 @@ impl<'a> Model<'a> {
         assert_eq!(labels.intern_value(Label::default()), LOCAL_LABEL);
         Self {
             transitions,
-            // The outer search spends the budgets of a merged group.
-            local_budgets: match settings.local_budgets && members.get_group(0).is_none() {
-                true => select_local_budgets(transitions.get_layout()),
-                false => 0,
-            },
             settings,
             members,
             groups: None,
@@ -123,10 +115,6 @@ impl<'a> Model<'a> {
         let mut settings = settings.clone();
         settings.held_replies = false;
         Self {
-            local_budgets: match settings.local_budgets {
-                true => select_local_budgets(transitions.get_layout()),
-                false => 0,
-            },
             members,
             groups: Some(Box::new(groups)),
             ..Self::new(transitions, settings, progress)
@@ -313,17 +301,6 @@ impl<'a> Model<'a> {
     /// Returns the last statement of a move with this coverage.
     pub fn get_site(&self, coverage: CoverageId) -> Option<u64> {
         self.coverage.get_key(coverage).0.last().copied()
-    }
-
-    /// Returns `coverage` with `new_sites` in place of its first `old_count` sites.
-    pub fn replace_first_sites(
-        &self,
-        coverage: CoverageId,
-        old_count: usize,
-        new_sites: &[u64],
-    ) -> CoverageId {
-        let (sites, goals) = self.coverage.get_key(coverage);
-        self.intern_coverage([new_sites, &sites[old_count..]].concat().into(), *goals)
     }
 
     /// Whether a reachable state is known to take a move with this coverage.

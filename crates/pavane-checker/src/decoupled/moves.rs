@@ -10,8 +10,6 @@ use super::settings::has_defect;
 use crate::machine::{BudgetMask, Outcome, Readiness};
 use crate::semantics::{Input, Step};
 use crate::transitions::{EncodedState, EventId, MessageId};
-use dashmap::DashMap;
-use foldhash::fast::RandomState;
 use smallvec::SmallVec;
 use std::ops::Deref;
 
@@ -20,16 +18,11 @@ const REPEATED_STATE_COUNT: usize = 200_000;
 /// Beyond that, the steps of one state in this many are.
 const REPEAT_INTERVAL: u128 = 16;
 
-/// The reused restarts of one state in this many are compared with a run of the node.
-const RESTART_TEST_INTERVAL: u128 = 32;
-
 /// What a step does besides changing the state.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Effect {
     pub step: Step,
     pub label: LabelId,
-    /// The budgets of which the step consumes a credit.
-    pub local_budgets: BudgetMask,
     pub coverage: CoverageId,
     /// See [`crate::machine::Outcome::is_partial`].
     pub is_partial: bool,
@@ -93,8 +86,6 @@ pub struct MoveStore {
     /// The lists of one move, which are nearly all.
     single_moves: boxcar::Vec<[(LocalId, u32); 1]>,
     lists: boxcar::Vec<MoveList>,
-    /// The moves of the first restart with each key and budgets, and the number of its crash points.
-    restarts: DashMap<(u128, BudgetMask), (MoveList, usize), RandomState>,
 }
 
 /// A question about one state, whose answer is memoised.
@@ -301,58 +292,8 @@ impl Model<'_> {
         }
     }
 
-    /// Runs `input` in `encoded`, which is `source`, or `source` with replies in an accumulator. Many
-    /// states have one disk, so a restart reuses the moves of an earlier one.
+    /// Runs `input` in `encoded`, which is `source`, or `source` with replies in an accumulator.
     pub fn create_node_moves(
-        &self,
-        source: LocalId,
-        encoded: EncodedState<'_>,
-        input: Input,
-        budgets: BudgetMask,
-    ) -> MoveList {
-        let can_restart = match input {
-            Input::Action(action) => self.get_info(source).restarts.contains(&action),
-            Input::Deliver(message) => !self.is_traffic(message),
-            _ => false,
-        };
-        let cause = input.get_cause().filter(|_| can_restart);
-        let Some(restart) =
-            cause.and_then(|cause| self.transitions.identify_restart(encoded, cause))
-        else {
-            return self.run_node_moves(source, encoded, input, budgets);
-        };
-        let key = (restart.key, budgets);
-        let Some((mut moves, crash_point_count)) =
-            self.moves.restarts.get(&key).map(|entry| entry.clone())
-        else {
-            let moves = self.run_node_moves(source, encoded, input, budgets);
-            // A violation keeps its source.
-            if moves.iter().all(|&(state, _)| state != source) {
-                self.moves
-                    .restarts
-                    .insert(key, (moves.clone(), restart.crash_points.len()));
-            }
-            return moves;
-        };
-        for (_, id) in &mut moves {
-            let mut effect = self.moves.effects.get_value(*id).clone();
-            effect.step.input = input;
-            effect.coverage =
-                self.replace_first_sites(effect.coverage, crash_point_count, &restart.crash_points);
-            *id = self.moves.effects.intern_value(effect);
-        }
-        if encoded.fingerprint.is_multiple_of(RESTART_TEST_INTERVAL) {
-            let expected = self.run_node_moves(source, encoded, input, budgets);
-            assert!(
-                moves == expected || expected.iter().any(|&(state, _)| state == source),
-                "a restart of node {} depends on more than its header and its disk",
-                encoded.node
-            );
-        }
-        moves
-    }
-
-    fn run_node_moves(
         &self,
         source: LocalId,
         encoded: EncodedState<'_>,
@@ -415,7 +356,7 @@ impl Model<'_> {
             .iter()
             .map(|event| EventId(transitions.intern_value(event)));
         let mut label = Label {
-            budgets: budgets & !self.local_budgets,
+            budgets,
             messages: Vec::new(),
             events: events.collect(),
             is_violation: outcome.violation.is_some() || info.is_violation,
@@ -443,7 +384,6 @@ impl Model<'_> {
         let effect = Effect {
             step,
             label,
-            local_budgets: budgets & self.local_budgets,
             coverage: self.intern_coverage(outcome.sites.into(), outcome.goals | info.goals),
             is_partial: outcome.is_partial,
             is_collected_backup,
@@ -462,9 +402,7 @@ impl Model<'_> {
         moves: Vec<GroupMove>,
     ) -> MoveList {
         let member = self.get_member(source);
-        let convert_move = |mut next: GroupMove| {
-            let local_budgets = next.label.budgets & self.local_budgets;
-            next.label.budgets &= !local_budgets;
+        let convert_move = |next: GroupMove| {
             let effect = Effect {
                 step: Step {
                     node: member as u32,
@@ -472,7 +410,6 @@ impl Model<'_> {
                     outcome: next.id,
                 },
                 label: self.labels.intern_value(next.label),
-                local_budgets,
                 coverage: self.intern_coverage(next.site.into_iter().collect(), 0),
                 is_partial: false,
                 is_stutter: false,

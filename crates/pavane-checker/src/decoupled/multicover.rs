@@ -1,6 +1,5 @@
 //! Decides whether one configuration per member can satisfy all quorum constraints together.
 
-use super::credits::Credits;
 use foldhash::HashSet;
 
 /// Bit `index` is set if a configuration counts towards the constraint at `index`, and bit
@@ -9,103 +8,73 @@ pub type Mask = u128;
 
 pub const WAIVER_SHIFT: usize = 64;
 
-/// What one configuration adds to the constraints, and takes from the budgets.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Contribution {
-    pub mask: Mask,
-    pub cost: Credits,
-}
-
-impl Contribution {
-    /// Whether it can replace `other` in every solution.
-    pub fn dominates(self, other: Self) -> bool {
-        other.mask & !self.mask == 0 && other.cost.covers(self.cost)
-    }
-}
-
-/// Picks one contribution from each `options[member]` so that bit `index` is set in at least
-/// `counts[index]` of their masks, or one waives it, and `credits` cover their costs. Members with
-/// waivers should be first, and members with equal options adjacent and last.
-pub fn solve_multicover(
-    options: &[&[Contribution]],
-    counts: &[u8],
-    credits: Credits,
-) -> Option<Vec<Contribution>> {
-    let needs_credits =
-        |list: &&[Contribution]| list.iter().all(|option| option.cost != Credits::NONE);
+/// Picks one mask from each `options[member]` so that bit `index` is set in at least
+/// `counts[index]` of them, or one waives it. Members with waivers should be first, and members with
+/// equal options adjacent and last.
+pub fn solve_multicover(options: &[&[Mask]], counts: &[u8]) -> Option<Vec<Mask>> {
     let mut solver = Solver {
         options,
-        first_free_member: options
-            .iter()
-            .rposition(needs_credits)
-            .map_or(0, |last| last + 1),
         failures: HashSet::default(),
         chosen: Vec::new(),
     };
     solver
-        .assign_members(counts.to_vec(), credits)
+        .assign_members(counts.to_vec())
         .then_some(solver.chosen)
 }
 
-/// Removes duplicates and the contributions that another one dominates.
-pub fn retain_maximal_contributions(mut options: Vec<Contribution>) -> Vec<Contribution> {
-    options.sort_unstable_by_key(|option| (option.mask.count_zeros(), option.mask, option.cost));
-    let mut maximal: Vec<Contribution> = Vec::new();
-    for option in options {
-        if !maximal.iter().any(|other| other.dominates(option)) {
-            maximal.push(option);
+/// Removes duplicates and masks that are subsets of another mask.
+pub fn retain_maximal_masks(mut masks: Vec<Mask>) -> Vec<Mask> {
+    masks.sort_unstable_by_key(|&mask| (mask.count_zeros(), mask));
+    let mut maximal: Vec<Mask> = Vec::new();
+    for mask in masks {
+        if !maximal.iter().any(|other| mask & !other == 0) {
+            maximal.push(mask);
         }
     }
     maximal
 }
 
 struct Solver<'a> {
-    options: &'a [&'a [Contribution]],
-    /// This member and all later ones have an option without a cost.
-    first_free_member: usize,
-    failures: HashSet<(usize, Vec<u8>, Credits)>,
-    chosen: Vec<Contribution>,
+    options: &'a [&'a [Mask]],
+    failures: HashSet<(usize, Vec<u8>)>,
+    chosen: Vec<Mask>,
 }
 
 impl Solver<'_> {
-    fn assign_members(&mut self, remaining: Vec<u8>, credits: Credits) -> bool {
+    fn assign_members(&mut self, remaining: Vec<u8>) -> bool {
         let member = self.chosen.len();
         let unmet = (0..remaining.len()).filter(|&index| remaining[index] > 0);
         let unmet_mask: Mask = unmet.map(|index| 1 << index).sum();
-        if unmet_mask == 0 && member >= self.first_free_member {
-            self.chosen
-                .resize(self.options.len(), Contribution::default());
+        if unmet_mask == 0 {
+            self.chosen.resize(self.options.len(), 0);
             return true;
         }
-        let key = (member, remaining, credits);
+        let key = (member, remaining);
         let remaining = &key.1;
         let later_masks = self.options[member..].iter().copied().flatten();
-        let waivable = later_masks.fold(0, |bits, option| bits | option.mask >> WAIVER_SHIFT);
-        if self.failures.contains(&key)
-            || !self.has_capacity(remaining, unmet_mask & !waivable, credits)
-        {
+        let waivable = later_masks.fold(0, |bits, mask| bits | mask >> WAIVER_SHIFT);
+        if self.failures.contains(&key) || !self.has_capacity(remaining, unmet_mask & !waivable) {
             return false;
         }
-        let affordable = (self.options[member].iter()).filter(|option| credits.covers(option.cost));
-        let restrict = |&Contribution { mask, cost }| Contribution {
-            mask: mask & (unmet_mask | unmet_mask << WAIVER_SHIFT),
-            cost,
-        };
-        let mut options = retain_maximal_contributions(affordable.map(restrict).collect());
-        options.sort_by_cached_key(|&Contribution { mask, cost }| {
+        let mut masks = retain_maximal_masks(
+            self.options[member]
+                .iter()
+                .map(|mask| mask & (unmet_mask | unmet_mask << WAIVER_SHIFT))
+                .collect(),
+        );
+        masks.sort_by_cached_key(|&mask| {
             (
-                cost,
                 -sum_counts(remaining, mask >> WAIVER_SHIFT),
                 -sum_counts(remaining, mask & unmet_mask),
             )
         });
-        for option in options {
-            self.chosen.push(option);
+        for mask in masks {
+            self.chosen.push(mask);
             let next = remaining
                 .iter()
                 .enumerate()
-                .map(|(index, &count)| subtract_mask(count, option.mask, index));
-            if self.assign_members(next.collect(), credits.get_deficit(option.cost)) {
+                .map(|(index, &count)| subtract_mask(count, mask, index));
+            if self.assign_members(next.collect()) {
                 return true;
             }
             self.chosen.pop();
@@ -115,12 +84,11 @@ impl Solver<'_> {
     }
 
     /// Counting bound for all unmet constraints, for each one, and for each pair.
-    fn has_capacity(&self, remaining: &[u8], unmet_mask: Mask, credits: Credits) -> bool {
+    fn has_capacity(&self, remaining: &[u8], unmet_mask: Mask) -> bool {
         let is_within_bound = |subset: Mask| {
             let groups = self.options[self.chosen.len()..].chunk_by(|a, b| std::ptr::eq(*a, *b));
             let capacity = groups.map(|group| {
-                let gains = group[0].iter().filter(|option| credits.covers(option.cost));
-                let gains = gains.map(|option| (option.mask & subset).count_ones());
+                let gains = group[0].iter().map(|mask| (mask & subset).count_ones());
                 gains.max().unwrap_or(0) as i32 * group.len() as i32
             });
             sum_counts(remaining, subset) <= capacity.sum()
@@ -155,25 +123,17 @@ fn sum_counts(counts: &[u8], mut subset: Mask) -> i32 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::decoupled::configuration::Item;
 
-    fn create_credits(first_count: u64, second_count: u64) -> Credits {
-        let first = (0..first_count).map(|_| Item::Credit(0));
-        Credits::count_items(first.chain((0..second_count).map(|_| Item::Credit(15))))
-    }
-
-    fn solve_exhaustively(options: &[&[Contribution]], counts: &[u8], credits: Credits) -> bool {
+    fn solve_exhaustively(options: &[&[Mask]], counts: &[u8]) -> bool {
         let Some((first, others)) = options.split_first() else {
             return counts.iter().all(|&count| count == 0);
         };
-        first.iter().any(|option| {
+        first.iter().any(|mask| {
             let remaining = counts
                 .iter()
                 .enumerate()
-                .map(|(index, count)| subtract_mask(*count, option.mask, index));
-            credits.subtract(option.cost).is_some_and(|credits| {
-                solve_exhaustively(others, &remaining.collect::<Vec<_>>(), credits)
-            })
+                .map(|(index, count)| subtract_mask(*count, *mask, index));
+            solve_exhaustively(others, &remaining.collect::<Vec<_>>())
         })
     }
 
@@ -185,20 +145,17 @@ mod tests {
             (seed >> 33) % bound
         };
         for _ in 0..5000 {
-            let lists: [[Contribution; 3]; 3] = [(); 3].map(|_| {
+            let lists: [[Mask; 3]; 3] = [(); 3].map(|_| {
                 [(); 3].map(|_| {
                     let waivers = (draw_number(32) & draw_number(32) & draw_number(32)) as Mask;
-                    let mask = draw_number(32) as Mask | waivers | waivers << WAIVER_SHIFT;
-                    let cost = create_credits(draw_number(4) / 3, draw_number(6) / 4);
-                    Contribution { mask, cost }
+                    draw_number(32) as Mask | waivers | waivers << WAIVER_SHIFT
                 })
             });
             let options = [0, 1, 2, 2, 2, 2, 2].map(|index| &lists[index][..]);
             let counts = [(); 5].map(|_| draw_number(6) as u8);
-            let credits = create_credits(draw_number(4), draw_number(4));
-            let expected = solve_exhaustively(&options, &counts, credits);
+            let expected = solve_exhaustively(&options, &counts);
             assert_eq!(
-                solve_multicover(&options, &counts, credits).is_some(),
+                solve_multicover(&options, &counts).is_some(),
                 expected,
                 "options={options:?} counts={counts:?}"
             );

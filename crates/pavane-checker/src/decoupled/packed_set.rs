@@ -5,7 +5,6 @@
 
 use super::bits::Bits;
 use super::configuration::{Configuration, Dictionary, Item};
-use super::credits::Credits;
 use super::locals::LocalId;
 use smallvec::{SmallVec, smallvec};
 use std::sync::Arc;
@@ -21,37 +20,9 @@ pub struct PackedSet {
     dictionary: Box<[Item]>,
     /// Sorted rows, each a state followed by its mask.
     words: Box<[u32]>,
-    /// The most credits of each budget in one configuration.
-    max_credits: Credits,
-    /// Whether one configuration has all of `max_credits`.
-    has_greatest_credits: bool,
 }
 
 impl PackedSet {
-    fn new(fingerprint: [u64; 2], dictionary: Box<[Item]>, words: Box<[u32]>) -> Self {
-        // Credits sort after all other items.
-        let first_credit = dictionary.partition_point(|item| !matches!(item, Item::Credit(_)));
-        let credits = Bits::from_iter(first_credit..dictionary.len());
-        let mut rows = words.chunks_exact(get_row_width(dictionary.len()));
-        Self {
-            fingerprint,
-            max_credits: Credits::count_items(dictionary[first_credit..].iter().copied()),
-            has_greatest_credits: rows.any(|row| credits.is_subset(&Bits::from_words(&row[1..]))),
-            dictionary,
-            words,
-        }
-    }
-
-    /// Returns the most credits of each budget in one configuration.
-    pub fn get_max_credits(&self) -> Credits {
-        self.max_credits
-    }
-
-    /// Returns the credits of a configuration that has those of all others, if there is one.
-    pub fn get_greatest_credits(&self) -> Option<Credits> {
-        self.has_greatest_credits.then_some(self.max_credits)
-    }
-
     /// Packs the maximal elements of `configurations`.
     pub fn pack_configurations(
         dictionary: &Dictionary,
@@ -102,11 +73,11 @@ impl PackedSet {
         bytes.extend(words.iter().flat_map(|word| word.to_le_bytes()));
         bytes.extend((dictionary.len() as u32).to_le_bytes());
         let hash = xxh3_128(&bytes);
-        Self::new(
-            [hash as u64, (hash >> 64) as u64],
-            dictionary.into(),
-            words.into(),
-        )
+        Self {
+            fingerprint: [hash as u64, (hash >> 64) as u64],
+            dictionary: dictionary.into(),
+            words: words.into(),
+        }
     }
 
     pub fn get_fingerprint(&self) -> [u64; 2] {
@@ -214,12 +185,10 @@ impl SetArchive {
         let sets = self
             .headers
             .into_iter()
-            .map(|(fingerprint, item_count, word_count)| {
-                PackedSet::new(
-                    fingerprint,
-                    items.by_ref().take(item_count).collect(),
-                    words.by_ref().take(word_count).collect(),
-                )
+            .map(|(fingerprint, item_count, word_count)| PackedSet {
+                fingerprint,
+                dictionary: items.by_ref().take(item_count).collect(),
+                words: words.by_ref().take(word_count).collect(),
             });
         sets.map(Arc::new).collect()
     }
@@ -268,10 +237,7 @@ mod tests {
     fn pack_models(models: &[Model]) -> PackedSet {
         let mut dictionary = Dictionary::default();
         let configurations = models.iter().map(|(state, counts)| {
-            let mut configuration = Configuration {
-                state: *state,
-                items: Bits::default(),
-            };
+            let mut configuration = Configuration::new(*state);
             for (&message, &count) in counts {
                 (0..count).for_each(|_| {
                     dictionary.add_item(&mut configuration, Item::Message(MessageId(message)))

@@ -1,6 +1,6 @@
 //! Invariants and `sometimes` properties over the views of several members.
 
-use super::constraints::{MaskListId, Requirements};
+use super::constraints::MaskListId;
 use super::interner::Interner;
 use super::locals::LocalId;
 use super::model::Model;
@@ -164,7 +164,7 @@ impl Engine<'_> {
 
     /// Finds views of `members` that match `property` in one concrete state.
     fn find_match(&self, state: &State, property: usize, members: &[usize]) -> Option<ViewTarget> {
-        let (model, requirements) = (&self.sets.model, Requirements::new(&self.sets, state));
+        let (model, constraints) = (&self.sets.model, &state.center.constraints);
         let get_swap = |member| {
             self.symmetry
                 .get_representative(&state.center, member)
@@ -217,11 +217,8 @@ impl Engine<'_> {
                     let configurations = by_view[&stored_view].iter().cloned();
                     (
                         view,
-                        self.solver.intern_mask_list(
-                            set.list_items(),
-                            configurations,
-                            requirements,
-                        ),
+                        self.solver
+                            .intern_mask_list(set.list_items(), configurations, constraints),
                     )
                 });
             options.collect()
@@ -243,7 +240,7 @@ impl Engine<'_> {
                     is_match(model, property, views)
                         && self.solver.solve_mask_lists(
                             [&mask_lists[..], &other_mask_lists].concat(),
-                            requirements,
+                            constraints,
                         )
                 })?;
         let states = members

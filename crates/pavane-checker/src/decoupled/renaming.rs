@@ -123,10 +123,7 @@ impl Model<'_> {
         | Item::Reply(message)
         | Item::Quorum(message)
         | Item::Witness(message)
-        | Item::RelaxedConstraint(message, _)) = &mut item
-        else {
-            return item;
-        };
+        | Item::RelaxedConstraint(message, _)) = &mut item;
         *message = self.rename_message(*message, permutation);
         item
     }

@@ -4,7 +4,6 @@ use super::accumulators::SequenceId;
 use super::bits::Bits;
 use super::closure::Closure;
 use super::configuration::{Cause, Configuration, Dictionary, Item};
-use super::credits::{Credits, LeastCredits, split_by_credits};
 use super::locals::LocalId;
 use super::model::{CoverageId, LOCAL_LABEL, LabelId, Model, SessionId};
 use super::moves::Move;
@@ -29,7 +28,6 @@ pub struct Summary {
     pub features: u128,
     /// The distinct budgets of the actions that spend some.
     pub budget_masks: SmallVec<[BudgetMask; 4]>,
-    pub least_credits: LeastCredits,
     /// The gathers to which some configuration holds a reply.
     pub sessions: SmallVec<[SessionId; 4]>,
     /// The most messages and replies in one configuration.
@@ -56,8 +54,6 @@ pub struct Steps {
 pub struct GlobalStep {
     pub label: LabelId,
     pub images: SetId,
-    /// The step includes only the images whose credits this covers.
-    pub credits: Credits,
     /// The last statement of one of the moves, for the report.
     pub site: Option<u64>,
 }
@@ -202,8 +198,7 @@ impl<'a> SetStore<'a> {
                 Item::Answered(_)
                 | Item::Quorum(_)
                 | Item::Witness(_)
-                | Item::RelaxedConstraint(..)
-                | Item::Credit(_) => {}
+                | Item::RelaxedConstraint(..) => {}
             }
         }
         budget_masks.sort_unstable();
@@ -228,7 +223,6 @@ impl<'a> SetStore<'a> {
             dictionary.select_items(|item| matches!(item, Item::Message(message) | Item::Reply(message) if model.is_traffic(message))),
         );
         Summary {
-            least_credits: LeastCredits::new(model, packed),
             features: states
                 .iter()
                 .fold(0, |bits, &state| bits | get_feature(state)),
@@ -344,21 +338,13 @@ impl<'a> SetStore<'a> {
                 );
             }
         }
-        let global_steps = images.into_iter().flat_map(|(label, (site, images))| {
-            // A merged group records its coverage without the solver. Every configuration is
-            // reachable as long as each member has one that has spent no credit.
-            let parts = match model.groups {
-                Some(_) => split_by_credits(&dictionary, &images),
-                None => vec![(Credits::MAX, images)],
-            };
-            let dictionary = &dictionary;
-            parts.into_iter().map(move |(credits, images)| GlobalStep {
+        let global_steps = images
+            .into_iter()
+            .map(|(label, (site, images))| GlobalStep {
                 label,
-                images: self.intern_configurations(dictionary, images),
-                credits,
+                images: self.intern_configurations(&dictionary, images),
                 site,
-            })
-        });
+            });
         Steps {
             global_steps: global_steps.collect(),
             new_coverage: new_coverage.into(),
@@ -513,15 +499,6 @@ impl<'a> SetStore<'a> {
                         seeds.extend(moves.map(|next| {
                             dictionary.apply_move(model, &source, next, Some(message))
                         }));
-                        if let Some(budgets) = model.get_local_duplicate_budgets(message)
-                            && dictionary.has_credits(&source, budgets)
-                        {
-                            let moves = model.list_duplicate_moves(state, message, budgets);
-                            let moves = moves.filter(Move::is_local_change);
-                            seeds.extend(
-                                moves.map(|next| dictionary.apply_move(model, &source, next, None)),
-                            );
-                        }
                     }
                     closure.insert_live(source);
                 }

@@ -112,8 +112,6 @@ pub enum Defect {
     StaleMarks,
     /// One member can supply all replies of a pool.
     UncountedPools,
-    /// Each member can spend all of a shared budget.
-    UnsharedBudgets,
 }
 
 /// Whether the settings plant the named [`Defect`]. Constant outside tests.

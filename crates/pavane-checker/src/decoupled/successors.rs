@@ -3,7 +3,6 @@
 use super::checkpoint::{read_list, write_list};
 use super::configuration::Cause;
 use super::constraints::{ConstraintSolver, simplify_constraints};
-use super::credits::{Credits, find_cutoffs, settle_credits};
 use super::model::{LOCAL_LABEL, LabelId, Model, Route, SessionId};
 use super::optional_ends::EndSummaries;
 use super::pools::PooledRepliers;
@@ -49,8 +48,6 @@ pub struct Transition {
     pub cause: Cause,
     pub repliers: Repliers,
     pub label: LabelId,
-    /// See [`super::sets::GlobalStep::credits`].
-    pub credits: Credits,
     /// The last statement that the step runs.
     pub site: Option<u64>,
 }
@@ -113,7 +110,6 @@ impl<'a> Engine<'a> {
             .sum();
         let mut expansion = Expansion {
             exhausted: scope.map_or(exhausted, |scope| !scope.budgets),
-            cutoffs: find_cutoffs(sets, state),
             scope,
             ..Expansion::default()
         };
@@ -287,7 +283,6 @@ impl<'a> Engine<'a> {
                 cause,
                 repliers,
                 label: step.label,
-                credits: step.credits,
                 site: step.site,
             };
             expansion.successors.push(Successor {
@@ -304,28 +299,15 @@ impl<'a> Engine<'a> {
         let mut dictionary = set.create_dictionary();
         for source in set.list_configurations() {
             let mut is_possible = None;
-            dictionary.visit_moves(
-                model,
-                &source,
-                cause,
-                &source.items,
-                |dictionary, next, _| {
-                    let check_source = || {
-                        let mut source = source.clone();
-                        dictionary.remove_credits(&mut source, next.local_budgets);
-                        self.solver.is_possible(&self.sets, state, actor, &source)
-                    };
-                    is_possible.take_if(|&mut (budgets, _)| budgets != next.local_budgets);
-                    if !model.is_covered(next.coverage)
-                        && model.labels.get_value(next.label).budgets & exhausted == 0
-                        && is_possible
-                            .get_or_insert_with(|| (next.local_budgets, check_source()))
-                            .1
-                    {
-                        model.record_coverage(next.coverage);
-                    }
-                },
-            );
+            dictionary.visit_moves(model, &source, cause, &source.items, |_, next, _| {
+                let check_source = || self.solver.is_possible(&self.sets, state, actor, &source);
+                if !model.is_covered(next.coverage)
+                    && model.labels.get_value(next.label).budgets & exhausted == 0
+                    && *is_possible.get_or_insert_with(check_source)
+                {
+                    model.record_coverage(next.coverage);
+                }
+            });
         }
     }
 
@@ -359,12 +341,7 @@ impl<'a> Engine<'a> {
                 .remove(index.expect("a consumed message is in flight"));
         }
         state.members[step.actor] = step.images;
-        loop {
-            simplify_constraints(&self.sets, state).expect("the constraints are satisfiable");
-            if !settle_credits(&self.sets, state) {
-                break;
-            }
-        }
+        simplify_constraints(&self.sets, state).expect("the constraints are satisfiable");
         state.members[step.actor] = self.close_member(state, step.actor, Change::None);
         self.drop_dead_replies(state);
         let messages = label

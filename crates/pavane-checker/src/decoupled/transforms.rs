@@ -2,7 +2,6 @@
 
 use super::bits::Bits;
 use super::configuration::{Configuration, Dictionary, Item};
-use super::credits::Credits;
 use super::model::{Model, SessionId};
 use super::renaming::PermutationId;
 use super::state::Constraint;
@@ -50,8 +49,6 @@ pub enum Transform {
     /// Keeps the configurations that hold the item, and removes it.
     TakeItem(Item),
     DropItem(Item),
-    /// Keeps the configurations that hold these credits, and removes them.
-    TakeCredits(Credits),
     Rename(PermutationId),
 }
 
@@ -64,8 +61,6 @@ pub struct Rewrite {
     /// A configuration that holds the first index gains the second.
     additions: SmallVec<[(usize, usize); 4]>,
     permutation: Option<PermutationId>,
-    /// For each credit that is taken, the indices of its copies.
-    credits: Vec<SmallVec<[usize; 4]>>,
 }
 
 impl Rewrite {
@@ -119,10 +114,6 @@ impl Rewrite {
                 rewrite.required = matches!(transform, Transform::TakeItem(_)).then_some(index);
                 rewrite.removed.insert(index);
             }
-            Transform::TakeCredits(credits) => {
-                let list_copies = |item| dictionary.list_copies(item).collect();
-                rewrite.credits = credits.list_items().map(list_copies).collect();
-            }
             Transform::Rename(permutation) => {
                 dictionary.rename_items(|item| model.rename_item(item, permutation));
                 rewrite.permutation = Some(permutation);
@@ -141,15 +132,6 @@ impl Rewrite {
         }
         if let Some(permutation) = self.permutation {
             configuration.state = model.rename_state(configuration.state, permutation);
-        }
-        for copies in &self.credits {
-            let Some(&index) = copies
-                .iter()
-                .rfind(|&&index| configuration.items.contains(index))
-            else {
-                return false;
-            };
-            configuration.items.remove(index);
         }
         self.required.is_none_or(|index| source.contains(index))
     }

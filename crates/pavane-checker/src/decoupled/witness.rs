@@ -4,14 +4,12 @@
 //! configurations. One configuration for each member that satisfies all quorums then gives the steps.
 
 use super::accumulators::GatherEnd;
-use super::bits::Bits;
 use super::closure::Closure;
 use super::configuration::{Cause, Configuration, Dictionary, Item};
-use super::constraints::{MAX_CONSTRAINT_COUNT, MaskTable, Requirements};
-use super::credits::Credits;
+use super::constraints::{MAX_CONSTRAINT_COUNT, MaskTable};
 use super::initial::ConcreteState;
 use super::model::{LabelId, Model, SessionId};
-use super::multicover::{retain_maximal_contributions, solve_multicover};
+use super::multicover::{retain_maximal_masks, solve_multicover};
 use super::optional_ends::OptionalEnd;
 use super::paths::Edge;
 use super::pools::Pool;
@@ -44,7 +42,6 @@ struct ConcreteStep {
     actor: usize,
     cause: Cause,
     label: LabelId,
-    credits: Credits,
     repliers: Repliers,
 }
 
@@ -193,7 +190,7 @@ impl Engine<'_> {
         if let Ending::Step(transition) = ending {
             steps.push(self.rename_transition(transition, compose(&ids, &transition.origins)));
         }
-        let (mut candidates, credits) = self.follow_steps(initial, &steps);
+        let mut candidates = self.follow_steps(initial, &steps);
         if let Ending::Views(target) = ending {
             let permutation = model.intern_permutation(ids.clone());
             for &(member, state) in &target.states {
@@ -209,10 +206,8 @@ impl Engine<'_> {
                     });
             }
         }
-        let schedule = self.merge_histories(
-            &steps,
-            &self.choose_candidates(&steps, &mut candidates, credits)?,
-        )?;
+        let schedule =
+            self.merge_histories(&steps, &self.choose_candidates(&steps, &mut candidates)?)?;
         match &model.groups {
             Some(groups) => groups.build_schedule(&schedule),
             None => Some(schedule),
@@ -271,7 +266,6 @@ impl Engine<'_> {
             actor: ids[transition.actor].into(),
             cause,
             label: model.rename_label(transition.label, permutation),
-            credits: transition.credits,
             repliers,
         })
     }
@@ -290,19 +284,17 @@ impl Engine<'_> {
         })
     }
 
-    /// Returns the configurations that each member can have after `steps`, and the remaining credits.
-    fn follow_steps(&self, initial: &ConcreteState, steps: &[Epoch]) -> (Vec<Candidates>, Credits) {
+    /// Returns the configurations that each member can have after `steps`.
+    fn follow_steps(&self, initial: &ConcreteState, steps: &[Epoch]) -> Vec<Candidates> {
         let model = &self.sets.model;
         let mut members: Vec<_> = initial
             .members
             .iter()
-            .map(|&state| {
-                let (dictionary, configuration) = self.create_initial_configuration(state);
-                let list = vec![(configuration, None)];
-                Candidates { dictionary, list }
+            .map(|&state| Candidates {
+                dictionary: Dictionary::default(),
+                list: vec![(Configuration::new(state), None)],
             })
             .collect();
-        let mut credits = model.count_credits(&[]);
         // A message from outside a merged group is taken by a global step, like a shared one.
         let mut messages = initial.network.clone();
         messages.retain(|_| model.members.get_group(0).is_none());
@@ -310,7 +302,6 @@ impl Engine<'_> {
             match epoch.checked_sub(1).map(|index| &steps[index]) {
                 Some(Epoch::Step(step)) => {
                     self.take_global_step(&mut members, step, epoch);
-                    credits = self.settle_candidates(&mut members, step.actor, credits);
                     messages.clone_from(&model.labels.get_value(step.label).messages);
                     messages.retain(|&message| !model.is_external(step.actor, message));
                 }
@@ -347,35 +338,7 @@ impl Engine<'_> {
                 self.close_candidates(candidates, epoch, &needed_sessions);
             }
         }
-        (members, credits)
-    }
-
-    /// Takes from all other members what every candidate of `actor` has spent of `credits`, and
-    /// returns the rest.
-    fn settle_candidates(
-        &self,
-        members: &mut [Candidates],
-        actor: usize,
-        credits: Credits,
-    ) -> Credits {
-        let Candidates { dictionary, list } = &members[actor];
-        let mut held = Bits::default();
-        list.iter()
-            .for_each(|candidate| held.insert_all(&candidate.0.items));
-        let held = Credits::count_items(held.iterate().map(|index| dictionary.get_item(index)));
-        let (model, transform) = (
-            &self.sets.model,
-            Transform::TakeCredits(credits.get_deficit(held)),
-        );
-        for (_, member) in members
-            .iter_mut()
-            .enumerate()
-            .filter(|pair| pair.0 != actor)
-        {
-            let rewrite = Rewrite::new(model, &mut member.dictionary, transform);
-            (member.list).retain_mut(|candidate| rewrite.apply_to(model, &mut candidate.0));
-        }
-        held
+        members
     }
 
     /// The candidates that took `end` earlier are dropped: they must not count the later replies.
@@ -446,9 +409,6 @@ impl Engine<'_> {
                 },
             );
         }
-        list.retain(|candidate| {
-            (step.credits).covers(Credits::count_held(dictionary.list_items(), &candidate.0))
-        });
     }
 
     fn close_candidates(
@@ -488,7 +448,6 @@ impl Engine<'_> {
         &self,
         steps: &[Epoch],
         candidates: &'c mut [Candidates],
-        credits: Credits,
     ) -> Option<Vec<&'c Candidate>> {
         let mut constraints: Vec<Constraint> = Vec::new();
         for step in steps {
@@ -514,19 +473,15 @@ impl Engine<'_> {
         if constraints.len() > MAX_CONSTRAINT_COUNT {
             return None;
         }
-        let requirements = Requirements {
-            constraints: &constraints,
-            credits,
-        };
         let create_table =
-            |member: &Candidates| MaskTable::new(member.dictionary.list_items(), requirements);
+            |member: &Candidates| MaskTable::new(member.dictionary.list_items(), &constraints);
         let list_masks = |member: &Candidates| {
             let table = create_table(member);
-            retain_maximal_contributions(
+            retain_maximal_masks(
                 member
                     .list
                     .iter()
-                    .map(|candidate| table.compute_contribution(&candidate.0))
+                    .map(|candidate| table.compute_mask(&candidate.0))
                     .collect(),
             )
         };
@@ -536,7 +491,7 @@ impl Engine<'_> {
             .iter()
             .map(|constraint: &Constraint| constraint.count)
             .collect();
-        let masks = solve_multicover(&options, &counts, credits)?;
+        let masks = solve_multicover(&options, &counts)?;
         let chosen = candidates.iter().zip(masks).map(|(member, mask)| {
             let table = create_table(member);
             // The candidate with the most undelivered messages took the fewest steps.
@@ -544,7 +499,7 @@ impl Engine<'_> {
                 .dictionary
                 .select_items(|item| matches!(item, Item::Message(message) if self.sets.model.is_traffic(message)));
             let list = member.list.iter().rev();
-            list.filter(|candidate| table.compute_contribution(&candidate.0).dominates(mask))
+            list.filter(|candidate| mask & !table.compute_mask(&candidate.0) == 0)
                 .max_by_key(|candidate| candidate.0.items.intersect(&messages).iterate().count())
         });
         chosen.collect()

@@ -13,8 +13,6 @@ pub enum Reduction {
     Hashing,
     /// Permutations of interchangeable nodes.
     Symmetry,
-    /// Symmetry among the members of an ordered family whose indices no code reads
-    IndexedSymmetry,
     /// The removal of messages that can never be received.
     DeadMessages,
     /// The deferral of silent steps, and gathers as one step.
@@ -45,10 +43,6 @@ pub enum Reduction {
     OptionalEnds,
     /// Every earlier disk in one decoupled configuration.
     CollectedBackups,
-    /// Restarts, timeouts and other budgeted steps as local steps of a decoupled state
-    LocalBudgets,
-    /// Deadlock freedom in decoupled search, if every wait has a deadline
-    BoundedWaits,
 }
 
 /// The flags of `pavane check`.
@@ -173,7 +167,6 @@ impl CheckArguments {
         Reductions {
             hashing: is_on(Reduction::Hashing),
             symmetry: is_on(Reduction::Symmetry),
-            indexed_symmetry: is_on(Reduction::IndexedSymmetry),
             dead_messages: is_on(Reduction::DeadMessages),
             deferral: is_on(Reduction::Deferral),
             deferred_views: is_on(Reduction::DeferredViews),
@@ -188,8 +181,6 @@ impl CheckArguments {
             answered_messages: is_on(Reduction::AnsweredMessages),
             optional_ends: is_on(Reduction::OptionalEnds),
             collected_backups: is_on(Reduction::CollectedBackups),
-            local_budgets: is_on(Reduction::LocalBudgets),
-            bounded_waits: is_on(Reduction::BoundedWaits),
             merged_groups: is_on(Reduction::MergedGroups),
         }
     }

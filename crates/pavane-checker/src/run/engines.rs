@@ -4,9 +4,6 @@ use crate::search::{Engine, Exploration, Reductions, SearchOptions};
 use crate::transitions::{MessageId, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
-/// The name of the reduction by which decoupled search decides deadlocks.
-pub(super) const BOUNDED_WAITS: &str = "bounded-waits";
-
 fn run_engine(transitions: &Transitions, engine: Engine, options: &SearchOptions) -> Exploration {
     match engine {
         // Both assume that no step of another node enables or disables an action.
@@ -55,18 +52,6 @@ pub fn check_machine(
         result.notes.push(
             "the steps may form a cycle, so every state was checked for a livelock".to_owned(),
         );
-    }
-    if engine == Engine::Decoupled
-        && is_passing(&result)
-        && layout.checks_quiescence
-        && options.reductions.bounded_waits
-    {
-        let counts = result.cutoff_counts.iter().enumerate();
-        let cutoffs = counts.map(|(budget, &count)| u64::from(count > 0) << budget);
-        if transitions.get_machine().has_bounded_waits(cutoffs.sum()) {
-            result.has_checked_quiescence = true;
-            result.reductions.push(BOUNDED_WAITS);
-        }
     }
     if result.counterexample.is_none() {
         let ids = (0..transitions.count_interned()[1] as u32).map(MessageId);

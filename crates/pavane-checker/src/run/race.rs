@@ -53,18 +53,13 @@ impl Strategy<'_> {
                     (self.checker).create_options(self.scenario, engine, &self.arguments, 0);
                 crate::checkpoint::remove_checkpoint(options.checkpoint.as_ref());
             }
-            for finding in &findings {
-                crate::checkpoint::remove_checkpoint(finding.checkpoint.as_ref());
-            }
         }
         self.select_finding(findings)
     }
 
     fn is_decisive(&self, finding: &Finding) -> bool {
         let report = &finding.report;
-        let decides_all = report.engine == Engine::Stateful
-            || report.engine == Engine::Decoupled && report.has_checked_quiescence
-            || !self.needs_quiescence();
+        let decides_all = report.engine == Engine::Stateful || !self.needs_quiescence();
         match &report.violation {
             Some(violation) => decides_all || violation.kind != ViolationKind::Vacuous,
             // The depth limit and the limits of a node apply to every engine.
@@ -140,17 +135,16 @@ impl Strategy<'_> {
                 if self.is_decisive(&finding) {
                     cancel_engines();
                     waiting.clear();
-                } else if finding.has_decided_safety()
+                } else if finding.report.result == Verdict::Passed
                     && findings
                         .iter()
                         .all(|other: &Finding| other.report.engine == Engine::Random)
                     && !arguments.quiet
                 {
                     eprintln!(
-                        "\r{}: every safety property holds after {:.1} s; searching for deadlocks and leaked \
-                         frames, which `allow_deadlock()` skips, and for any required progress",
-                        self.scenario.name,
-                        self.start.elapsed().as_secs_f64()
+                        "\r{}: every safety property holds; searching for deadlocks and leaked \
+                         frames, which `allow_deadlock()` skips",
+                        self.scenario.name
                     );
                 }
                 findings.push(finding);
@@ -165,7 +159,7 @@ impl Strategy<'_> {
             (
                 !self.is_decisive(finding),
                 report.result != Verdict::Violation,
-                !finding.has_decided_safety(),
+                report.result != Verdict::Passed,
                 report.engine != Engine::Stateful,
             )
         });

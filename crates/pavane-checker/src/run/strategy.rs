@@ -6,18 +6,14 @@ use std::time::Instant;
 
 use pavane_html::Execution;
 
-use super::engines::BOUNDED_WAITS;
 use super::process::get_default_memory_bytes;
 use super::race::RaceControl;
 use super::supervisor::{CANCELLATION_REASON, MEMORY_REASON_PREFIX, Supervision};
 use super::{CheckArguments, Checker, DEFAULT_STEP_TIMEOUT, Reduction, ScenarioReport, Verdict};
 use super::{check_machine, diagnosis, vacuity};
 use crate::machine::Machine;
-use crate::scenario::{Coverage, Scenario, UNLIMITED};
-use crate::search::{
-    CheckpointOptions, Engine, Exploration, Progress, SearchOptions, run_on_worker,
-};
-use crate::symmetry::NodeMask;
+use crate::scenario::{Coverage, Scenario};
+use crate::search::{Engine, Exploration, Progress, SearchOptions, run_on_worker};
 use crate::system::SystemMachine;
 use crate::trace::{self, TraceStep};
 use crate::transitions::Transitions;
@@ -45,20 +41,9 @@ pub(super) struct Finding {
     pub is_interrupted: bool,
     /// The code that refuted symmetry. Only a counterexample is valid then.
     asymmetry: Option<String>,
-    /// The nodes of `ordered` families whose indices that code has read.
-    indexed_nodes: NodeMask,
-    /// Where an unfinished search is saved.
-    pub checkpoint: Option<CheckpointOptions>,
 }
 
 impl Finding {
-    /// Whether the search has covered every ordering without a violation of safety.
-    pub fn has_decided_safety(&self) -> bool {
-        self.report.result == Verdict::Passed
-            || self.report.incomplete_reason.as_deref()
-                == Some(crate::decoupled::PROGRESS_UNDECIDED)
-    }
-
     /// Whether a property has failed, other than by being vacuous: another search may exercise it.
     pub fn has_violation(&self) -> bool {
         (self.report.violation.as_ref())
@@ -174,55 +159,9 @@ impl Strategy<'_> {
             && self.scenario.engine != Some(Engine::Decoupled)
     }
 
-    /// Runs `engine`, and keeps a verdict of `bounded-waits` only if the continuation cannot fail either.
+    /// Runs `engine`, and again without symmetry if the code refutes it.
     pub(super) fn run_engine(&self, engine: Engine) -> Finding {
-        let mut finding = self.run_with_symmetry(engine);
-        let report = &mut finding.report;
-        if report.reductions.contains(&BOUNDED_WAITS)
-            && !(self.needs_quiescence() && self.passes_with_unlimited_timeouts())
-        {
-            report.reductions.retain(|&name| name != BOUNDED_WAITS);
-            report.has_checked_quiescence = false;
-        }
-        finding
-    }
-
-    /// The continuation takes timeouts and abandonments beyond their budgets. This search covers all of them.
-    fn passes_with_unlimited_timeouts(&self) -> bool {
-        let mut scenario = (self.scenario.clone())
-            .limit_timeouts(UNLIMITED)
-            .limit_abandonments(UNLIMITED);
-        scenario.limits.procedure_timeouts.clear();
-        let machine = self
-            .checker
-            .create_machine(&scenario, &self.arguments.volatile_field);
-        machine.is_ok_and(|machine| {
-            let mut strategy = Strategy {
-                scenario: &scenario,
-                machine: &(machine as _),
-                ..self.clone()
-            };
-            strategy.arguments.checkpoint = None;
-            let report = strategy.run_with_symmetry(Engine::Decoupled).report;
-            report.result == Verdict::Passed && report.has_checked_quiescence
-        })
-    }
-
-    /// Runs `engine`, and again with less symmetry if the code refutes it.
-    fn run_with_symmetry(&self, engine: Engine) -> Finding {
-        let reductions = self.arguments.get_reductions();
-        let has_symmetry =
-            reductions.symmetry && !matches!(engine, Engine::Oracle | Engine::Random);
-        let mut pinned_nodes = (has_symmetry && reductions.indexed_symmetry).then_some(0);
-        let finding = loop {
-            let finding = self.run_supervised(engine, pinned_nodes);
-            match &mut pinned_nodes {
-                Some(nodes) if finding.indexed_nodes != 0 && finding.counterexample.is_none() => {
-                    *nodes |= finding.indexed_nodes
-                }
-                _ => break finding,
-            }
-        };
+        let finding = self.run_supervised(engine);
         let Some(cause) = finding
             .asymmetry
             .as_ref()
@@ -232,14 +171,14 @@ impl Strategy<'_> {
         };
         let mut strategy = self.clone();
         strategy.arguments.disable.push(Reduction::Symmetry);
-        let mut finding = strategy.run_supervised(engine, None);
+        let mut finding = strategy.run_supervised(engine);
         finding.report.warnings.push(format!(
             "the search is slower, without symmetry, because {cause}"
         ));
         finding
     }
 
-    fn run_supervised(&self, engine: Engine, pinned_nodes: Option<NodeMask>) -> Finding {
+    fn run_supervised(&self, engine: Engine) -> Finding {
         let (arguments, scenario) = (&self.arguments, self.scenario.clone());
         let supervision = Supervision {
             progress_label: (!arguments.quiet).then(|| scenario.name.clone()),
@@ -249,20 +188,11 @@ impl Strategy<'_> {
             memory_bytes: self.memory_bytes,
             step_timeout: arguments.step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
             repeat_count: 1,
-            pinned_nodes,
             control: self.control.clone(),
         };
-        let mut options =
+        let options =
             self.checker
                 .create_options(&scenario, engine, arguments, supervision.memory_bytes);
-        // The searches that find the pinned nodes must not remove the file of the last one.
-        if let Some((checkpoint, nodes)) = options.checkpoint.as_mut().zip(pinned_nodes)
-            && nodes != 0
-        {
-            checkpoint
-                .path
-                .set_extension(format!("pinned-{nodes:x}.checkpoint"));
-        }
         let result = supervision.run_job(self.machine, move |transitions, progress| {
             run_search(
                 transitions,
@@ -305,8 +235,6 @@ impl Strategy<'_> {
             has_exceeded_shared_memory: reason.starts_with(MEMORY_REASON_PREFIX),
             is_interrupted: true,
             asymmetry: None,
-            indexed_nodes: 0,
-            checkpoint: None,
         }
     }
 }
@@ -365,9 +293,6 @@ fn run_search(
         let execution = trace::replay_steps(transitions, &steps).execution;
         counterexample = Some((steps, execution));
     }
-    if transitions.get_layout().get_unpinned_nodes() != 0 {
-        exploration.reductions.push("indexed-symmetry");
-    }
     let mut report = ScenarioReport::new(transitions, engine, &exploration);
     let reason = options
         .progress
@@ -377,13 +302,7 @@ fn run_search(
         Verdict::Passed => {
             report.estimated_orderings_log10 = crate::random::estimate_ordering_count(transitions)
         }
-        Verdict::Incomplete
-            if engine != Engine::Random
-                && reason != CANCELLATION_REASON
-                && asymmetry.is_none()
-                && report.incomplete_reason.as_deref()
-                    != Some(crate::decoupled::PROGRESS_UNDECIDED) =>
-        {
+        Verdict::Incomplete if engine != Engine::Random && reason != CANCELLATION_REASON => {
             report.diagnosis = Some(diagnosis::diagnose_explosion(
                 transitions,
                 &exploration.causes,
@@ -403,7 +322,5 @@ fn run_search(
             sites: Vec::from_iter(transitions.list_reached_sites()),
         },
         asymmetry,
-        indexed_nodes: transitions.get_indexed_nodes(),
-        checkpoint: options.checkpoint.clone(),
     }
 }

@@ -27,10 +27,7 @@ const INDEPENDENT_TIMING_FACTOR: u64 = 8;
 /// Returns the number of permutations under which the search of `report` has merged states.
 fn count_permutations(machine: &SystemMachine, report: &ScenarioReport) -> u64 {
     let nodes = machine.get_layout().nodes.iter();
-    let has_indexed_classes = report.reductions.contains(&"indexed-symmetry");
-    let classes = nodes.filter_map(|node| {
-        (node.symmetry_class).or(node.indexed_class.filter(|_| has_indexed_classes))
-    });
+    let classes = nodes.filter_map(|node| node.symmetry_class);
     let mut class_sizes = BTreeMap::<_, u64>::new();
     let classes = classes.filter(|_| report.reductions.contains(&"symmetry"));
     classes.fold(1, |count, class| {
@@ -61,9 +58,7 @@ fn list_bounds(
     }
     // Only the continuation takes the steps that a budget has cut off.
     let has_cutoffs = report.bounds.iter().any(|bound| bound.cutoff_count > 0);
-    if machine.get_layout().requires_progress
-        || report.has_checked_quiescence && has_cutoffs && report.engine != Engine::Decoupled
-    {
+    if machine.get_layout().requires_progress || report.has_checked_quiescence && has_cutoffs {
         bounds.push(("fair schedules per state", 1));
     }
     if !machine.has_losses() && !machine.get_layout().checks_quiescence {

@@ -20,7 +20,6 @@ mod repetition;
 mod replacement;
 mod setup;
 mod steps;
-mod termination;
 mod timing;
 mod topology;
 mod waits;
@@ -464,19 +463,6 @@ impl Machine for SystemMachine {
             self.complete_timer_changes(node, state, input, &mut outcomes);
         }
         outcomes
-    }
-
-    fn identify_restart(
-        &self,
-        node: usize,
-        state: &[u8],
-        input: NodeInput<'_>,
-    ) -> Option<crate::machine::Restart> {
-        self.find_restart(node, state, input)
-    }
-
-    fn has_bounded_waits(&self, cutoffs: crate::machine::BudgetMask) -> bool {
-        self.are_waits_bounded(cutoffs)
     }
 
     fn can_timer_expire(&self, observer: &[u8], node: usize, key: u64) -> bool {

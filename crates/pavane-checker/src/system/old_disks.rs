@@ -1,32 +1,17 @@
 //! The disks with which a node can restart, and what it knows about them.
 
-use pavane_core::{Member, Node, Recovery, encode};
-use xxhash_rust::xxh3::xxh3_128;
+use pavane_core::{Node, Recovery, encode};
 
 use super::SystemMachine;
-use super::describe::get_crash_point_id;
-use super::encoding::{Envelope, ProcessKind, StateHeader};
-use super::failures::has_failed;
+use super::encoding::{ProcessKind, StateHeader};
 use super::outcomes::OutcomeIndex;
-use super::steps::NodeAction;
-use crate::machine::{NodeInput, Outcome, Restart};
+use crate::machine::Outcome;
 use crate::scenario::Disk;
 
 pub(super) fn encode_disk(node: &mut Node) -> Vec<u8> {
     let mut disk = Vec::new();
     node.encode_disk(&mut disk);
     disk
-}
-
-/// Lists the sites at which the frames of `node` are blocked.
-pub(super) fn list_crash_points(node: &Node) -> Vec<u64> {
-    let crash_points = node.list_frames().filter_map(|status| {
-        Some(get_crash_point_id(
-            status.part.procedure,
-            status.frame?.get_site(),
-        ))
-    });
-    crash_points.collect()
 }
 
 /// Discards the state of `node`, and returns a disk without data.
@@ -57,53 +42,6 @@ pub(super) fn enumerate_recoveries(
 }
 
 impl SystemMachine {
-    /// A node that restarts keeps only its header and the disk, unless an earlier process or leader
-    /// continues beside it, or the checker tracks its timers or its unlimited messages.
-    pub(super) fn find_restart(
-        &self,
-        index: usize,
-        state: &[u8],
-        input: NodeInput<'_>,
-    ) -> Option<Restart> {
-        let (action, old_disk) = match input {
-            NodeInput::Action(action) => (Some(action), None),
-            NodeInput::Message(bytes) => match Envelope::decode_message(bytes) {
-                Envelope::Restore { disk, .. } => (None, Some(disk)),
-                _ => return None,
-            },
-        };
-        if self.plan.layout.has_clock
-            || self.plan.continuation_budgets != 0
-            || self.has_failovers(Member::from_node(index))
-            || has_failed(state)
-        {
-            return None;
-        }
-        self.read_node(index, state, |header, node| {
-            if !header.old_processes.is_empty() {
-                return None;
-            }
-            node.set_timing(Default::default());
-            let action =
-                action.map(|action| self.list_actions(index, &header, node).swap_remove(action));
-            let (kind, disk) = match action {
-                None => (Disk::Old, old_disk),
-                Some(NodeAction::RestartFromSetup(disk)) => {
-                    (Disk::Old, Some(header.setup_disks[disk].clone()))
-                }
-                Some(NodeAction::Restart(Disk::Empty)) => (Disk::Empty, None),
-                Some(NodeAction::Restart(kind @ (Disk::Intact | Disk::Proven))) => {
-                    (kind, Some(encode_disk(node)))
-                }
-                Some(_) => return None,
-            };
-            Some(Restart {
-                key: xxh3_128(&encode(&(index, header, kind as u8, disk))),
-                crash_points: list_crash_points(node),
-            })
-        })
-    }
-
     fn get_witness_count(&self, index: usize) -> usize {
         let kind_name = self.plan.get_group(index).0.name;
         *self.scenario.witness_counts.get(kind_name).unwrap_or(&0)

@@ -475,9 +475,9 @@ impl Plan {
                 .iter()
                 .filter(|r| !(r.is_replicated && is_replication_enabled));
             let mut roles = local_roles.flat_map(|role| role.info.list_roles());
-            let is_ordered = roles.any(|role| role.family == Family::Ordered);
-            // The zone of the observer identifies a timer by the index of its node.
-            let has_fixed_ids = scenario.drift_limit.is_some()
+            let is_ordered = roles.any(|role| role.family == Family::Ordered)
+                // The zone of the observer identifies a timer by the index of its node.
+                || scenario.drift_limit.is_some()
                 // A sweep addresses the roles by their index.
                 || scenario.limits.collections > Some(0);
             let has_id =
@@ -490,12 +490,10 @@ impl Plan {
                 let key = (group.kind.name, has_id.then_some(group_index), membership);
                 let class_count = classes.len();
                 let class = *classes.entry(key).or_insert(class_count);
-                let class = (!has_fixed_ids && !named.contains(&Some(node))).then_some(class);
                 nodes.push(NodeLayout {
                     name: format!("{}#{node}", group.kind.name),
                     group: group_index,
-                    symmetry_class: class.filter(|_| !is_ordered),
-                    indexed_class: class.filter(|_| is_ordered),
+                    symmetry_class: (!is_ordered && !named.contains(&Some(node))).then_some(class),
                 });
             }
         }

@@ -11,7 +11,7 @@ use super::SystemMachine;
 use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, ProcessKind, StateHeader, Transmission};
 use super::failover::{DeposedLeader, Leadership};
-use super::old_disks::{encode_blank_disk, encode_disk, list_crash_points};
+use super::old_disks::{encode_blank_disk, encode_disk};
 use super::outcomes::OutcomeIndex;
 use super::plan::get_procedure_key;
 use super::repetition::Repetition;
@@ -575,7 +575,12 @@ impl StepBuilder<'_> {
     }
 
     fn restart_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
-        self.outcome.sites.extend(list_crash_points(node));
+        let blocked = node
+            .list_frames()
+            .filter_map(|status| Some((status.part, status.frame?.get_site())));
+        let crash_points =
+            blocked.map(|(part, site)| super::describe::get_crash_point_id(part.procedure, site));
+        self.outcome.sites.extend(crash_points);
         self.end_pending_requests();
         self.header.restart_count += 1;
         self.header.backup_count = 0;

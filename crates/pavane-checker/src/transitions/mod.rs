@@ -24,7 +24,7 @@ use crate::machine::{
     GoalMask, Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
     ViewPropertyKind,
 };
-use crate::symmetry::{CompletedCall, NodeMask, SymmetryVerifier};
+use crate::symmetry::{CompletedCall, SymmetryVerifier};
 use crate::violation::Violation;
 
 /// Hash tags that separate the kinds of values. A state's tag is its node's index.
@@ -115,11 +115,6 @@ impl Transitions {
         )
     }
 
-    /// See [`Layout::assume_indexed_symmetry`]. The search must verify its symmetry.
-    pub(crate) fn assume_indexed_symmetry(&mut self, pinned_nodes: NodeMask) {
-        self.layout.assume_indexed_symmetry(pinned_nodes);
-    }
-
     /// Returns the machine.
     pub fn get_machine(&self) -> &dyn Machine {
         &*self.machine
@@ -138,11 +133,12 @@ impl Transitions {
         call: impl FnOnce(&dyn Machine) -> R,
     ) -> Result<R, Violation> {
         let _guard = self.call_lock.as_ref().map(|lock| lock.lock());
-        let verifier = self.symmetry_verifier.get();
-        track_exposure(verifier.map_or(0, |verifier| verifier.symmetric_ids));
-        let result = self.watchdog.run_call(key, || call(&*self.machine));
-        verifier.inspect(|verifier| verifier.check_indexed_nodes());
-        result
+        track_exposure(
+            self.symmetry_verifier
+                .get()
+                .map_or(0, |verifier| verifier.symmetric_ids),
+        );
+        self.watchdog.run_call(key, || call(&*self.machine))
     }
 
     /// Verifies that the call which this thread has just made commutes with renaming, if the search
@@ -353,20 +349,6 @@ impl Transitions {
             Cause::Action(index) => index as u128 + 1,
             Cause::Message(id) => self.get_message(id).fingerprint,
         }
-    }
-
-    /// See [`Machine::identify_restart`].
-    pub(crate) fn identify_restart(
-        &self,
-        state: EncodedState<'_>,
-        cause: Cause,
-    ) -> Option<crate::machine::Restart> {
-        let input = self.convert_cause(cause);
-        let key = state.fingerprint.wrapping_add(self.hash_cause(cause));
-        self.run_guarded(key, |machine| {
-            machine.identify_restart(state.node, state.bytes, input)
-        })
-        .ok()?
     }
 
     /// Runs a step of a state that need not be interned. With `is_repeated`, it tests that the

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::BuildIdentity;
 use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{BuildDescription, StorageConflict};
 use rustix::io::Errno;
@@ -136,16 +135,6 @@ impl Build {
         }
     }
 
-    /// Returns a build whose executables are elsewhere.
-    pub fn from_descriptions(descriptions: BTreeMap<String, BuildDescription>) -> Self {
-        Self {
-            directory: PathBuf::new(),
-            kinds: descriptions.keys().cloned().collect(),
-            descriptions,
-            start_error: None,
-        }
-    }
-
     /// Fails if an executable could not be started, for another reason than its platform.
     pub fn verify_executables(&self) -> Result<()> {
         match &self.start_error {
@@ -154,13 +143,6 @@ impl Build {
             ),
             None => Ok(()),
         }
-    }
-
-    pub fn list_scalable_kinds(&self) -> BTreeSet<String> {
-        let descriptions = self.descriptions.values();
-        descriptions
-            .flat_map(|kind| kind.scalable_kinds.clone())
-            .collect()
     }
 
     fn list_hashes(&self) -> String {
@@ -197,13 +179,11 @@ impl Build {
     /// Lists the fields that `running` has stored and this build cannot open.
     fn list_storage_conflicts(&self, running: &BuildDescription) -> Result<Vec<StorageConflict>> {
         let own = self.descriptions.get(&running.kind);
-        let mut storage = running.storage.clone();
-        storage.is_legacy = running.identity.id == BuildIdentity::UNKNOWN_ID;
-        if own.is_none_or(|own| own.storage == storage) {
+        if own.is_none_or(|own| own.storage == running.storage) {
             return Ok(Vec::new());
         }
         let file = tempfile::NamedTempFile::new()?;
-        fs::write(&file, serde_json::to_vec(&storage)?)?;
+        fs::write(&file, serde_json::to_vec(&running.storage)?)?;
         let mut command = Command::new(self.directory.join(&running.kind));
         let output = command.arg("--check-storage").arg(file.path()).output()?;
         serde_json::from_slice(&output.stdout).with_context(|| format!("{command:?} failed"))

@@ -44,14 +44,6 @@ impl InstallArguments {
         }
     }
 
-    pub(super) fn with_executables(&self, directory: PathBuf) -> Self {
-        Self {
-            topology: self.topology.clone(),
-            executables: Some(directory),
-            package: self.package.clone(),
-        }
-    }
-
     pub(super) fn names_build(&self) -> bool {
         self.executables.is_some()
             || !self.package.packages.is_empty()
@@ -128,7 +120,10 @@ impl InstallArguments {
         let previous_manifest = previous.as_ref().map(|cluster| &cluster.manifest);
         let mut manifest = match topology {
             Some(mut topology) => {
-                topology.scalable_kinds = build.list_scalable_kinds();
+                let descriptions = build.descriptions.values();
+                topology.scalable_kinds = descriptions
+                    .flat_map(|kind| kind.scalable_kinds.clone())
+                    .collect();
                 Manifest::resolve_topology(&topology, previous_manifest)?
             }
             None => previous_manifest.with_context(describe_absence)?.clone(),

@@ -8,7 +8,6 @@ mod builds;
 mod certificates;
 mod drain;
 mod export;
-mod fleet;
 mod install;
 mod majority;
 mod owner;
@@ -25,7 +24,6 @@ mod survey;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -35,13 +33,12 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::output::{format_count, print_line};
 use accept_loss::AcceptLossArguments;
 use builds::Build;
-pub use fleet::{AgentArguments, run_agent, run_if_controller};
 use install::InstallArguments;
 use process::{Lookup, Process};
 use relocation::MoveArguments;
 use survey::ClusterStatus;
 
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Debug)]
 pub struct DirectoryArgument {
     /// The cluster's directory: its manifest, executables, logs and the nodes' stored data
     #[arg(long, value_name = "DIR", env = "PAVANE_DATA_DIR")]
@@ -66,7 +63,7 @@ pub struct RunningNodeArguments {
     directory: DirectoryArgument,
 }
 
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Debug)]
 pub struct TimeoutArgument {
     /// The longest time to wait for the nodes
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
@@ -81,18 +78,10 @@ impl TimeoutArgument {
 
 #[derive(clap::Subcommand, Debug)]
 pub enum ClusterCommand {
-    /// Brings all machines to a topology and a build, through their agents, and returns when they serve
-    ///
-    /// It adds, drains and removes machines, adds gateways, and rolls out settings and builds. The controller
-    /// continues if the command ends. A topology without machines needs no agent, and is started as by `up`.
-    Apply(fleet::ApplyArguments),
-    /// Writes a single-use token, with which `pavane agent` joins as one machine of the applied topology
-    Token(fleet::TokenArguments),
     /// Starts every local node as its own process, and returns when they serve
     ///
     /// Stored data is reused, and nodes that already run are left alone. Without --topology, the
-    /// cluster in the data directory is started with the executables that it has. After `apply`, the
-    /// agents start the nodes of all machines.
+    /// cluster in the data directory is started with the executables that it has.
     Up {
         #[command(flatten)]
         directory: DirectoryArgument,
@@ -132,9 +121,6 @@ pub enum ClusterCommand {
         /// First waits until every node serves and every group has a leader
         #[arg(long)]
         wait: bool,
-        /// Exits with 1 if the cluster does not serve, and with 3 if it serves but has a problem
-        #[arg(long)]
-        check: bool,
         #[command(flatten)]
         timeout: TimeoutArgument,
     },
@@ -145,7 +131,7 @@ pub enum ClusterCommand {
         #[command(flatten)]
         directory: DirectoryArgument,
     },
-    /// Stops every local node gracefully, or after `apply` those of all machines, and keeps the stored data
+    /// Stops every local node gracefully, and keeps the stored data
     Down {
         #[command(flatten)]
         directory: DirectoryArgument,
@@ -153,9 +139,6 @@ pub enum ClusterCommand {
         /// not, it stops nothing
         #[arg(long)]
         drain: bool,
-        /// After `apply`, proceeds although a replica is on a silent machine. Its group then needs it for the next start
-        #[arg(long)]
-        skip_unreachable: bool,
         #[command(flatten)]
         timeout: TimeoutArgument,
     },
@@ -198,7 +181,7 @@ pub enum ClusterCommand {
     /// Each node, and its replica group, serves again before the next one stops. A restart that would
     /// take a group below its voting majority is refused.
     Restart {
-        /// Node names. Defaults to all that run on this host, or after `apply` to those of all machines
+        /// Node names. Defaults to all that run on this host
         #[arg(value_name = "NODE")]
         names: Vec<String>,
         #[command(flatten)]
@@ -421,84 +404,41 @@ fn raise_file_limit() -> Result<()> {
     .context("cannot raise the limit on open files")
 }
 
-/// Call it before any thread starts.
-fn prepare_for_spawning() -> Result<()> {
-    raise_file_limit()?;
-    process::hide_inherited_descriptors().context("cannot inspect /proc/self/fd")
-}
-
-fn start_local_nodes(
-    install: &InstallArguments,
-    directory: &DirectoryArgument,
-    machine: Option<&str>,
-    timeout: Duration,
-) -> Result<()> {
-    let cluster = install.install_cluster(directory.resolve_directory()?)?;
-    let nodes = cluster.select_local_nodes(machine)?;
-    if machine.is_none() {
-        start::verify_implicit_machines(&cluster, &nodes)?;
-    }
-    // The other machines may be started later, so their groups cannot be awaited.
-    let is_whole_cluster = nodes.len() == cluster.manifest.nodes.len();
-    let awaits_permits = bootstrap::awaits_remote_permits(&cluster, machine.is_some());
-    if awaits_permits {
-        eprintln!(
-            "note: these nodes have no current data; if they are new or exported, they await `pavane cluster bootstrap`"
-        );
-    }
-    let goal = if is_whole_cluster && !awaits_permits {
-        start::Goal::Serving
-    } else {
-        start::Goal::Answering
-    };
-    start::start_nodes(&cluster, &nodes, goal, timeout)?;
-    cluster.inspect_build().mark_if_served(&cluster)
-}
-
-fn run_status(
-    directory: &DirectoryArgument,
-    as_json: bool,
-    wait_timeout: Option<Duration>,
-) -> Result<status::Health> {
-    let controller = fleet::query_controller(&directory.resolve_directory()?)?;
-    let mut cluster = directory.open_cluster()?;
-    let mut survey = ClusterStatus::run(&mut cluster)?;
-    if let Some(timeout) = wait_timeout {
-        if !survey.list_problems().is_empty() {
-            start::wait_for_cluster(&mut cluster, timeout)?;
-            survey = ClusterStatus::run(&mut cluster)?;
-            survey.verify_uniformity()?;
-        }
-        // This revokes the permit of each node that serves without having used it.
-        bootstrap::offer_permits(&cluster, pavane_runtime::config::PermitScope::ThisBoot)?;
-    }
-    let health = status::assess_health(&survey, controller.as_ref());
-    status::print_status(survey, controller, as_json).map(|()| health)
-}
-
-pub fn run_cluster(command: ClusterCommand) -> Result<ExitCode> {
+pub fn run_cluster(command: ClusterCommand) -> Result<()> {
     owner::verify_user(&command)?;
-    prepare_for_spawning()?;
+    raise_file_limit()?;
+    process::hide_inherited_descriptors().context("cannot inspect /proc/self/fd")?;
     if let Some(DirectoryArgument { data_dir }) = owner::find_changed_directory(&command) {
         build_directories::complete_interrupted_installation(data_dir)?;
     }
-    if fleet::run_on_all_machines(&command)? {
-        return Ok(ExitCode::SUCCESS);
-    }
     match command {
-        ClusterCommand::Apply(arguments) => arguments.apply_topology(),
-        ClusterCommand::Token(arguments) => arguments.create_token(),
         ClusterCommand::Up {
             directory,
             machine,
             timeout,
             install,
-        } => start_local_nodes(
-            &install,
-            &directory,
-            machine.as_deref(),
-            timeout.get_duration(),
-        ),
+        } => {
+            let cluster = install.install_cluster(directory.resolve_directory()?)?;
+            let nodes = cluster.select_local_nodes(machine.as_deref())?;
+            if machine.is_none() {
+                start::verify_implicit_machines(&cluster, &nodes)?;
+            }
+            // The other machines may be started later, so their groups cannot be awaited.
+            let is_whole_cluster = nodes.len() == cluster.manifest.nodes.len();
+            let awaits_permits = bootstrap::awaits_remote_permits(&cluster, machine.is_some());
+            if awaits_permits {
+                eprintln!(
+                    "note: these nodes have no current data; if they are new or exported, they await `pavane cluster bootstrap`"
+                );
+            }
+            let goal = if is_whole_cluster && !awaits_permits {
+                start::Goal::Serving
+            } else {
+                start::Goal::Answering
+            };
+            start::start_nodes(&cluster, &nodes, goal, timeout.get_duration())?;
+            cluster.inspect_build().mark_if_served(&cluster)
+        }
         ClusterCommand::Init { directory, install } => {
             let cluster = install.install_cluster(directory.resolve_directory()?)?;
             let Cluster {
@@ -525,15 +465,20 @@ pub fn run_cluster(command: ClusterCommand) -> Result<ExitCode> {
             directory,
             json,
             wait,
-            check,
             timeout,
         } => {
-            let health = run_status(&directory, json, wait.then(|| timeout.get_duration()))?;
-            return Ok(if check {
-                (health as u8).into()
-            } else {
-                ExitCode::SUCCESS
-            });
+            let mut cluster = directory.open_cluster()?;
+            let mut survey = ClusterStatus::run(&mut cluster)?;
+            if wait && !survey.list_problems().is_empty() {
+                start::wait_for_cluster(&mut cluster, timeout.get_duration())?;
+                survey = ClusterStatus::run(&mut cluster)?;
+                survey.verify_uniformity()?;
+            }
+            if wait {
+                // This revokes the permit of each node that serves without having used it.
+                bootstrap::offer_permits(&cluster, pavane_runtime::config::PermitScope::ThisBoot)?;
+            }
+            status::print_status(survey, json)
         }
         ClusterCommand::Address { node, directory } => print_line(survey::find_current_address(
             directory.open_cluster()?,
@@ -543,7 +488,6 @@ pub fn run_cluster(command: ClusterCommand) -> Result<ExitCode> {
             directory,
             drain,
             timeout,
-            ..
         } => {
             let mut cluster = directory.open_cluster()?;
             if drain {
@@ -588,15 +532,14 @@ pub fn run_cluster(command: ClusterCommand) -> Result<ExitCode> {
             let mut cluster = directory.open_cluster()?;
             let survey = ClusterStatus::run(&mut cluster)?;
             if names.is_empty() {
-                restart::restart_running_nodes(&cluster, &survey, timeout)
-            } else {
-                restart::restart_nodes(
-                    &cluster,
-                    &survey,
-                    &cluster.find_local_nodes(names)?,
-                    timeout,
-                )
+                return restart::restart_running_nodes(&cluster, &survey, timeout);
             }
+            restart::restart_nodes(
+                &cluster,
+                &survey,
+                &cluster.find_local_nodes(names)?,
+                timeout,
+            )
         }
         ClusterCommand::Move { names, arguments } => {
             arguments.move_nodes(|cluster| cluster.find_nodes(&names))
@@ -608,7 +551,6 @@ pub fn run_cluster(command: ClusterCommand) -> Result<ExitCode> {
             arguments.move_nodes(|cluster| cluster.select_local_nodes(Some(&machine)))
         }
     }
-    .map(|()| ExitCode::SUCCESS)
 }
 
 impl NodeArguments {

@@ -23,7 +23,7 @@ use crate::output::print_line;
 /// Short, because `init` holds the lock of its directory, for which the other command may be waiting.
 const INSTALL_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Debug)]
 pub struct MoveArguments {
     /// The new machine. Defaults, for each node, to the least loaded one that can host it and is not suspected to be dead
     #[arg(long, value_name = "MACHINE")]
@@ -42,7 +42,7 @@ pub struct MoveArguments {
 
 /// Lists the descriptions of `kind` by `build` and by the running nodes. `build` has none if its executable is
 /// missing or for another platform.
-pub(super) fn list_descriptions<'a>(
+fn list_descriptions<'a>(
     build: &'a Build,
     survey: &'a ClusterStatus,
     kind: &str,
@@ -155,7 +155,7 @@ pub fn apply_new_addresses(
     survey.verify_known_moves()?;
     run_with_maintenance_locks(
         previous,
-        &survey.reports,
+        survey,
         &changed_nodes,
         INSTALL_LOCK_TIMEOUT,
         |locks| {
@@ -207,16 +207,6 @@ fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str
 }
 
 impl MoveArguments {
-    pub(super) fn with_directory(&self, root: &std::path::Path) -> Self {
-        let directory = DirectoryArgument {
-            data_dir: root.to_owned(),
-        };
-        Self {
-            directory,
-            ..self.clone()
-        }
-    }
-
     /// Verifies that the nodes in `names` can start empty, and returns the state that they will reach.
     fn verify_move(
         &self,
@@ -237,11 +227,6 @@ impl MoveArguments {
                 moved.next().is_none(),
                 "`{name}` and another replica of its group are named; move one at a time"
             );
-            // The node has never stored anything, and the permit creates its successor.
-            if (cluster.directory).has_unused_permit(cluster.manifest.cluster_id, name)? {
-                goal = Goal::Answering;
-                continue;
-            }
             ensure!(
                 !has_stored_data(&build, survey, kind) || can_copy_data(&build, survey, replicas),
                 "node `{name}` has the only copy of its data; stop it, \
@@ -284,7 +269,7 @@ impl MoveArguments {
             self.record_move(cluster.clone(), &select_nodes, locks)
         };
         let (cluster, names, goal) =
-            run_with_maintenance_locks(&cluster, &survey.reports, &nodes, timeout, record_move)?;
+            run_with_maintenance_locks(&cluster, &survey, &nodes, timeout, record_move)?;
         self.start_successors(&cluster, &names, goal, timeout)
     }
 
@@ -357,9 +342,6 @@ impl MoveArguments {
                 "Moved {} to {machine} ({})",
                 node.name, node.address
             ))?;
-        }
-        if super::fleet::has_agents(cluster.directory.get_root()) {
-            return print_line("The agent of each new machine starts its nodes");
         }
         let (local, remote): (Vec<_>, Vec<_>) = nodes
             .into_iter()

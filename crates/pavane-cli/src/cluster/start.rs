@@ -40,8 +40,8 @@ pub enum Goal {
 }
 
 /// A process that this invocation started.
-pub struct StartedNode {
-    node: NodeEntry,
+pub struct StartedNode<'a> {
+    node: &'a NodeEntry,
     child: Child,
     /// The length of the log file before the start.
     log_offset: u64,
@@ -135,7 +135,7 @@ fn verify_port(cluster: &Cluster, node: &NodeEntry) -> Result<()> {
     }
 }
 
-fn spawn_node(cluster: &Cluster, node: &NodeEntry) -> Result<StartedNode> {
+fn spawn_node<'a>(cluster: &Cluster, node: &'a NodeEntry) -> Result<StartedNode<'a>> {
     let root = cluster.directory.get_root();
     let log_path = cluster.get_log_path(node);
     create_private_directory(log_path.parent().expect("a log is in a directory"))?;
@@ -162,7 +162,7 @@ fn spawn_node(cluster: &Cluster, node: &NodeEntry) -> Result<StartedNode> {
             )
         })?;
     Ok(StartedNode {
-        node: node.clone(),
+        node,
         child,
         log_offset,
     })
@@ -195,7 +195,7 @@ pub fn start_nodes(
 }
 
 /// Starts those of `nodes` that do not run.
-pub fn spawn_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<Vec<StartedNode>> {
+pub fn spawn_nodes<'a>(cluster: &Cluster, nodes: &[&'a NodeEntry]) -> Result<Vec<StartedNode<'a>>> {
     verify_file_limit(cluster)?;
     let _lock = lock_directory(cluster.directory.get_root())?;
     cluster.save_placement()?;
@@ -223,18 +223,13 @@ pub fn spawn_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<Vec<Starte
         .collect()
 }
 
-impl StartedNode {
-    /// Reaps the process if it has exited, and then returns whether it succeeded.
-    pub fn poll_exit(&mut self) -> Result<Option<bool>> {
-        Ok(self.child.try_wait()?.map(|status| status.success()))
-    }
-
+impl StartedNode<'_> {
     /// Fails with the end of the node's log if the process has exited.
-    pub fn verify_running(&mut self, cluster: &Cluster) -> Result<()> {
+    fn verify_running(&mut self, cluster: &Cluster) -> Result<()> {
         let Some(exit_status) = self.child.try_wait()? else {
             return Ok(());
         };
-        let log_path = cluster.get_log_path(&self.node);
+        let log_path = cluster.get_log_path(self.node);
         let mut log_file = File::open(&log_path)?;
         let excerpt_offset = log_file
             .metadata()?

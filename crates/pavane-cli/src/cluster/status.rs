@@ -21,7 +21,6 @@ use serde::Serialize;
 use tokio::runtime::Runtime;
 
 use super::Cluster;
-use super::fleet::ControllerReport;
 use super::process::{Lookup, is_locked};
 use super::survey::ClusterStatus;
 use crate::output::{format_count, print_json, print_line, print_table};
@@ -430,42 +429,7 @@ fn count_leaders(reports: &[NodeReport]) -> BTreeMap<&str, usize> {
     counts
 }
 
-/// The exit codes of `status --check`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Health {
-    Healthy = 0,
-    Unavailable = 1,
-    Degraded = 3,
-}
-
-/// A cluster serves while each group has a leader or needs none, and a node of each group and of each other kind serves.
-fn is_available(reports: &[NodeReport]) -> bool {
-    let mut serving_units = BTreeMap::<_, bool>::new();
-    for report in reports {
-        *serving_units
-            .entry((&report.kind, &report.group))
-            .or_default() |= report.state == NodeState::Serving && report.is_leader != Some(false);
-    }
-    serving_units.into_values().all(|is_serving| is_serving)
-}
-
-pub fn assess_health(survey: &ClusterStatus, controller: Option<&ControllerReport>) -> Health {
-    if !is_available(&survey.reports) {
-        Health::Unavailable
-    } else if survey.list_problems().is_empty()
-        && controller.is_none_or(|report| report.problems.is_empty())
-    {
-        Health::Healthy
-    } else {
-        Health::Degraded
-    }
-}
-
-pub fn print_status(
-    survey: ClusterStatus,
-    controller: Option<ControllerReport>,
-    as_json: bool,
-) -> Result<()> {
+pub fn print_status(survey: ClusterStatus, as_json: bool) -> Result<()> {
     #[derive(Serialize)]
     struct ClusterReport<'a> {
         is_serving: bool,
@@ -473,8 +437,6 @@ pub fn print_status(
         broken_links: &'a [String],
         nodes: &'a [NodeReport],
         leaders_by_machine: BTreeMap<&'a str, usize>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        controller: Option<ControllerReport>,
     }
 
     let (problems, reports) = (survey.list_problems(), survey.reports);
@@ -487,7 +449,6 @@ pub fn print_status(
             broken_links: &broken_links,
             nodes: &reports,
             leaders_by_machine,
-            controller,
         });
     }
     let mut rows =
@@ -514,12 +475,10 @@ pub fn print_status(
     if reports
         .iter()
         .any(|report| report.state != NodeState::Stopped)
-        && controller.as_ref().is_none_or(|report| !report.is_down)
     {
         problems.iter().try_for_each(print_line)?;
     }
     broken_links.iter().try_for_each(print_line)?;
-    controller.map_or(Ok(()), |report| report.print_summary())?;
     super::certificates::describe_expiry(&reports).map_or(Ok(()), print_line)?;
     for report in &reports {
         for resource in ["memory", "disk"] {

@@ -300,7 +300,6 @@ impl<'a> ProcedureEmitter<'a> {
         );
         let is_never_shed = procedure.has_attribute("never_shed");
         let has_only_plain_receives = procedure.has_only_plain_receives();
-        let has_only_bounded_waits = procedure.has_only_bounded_waits();
         let result_schema = &self.result_schema;
         let (schema, has_several_names) = (&self.schema, procedure.names.len() > 1);
         let callees = procedure
@@ -356,7 +355,6 @@ impl<'a> ProcedureEmitter<'a> {
                 region_callees: &[#(#region_callees),*],
                 has_returns: #has_returns,
                 has_only_plain_receives: #has_only_plain_receives,
-                has_only_bounded_waits: #has_only_bounded_waits,
                 first_points: &[#(#first_points),*],
                 sites: &[#(#sites),*],
             };

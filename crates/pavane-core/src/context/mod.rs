@@ -93,11 +93,9 @@ impl Context<'_> {
         let members = self
             .find_members::<R>()
             .filter(|members| index < members.len());
-        let member = members
+        members
             .unwrap_or_else(|| panic!("role {} has no member at index {index}", R::INFO.name))
-            .get_at(index);
-        crate::exposure::expose_id(member);
-        member
+            .get_at(index)
     }
 
     /// Returns the index of `member` in the ordered family `R`.
@@ -105,7 +103,6 @@ impl Context<'_> {
     /// # Panics
     /// If `member` does not belong to `R`.
     pub fn get_index<R: Ordered>(&self, member: Member) -> usize {
-        crate::exposure::expose_id(member);
         let index = self
             .find_members::<R>()
             .and_then(|members| members.find_index(member));

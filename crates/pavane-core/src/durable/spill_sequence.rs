@@ -242,8 +242,6 @@ impl<M: Data> Durable for SpillSequence<M> {
                 .payload
                 .as_deref()
                 .expect("a new element holds its payload");
-            // Otherwise the next field could make `output` copy the payload again.
-            output.reserve(payload.len() + payload.len() / 16);
             encode_into(&(&element.metadata, payload), output);
             element.offset = offset.map(|offset| offset + (output.len() - payload.len()) as u64);
         });

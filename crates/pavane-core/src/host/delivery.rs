@@ -51,8 +51,7 @@ impl RoleExecutor {
     }
 
     pub(super) fn is_overloaded(&self) -> bool {
-        let backlog_bytes = self.held.get_backlog_bytes();
-        backlog_bytes.saturating_sub(self.deferred_bytes) >= self.settings.backlog_bytes
+        self.held.get_backlog_bytes() >= self.settings.backlog_bytes
             || self.entries.slots.len() >= self.settings.frame_limit
     }
 
@@ -93,8 +92,11 @@ impl RoleExecutor {
     pub fn handle_acknowledgement(&mut self, message: &Message, number: &crate::SequenceNumber) {
         self.note_contact(message.header.sender);
         self.has_stepped = true;
-        let channels = &mut self.services.channels;
-        if channels.handle_acknowledgement(&message.header, number, &self.settings) {
+        let (channels, limit) = (
+            &mut self.services.channels,
+            self.settings.unacknowledged_limit,
+        );
+        if channels.handle_acknowledgement(&message.header, number, limit) {
             self.resume_paused_frames();
         }
     }

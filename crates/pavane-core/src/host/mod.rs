@@ -113,8 +113,6 @@ pub(crate) struct RoleExecutor {
     has_scoped_calls: bool,
     /// An upper bound on the `wait_sequence` of all entries.
     last_wait_sequence: u64,
-    /// See [`crate::Node::set_deferred_bytes`].
-    pub deferred_bytes: usize,
     pub released: VecDeque<Output>,
     pub suspended: suspension::SuspendedFrames,
     settings: Settings,
@@ -201,7 +199,6 @@ impl RoleExecutor {
             has_stepped: false,
             has_scoped_calls: false,
             last_wait_sequence: 0,
-            deferred_bytes: 0,
             released: VecDeque::new(),
             suspended: Default::default(),
             settings: environment.settings,
@@ -318,7 +315,6 @@ impl RoleExecutor {
         self.uptime.start(step_context.environment.read_clock());
         let outdated_slots = self.load_stored_frames(step_context)?;
         (self.services.channels).verify_versions(&self.get_program().parts)?;
-        self.services.channels.restore_stragglers(&self.settings);
         self.verify_stored_instances(step_context)?;
         outdated_slots
             .into_iter()
@@ -363,7 +359,7 @@ impl RoleExecutor {
 
     /// Drops everything volatile, and refuses the requests that were not answered.
     pub fn stop(&mut self) {
-        (self.is_running, self.storage.is_pass_forced) = (false, false);
+        self.is_running = false;
         self.refuse_held_requests();
         self.clear_volatile_state();
         self.reset_volatile_fields();

@@ -43,11 +43,6 @@ impl Node {
             .then_some(hints.log_progress)
     }
 
-    /// Excludes from `backlog_bytes` the records that the runtime has taken and delays. It bounds them itself.
-    pub fn set_deferred_bytes(&mut self, byte_count: usize) {
-        (self.hosts.iter_mut()).for_each(|host| host.deferred_bytes = byte_count);
-    }
-
     /// Excludes `duration` from `Context::get_idle_time`.
     pub fn add_busy_time(&mut self, duration: Duration) {
         self.environment.hints.busy_time += duration;
@@ -69,13 +64,6 @@ impl Node {
     pub fn set_local_group_count(&mut self, group_count: usize) {
         if let Some(port) = &mut self.port {
             port.local_group_count = group_count.max(1);
-        }
-    }
-
-    /// Sets the result of [`ReplicatedStateMachine::spans_machines`].
-    pub fn set_spans_machines(&mut self, spans_machines: bool) {
-        if let Some(port) = &mut self.port {
-            port.spans_machines = spans_machines;
         }
     }
 

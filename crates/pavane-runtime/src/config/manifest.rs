@@ -151,15 +151,7 @@ impl Manifest {
         topology: &Topology,
         previous: Option<&Self>,
     ) -> Result<Self, ConfigError> {
-        Self::resolve_among(topology, previous, &BTreeSet::new())
-    }
-
-    pub(super) fn resolve_among(
-        topology: &Topology,
-        previous: Option<&Self>,
-        excluded_machines: &BTreeSet<String>,
-    ) -> Result<Self, ConfigError> {
-        let nodes = place_nodes(topology, previous, excluded_machines)
+        let nodes = place_nodes(topology, previous)
             .map_err(|message| ConfigError::from_message(&topology.path, message))?;
         Ok(Self {
             version: MANIFEST_VERSION,

@@ -20,9 +20,9 @@ const MAX_PAUSE: Duration = Duration::from_secs(5);
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
 /// A group whose commit index has not risen for this long may be waiting for this replica.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(300);
-/// The limits on the queue. They bound its memory and the syncs before a vote.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
-const MAX_QUEUED_RECORD_COUNT: usize = 64;
+/// The limits on the queue. They bound its memory and the syncs before a vote, and lie below `backlog_bytes`.
+const MAX_QUEUED_BYTES: usize = 12 << 20;
+const MAX_QUEUED_RECORD_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Deferral {

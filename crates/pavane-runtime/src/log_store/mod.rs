@@ -93,7 +93,6 @@ impl Storage {
             self.deferral.add_record(pending.count_bytes(), self.now);
             self.deferred_jobs.push_back(pending);
         }
-        node.set_deferred_bytes(self.get_deferred_bytes());
         if self.job_start.is_some() || self.get_pause_end().is_some() {
             return;
         }

@@ -14,10 +14,8 @@ use crate::NodeError;
 use crate::config::{DiskHistory, PermitRequest};
 use crate::network::Waker;
 
-/// The interval at which an idle thread looks for deleted files.
-const IDLE_INTERVAL: Duration = Duration::from_secs(1);
-/// The same while the progress record awaits its rename.
-const RENAME_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval at which an idle thread looks for deleted files and a due rename.
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The state of the node's directory after the latest job.
 pub(crate) struct DirectoryStatus {
@@ -91,11 +89,9 @@ impl Worker {
         jobs: Receiver<Job>,
         send_result: impl Fn(Result<JobResult, NodeError>),
     ) -> Writer {
-        let mut needs_rename = true;
         loop {
             let received = match self.writer.get_end_offset() {
                 0 => jobs.recv().map_err(RecvTimeoutError::from),
-                _ if needs_rename => jobs.recv_timeout(RENAME_POLL_INTERVAL),
                 _ => jobs.recv_timeout(IDLE_INTERVAL),
             };
             let result = match received {
@@ -111,7 +107,7 @@ impl Worker {
                 return self.writer;
             }
             if let Some(history) = &mut *lock_history(&self.history) {
-                needs_rename = history.poll_rename();
+                history.poll_rename();
             }
         }
     }

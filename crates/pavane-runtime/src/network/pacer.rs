@@ -8,8 +8,6 @@
 //! - The *congestion* term follows the time for which a leader's rounds queue, wherever they do.
 //! - The *pipeline* term starts a leader's rounds no faster than its followers can sync them, and
 //!   overlaps them less as they queue. It is at most one round.
-//!
-//! It never exceeds the time in which the node logs a full batch.
 
 use std::time::Duration;
 
@@ -23,9 +21,6 @@ const THREAD_CALL_RATE: f64 = 90_000.0;
 const ROUND_CALL_COUNT: f64 = 40.0;
 /// With fewer messages in a round, one client at a time is being served, and a delay merges nothing.
 const MIN_ROUND_MESSAGE_COUNT: f64 = 2.5;
-
-/// A larger batch is no cheaper for each byte, and leaves the other stages of a commit idle (journal/one-shard.md).
-const FULL_BATCH_BYTES: f64 = (256 << 10) as f64;
 
 /// The least time over which rates are measured, and the least number of intervals.
 const MIN_WINDOW: Duration = Duration::from_millis(20);
@@ -105,7 +100,6 @@ struct Window {
     /// The rounds that began while no other was in flight.
     isolated_round_count: u32,
     message_count: u32,
-    logged_bytes: usize,
 }
 
 /// The latest durations, oldest first.
@@ -132,8 +126,6 @@ pub(crate) struct Pacer {
     pipeline_interval: Duration,
     /// The longer of the budget and congestion terms.
     interval: Duration,
-    /// The time in which the node has recently logged `FULL_BATCH_BYTES`.
-    full_batch_time: Duration,
     sync_durations: Samples,
     typical_sync: Duration,
     round_durations: Samples,
@@ -170,7 +162,6 @@ impl Pacer {
             budget_interval: Duration::ZERO,
             pipeline_interval: Duration::ZERO,
             interval: Duration::ZERO,
-            full_batch_time: Duration::MAX,
             sync_durations: Samples::default(),
             typical_sync: Duration::ZERO,
             round_durations: Samples::default(),
@@ -180,12 +171,7 @@ impl Pacer {
     }
 
     pub fn get_interval(&self) -> Duration {
-        (self.interval.max(self.pipeline_interval)).min(self.full_batch_time)
-    }
-
-    /// Returns the time in which the node has recently logged a full batch.
-    pub fn get_full_batch_time(&self) -> Duration {
-        self.full_batch_time
+        self.interval.max(self.pipeline_interval)
     }
 
     /// Reading more often than writing costs few calls, because the other side's writes bound the reads.
@@ -194,10 +180,11 @@ impl Pacer {
     }
 
     /// Returns the time between a loaded leader's rounds, or zero if every follower should get each round
-    /// at once. On separate machines, the p99 of a round halves if the fastest followers decide each one.
+    /// at once. The only group of its kind saves few syncs with a surplus, and on separate machines its
+    /// rounds are a quarter shorter if the fastest followers decide each one.
     pub fn get_surplus_period(&self) -> Duration {
         match self.is_sequential {
-            _ if self.share.spans_machines => Duration::ZERO,
+            _ if self.share.spans_machines && self.share.group_count <= 1.0 => Duration::ZERO,
             true => self.interval,
             false => self.interval.max(self.typical_round),
         }
@@ -226,10 +213,6 @@ impl Pacer {
         self.pipeline_interval = self.compute_pipeline_term();
     }
 
-    pub fn record_logged_bytes(&mut self, byte_count: usize) {
-        self.window.logged_bytes += byte_count;
-    }
-
     pub fn record_sync(&mut self, duration: Duration) {
         self.typical_sync = self.sync_durations.add_sample(duration);
     }
@@ -239,11 +222,6 @@ impl Pacer {
         if elapsed < MIN_WINDOW.max(self.interval * WINDOW_INTERVAL_COUNT) {
             return;
         }
-        let batch_count = self.window.logged_bytes as f64 / FULL_BATCH_BYTES;
-        self.full_batch_time = match is_leader && batch_count >= 1.0 {
-            true => elapsed.div_f64(batch_count),
-            false => Duration::MAX,
-        };
         let factor = if is_leader { LEADER_INTERVAL_FACTOR } else { 1 };
         let max_interval = self.max_interval.saturating_mul(factor);
         let bound = |interval: Duration| match interval < MIN_INTERVAL {
@@ -306,13 +284,7 @@ impl Pacer {
             return Duration::ZERO;
         };
         let round = self.typical_round;
-        // Between machines, much of a round's excess over the shortest is the jitter of its hops.
-        let factor = if self.share.spans_machines {
-            1
-        } else {
-            QUEUEING_FACTOR
-        };
-        let interval = (round.saturating_sub(base) * factor).max(self.typical_sync);
+        let interval = (round.saturating_sub(base) * QUEUEING_FACTOR).max(self.typical_sync);
         let max_interval = self.max_interval.saturating_mul(LEADER_INTERVAL_FACTOR);
         quantize_interval(
             interval
@@ -424,13 +396,10 @@ mod tests {
     }
 
     #[test]
-    fn group_on_separate_machines_has_no_surplus() {
-        for (group_count, spans_machines, expected) in [
-            (1.0, true, false),
-            (1.0, false, true),
-            (64.0, true, false),
-            (64.0, false, true),
-        ] {
+    fn lone_group_on_separate_machines_has_no_surplus() {
+        for (group_count, spans_machines, expected) in
+            [(1.0, true, false), (1.0, false, true), (64.0, true, true)]
+        {
             let mut pacer = create_pacer(4.0, group_count);
             pacer.share.spans_machines = spans_machines;
             simulate_rounds(&mut pacer, 12, 1_000);
@@ -472,28 +441,8 @@ mod tests {
     }
 
     #[test]
-    fn rounds_between_machines_overlap_despite_jitter() {
-        let mut pacer = create_pacer(32.0, 1.0);
-        pacer.share.spans_machines = true;
-        simulate_rounds(&mut pacer, 12, 2_000);
-        assert!(simulate_rounds(&mut pacer, 12, 4_000) < 2_300);
-    }
-
-    #[test]
     fn one_client_at_a_time_is_never_delayed() {
         assert_eq!(simulate_rounds(&mut create_pacer(0.5, 64.0), 2, 500), 0);
-    }
-
-    #[test]
-    fn interval_ends_with_a_full_batch() {
-        let mut pacer = create_pacer(32.0, 1.0);
-        simulate_rounds(&mut pacer, 12, 3_000);
-        simulate_rounds(&mut pacer, 12, 8_000);
-        pacer.record_round(Duration::from_millis(8));
-        pacer.record_logged_bytes(50 * FULL_BATCH_BYTES as usize);
-        pacer.update_interval(pacer.window.start + Duration::from_millis(100), true);
-        assert_eq!(pacer.get_interval(), Duration::from_millis(2));
-        assert!(simulate_rounds(&mut pacer, 12, 8_000) > 7_000);
     }
 
     #[test]

@@ -33,11 +33,9 @@ impl Stream {
             return SockRef::from(self).set_send_buffer_size(UNIX_SEND_BUFFER_BYTES);
         };
         stream.set_nodelay(true)?;
-        // BBR paces a batch at the connection's mean rate, which delays its end. Every process may select Reno.
+        // Loopback has no congestion, and the pacing timers of BBR would only delay each batch.
         #[cfg(target_os = "linux")]
-        if stream.local_addr()?.ip().is_loopback()
-            || (SockRef::from(stream).tcp_congestion()).is_ok_and(|name| name.starts_with(b"bbr"))
-        {
+        if stream.local_addr()?.ip().is_loopback() {
             _ = SockRef::from(stream).set_tcp_congestion(b"reno");
         }
         Ok(())

@@ -26,8 +26,6 @@ const CANDIDATES_PER_QUERY: usize = 2;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval of the pings on a broken link, and on an idle one between replicas.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// The time for which a periodic ping waits for a turn with another cause, such as a heartbeat.
-const PING_SLACK: Duration = Duration::from_millis(250);
 /// The consecutive answered pings after which a link replaces a working tunnel.
 const REQUIRED_PONG_COUNT: u32 = 3;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -181,11 +179,7 @@ impl LinkChecks {
 
     pub fn get_next_deadline(&self) -> Option<Duration> {
         let pass_time = (!self.indices.is_empty()).then_some(self.pass_time);
-        let ping_time = self.periodic_ping_time.map(|time| match time {
-            Duration::ZERO => time,
-            _ => time + PING_SLACK,
-        });
-        pass_time.into_iter().chain(ping_time).min()
+        pass_time.into_iter().chain(self.periodic_ping_time).min()
     }
 }
 

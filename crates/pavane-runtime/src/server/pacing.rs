@@ -8,11 +8,6 @@ use pavane_core::{BatchCounts, BatchSchedule};
 use super::Server;
 use crate::network::Announcement;
 
-/// A leader whose event loop has this load reads before its batch is due, once the input that has arrived
-/// should take `MAX_HELD_WORK`. A wakeup costs about a twentieth of that.
-const MIN_EARLY_READ_LOAD: f64 = 0.25;
-const MAX_HELD_WORK: Duration = Duration::from_micros(400);
-
 /// The replicated role's batches, as the server last saw them.
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -74,8 +69,7 @@ impl Server {
     }
 
     /// Until the log takes the replicated role's next batch, whatever a message causes waits for
-    /// that batch. The turn that takes it reads first, so waking earlier gains nothing,
-    /// unless the input's steps take long enough to delay that batch.
+    /// that batch. The turn that takes it reads first, so waking earlier would gain nothing.
     pub(super) fn get_read_time(&self) -> Option<Duration> {
         let port = self.node.get_port().filter(|port| port.is_running())?;
         let wake_time = self.node.get_batch_schedule().find_wake_time(self.now);
@@ -85,12 +79,7 @@ impl Server {
             true => pacer.get_interval().max(pacer.get_typical_round() / 2),
             false => Duration::ZERO,
         };
-        let read_time = wake_time.unwrap_or(self.now + wait);
-        let load = self.connections.io_threads.get_loop_load();
-        if load < MIN_EARLY_READ_LOAD {
-            return Some(read_time);
-        }
-        Some(read_time.min(self.connections.last_paced_read + MAX_HELD_WORK.div_f64(load)))
+        Some(wake_time.unwrap_or(self.now + wait))
     }
 
     /// Returns the future batches. A late round does not end the peers' holds, since a loaded machine needs them most.

@@ -86,13 +86,10 @@ impl Server {
             local_nodes.filter_map(|other| other.group.as_ref()),
         );
         let rank = manifest.rank_replicas()[node_index] as u32;
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let share = Share::new(&manifest, &entry, core_count);
         let create_node = || {
             let mut node = Node::new(kind, config.clone());
             node.set_rank(rank);
             node.set_local_group_count(local_groups.len());
-            node.set_spans_machines(share.spans_machines);
             node.set_worker_pool(crate::workers::create_worker_pool());
             if settings.disk_limit_bytes < u64::MAX {
                 node.set_disk_limit(settings.disk_limit_bytes);
@@ -112,6 +109,8 @@ impl Server {
             )
         })?;
 
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let share = Share::new(&manifest, &entry, core_count);
         let connections = get_listen_address(&entry.address)
             .and_then(|address| {
                 Connections::listen(address, server_tls, control.waker.clone(), &settings, share)

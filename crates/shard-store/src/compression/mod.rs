@@ -9,7 +9,7 @@ mod packer;
 mod unpacker;
 
 use crate::parts::{VERSION_FLAG, WRITTEN_KEY_FLAG};
-use crate::record::{COMMIT_TAG, LINK_FLAG, Record, read_bytes};
+use crate::record::{LINK_FLAG, Record, read_bytes};
 use borsh::BorshDeserialize;
 use std::{io, ops::Range};
 
@@ -183,11 +183,8 @@ fn read_tag<'a>(input: &mut &'a [u8]) -> io::Result<(RecordKind, &'a [u8])> {
     let mut rest = *input;
     let kind = match rest {
         [] => RecordKind::End,
-        [COMMIT_TAG, fields @ ..] => {
-            rest = fields;
-            RecordKind::Commit
-        }
         _ => match Record::deserialize(&mut rest)? {
+            Record::Commit => RecordKind::Commit,
             Record::Prepare => RecordKind::Prepare,
             Record::Decision => RecordKind::Decision,
             Record::Compressed | Record::Packed => {

@@ -11,7 +11,7 @@ use super::{
     Codec, INTEGER_COUNT, Integer, MAX_SHARED_BYTES, MAX_WORD_COUNT, RecordKind, TEXT_COUNT, Text,
     WORD_BYTES, read_tag,
 };
-use crate::index_block::count_shared_bytes;
+use crate::key_index::count_shared_bytes;
 use crate::record::{Record, read_bytes, read_integer};
 use borsh::BorshDeserialize;
 use pavane::{encode_into, read_slice};

@@ -325,8 +325,6 @@ fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
     if has_faults {
         (cluster.loss_probability, cluster.delay_probability) = (0.0005, 0.0005);
     }
-    // An epoch also counts cancellations.
-    let mut owner_histories = vec![Vec::new(); SHARD_COUNT];
     while workload.operations.len() < 15_000 {
         assert!(
             cluster.now < Duration::from_secs(600),
@@ -347,15 +345,6 @@ fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
             });
         }
         workload.run_tick(&mut cluster, false);
-        for (index, history) in owner_histories.iter_mut().enumerate().filter(|_| has_moves) {
-            let group = cluster
-                .get_node(index)
-                .get_role::<two_phase_commit::Participant>();
-            let hashes = group.unwrap().owned_shards.get_hashes();
-            if history.last().is_none_or(|last: &Vec<_>| last != hashes) {
-                history.push(hashes.to_vec());
-            }
-        }
     }
 
     (cluster.loss_probability, cluster.delay_probability) = (0.0, 0.0);
@@ -371,12 +360,9 @@ fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
             shards.iter().all(|shard| shard.running_move.is_none()),
             "{shards:?}"
         );
-        let change_count: usize = (owner_histories.iter())
-            .map(|history| history.len() - 1)
-            .sum();
         assert!(
-            change_count >= 2 * 20,
-            "only {change_count} changes of owners"
+            shards.iter().map(|shard| shard.epoch).sum::<u64>() >= 20,
+            "{shards:?}"
         );
     }
 

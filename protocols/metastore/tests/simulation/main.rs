@@ -16,7 +16,6 @@ mod late_messages;
 mod lease_faults;
 mod leases;
 mod moves;
-mod reference;
 mod requests;
 mod retries;
 mod rollbacks;

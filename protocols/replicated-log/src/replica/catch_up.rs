@@ -18,10 +18,6 @@ const SLOW_DISK_ENTRY_COUNT: usize = 16;
 /// The most entries that one step reads. Each takes a block of 4 KiB on disk, whatever its payload.
 pub const MAX_READ_ENTRY_COUNT: usize = 1024;
 
-/// A chunk ends once the reads after its first `MIN_CHUNK_BYTES` have blocked the node for this long.
-const MAX_READ_DURATION: Duration = Duration::from_millis(4);
-const MIN_CHUNK_BYTES: usize = 128 << 10;
-
 /// The entries of a series of pulls while the leader appends none.
 const IDLE_CHUNK_ENTRY_COUNT: usize = 256;
 
@@ -329,21 +325,15 @@ impl Replica {
 
     /// Returns the entry before those that answer `pull`.
     fn find_chunk_start(&self, pull: &Pull) -> EntryId {
-        (self
-            .find_common_position(&pull.term_ends)
-            .unwrap_or_default())
-        .max(self.find_readable_base())
+        self.find_common_position(&pull.term_ends)
+            .unwrap_or(self.get_base())
     }
 
     pub(crate) fn read_chunk(&self, pull: &Pull, context: &Context) -> Chunk {
         let previous = self.find_chunk_start(pull);
         let is_disk_slow = context.get_sync_delay() > self.heartbeat_interval / 4;
         let mut entries = Vec::new();
-        let (mut byte_count, mut start_time) = (0, None);
-        let mut is_overdue = || {
-            let now = context.get_turn_duration();
-            now >= *start_time.get_or_insert(now) + MAX_READ_DURATION
-        };
+        let mut byte_count = 0;
         while let Some(EntryId { term, index }) =
             self.get_position(previous.index + 1 + entries.len() as u64)
         {
@@ -355,7 +345,6 @@ impl Replica {
             if byte_count > pull.chunk_bytes.saturating_mul(factor)
                 || entries.len() == pull.entry_limit
                 || is_disk_slow && entries.len() == SLOW_DISK_ENTRY_COUNT
-                || factor == 1 && byte_count >= MIN_CHUNK_BYTES && is_overdue()
             {
                 break;
             }
@@ -365,7 +354,7 @@ impl Replica {
             byte_count += get_entry_bytes(&payload);
             entries.push(Entry { term, payload });
         }
-        let is_first = previous == self.find_readable_base() && !*self.lacks_checkpoint;
+        let is_first = previous == self.get_base() && !*self.lacks_checkpoint;
         let first_term = if is_first { 0 } else { previous.term + 1 };
         Chunk {
             is_first,

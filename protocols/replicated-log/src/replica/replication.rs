@@ -9,7 +9,7 @@ use pavane::prelude::*;
 /// each application has a fixed cost (journal/shard-cost.md).
 const APPLY_BATCH_COUNT: u64 = 16;
 /// A larger batch does not wait for the acknowledgement, because that sync may evict its payloads.
-const MAX_DEFERRED_BYTES: usize = 2 << 20;
+const MAX_DEFERRED_BYTES: usize = 512 << 10;
 /// Any positive delay ends after the turn that acknowledges the append, or starts its sync.
 const APPLY_DELAY: Duration = Duration::from_micros(1);
 
@@ -56,10 +56,8 @@ impl Replica {
         }
         let is_idle = append.is_heartbeat;
         self.add_rebuild_credit(&append);
-        let previous_end = self.get_last();
         self.store_append(append, context);
         self.store_reordered_appends(context);
-        self.update_acknowledged_end(previous_end);
         self.schedule_announcement(is_idle, context);
         context.announce_log_progress(pavane::LogProgress {
             last_index: self.get_last().index,

@@ -16,8 +16,6 @@ pub struct Cluster {
     pub send_delays: Vec<Duration>,
     /// A node, and the bytes that it receives from all others in one tick.
     pub slow_receiver: Option<(usize, usize)>,
-    /// The messages between different nodes so far.
-    pub message_count: usize,
     /// The time at which the link of `slow_receiver` has delivered its queue.
     link_idle_time: Duration,
     network: Network,
@@ -46,7 +44,6 @@ impl Cluster {
             cut_links: BTreeSet::new(),
             send_delays: vec![Duration::ZERO; node_count],
             slow_receiver: None,
-            message_count: 0,
             link_idle_time: Duration::ZERO,
             network: Network::default(),
         }
@@ -120,7 +117,6 @@ impl Cluster {
         }
         for (sender, message) in self.run_machines() {
             let receiver = message.header.receiver.get_node_index().unwrap();
-            self.message_count += usize::from(sender != receiver);
             if !self.cut_links.contains(&(sender, receiver)) {
                 let mut arrival_time =
                     self.now + self.send_delays[sender] * u32::from(sender != receiver);

@@ -110,33 +110,6 @@ fn idle_group_keeps_its_leader_and_reads_write_nothing() {
 }
 
 #[test]
-fn idle_group_sends_half_of_the_heartbeats() {
-    let (mut cluster, ..) = start_group(3, 0, &[]);
-    write_value(&mut cluster, 1, "a");
-    cluster.run_for(10 * SECOND);
-    cluster.message_count = 0;
-    cluster.run_for(20 * SECOND);
-    // A heartbeat or a probe is four messages.
-    let rate = cluster.message_count / 20;
-    assert!(rate <= 4 * 6, "{rate} messages a second");
-}
-
-#[test]
-fn idle_group_replaces_a_paused_leader_no_later_than_a_busy_one() {
-    let measure_failover = |delay: Duration| {
-        let (mut cluster, leader, _) = start_group(3, 0, &[]);
-        write_value(&mut cluster, 1, "a");
-        cluster.run_for(delay);
-        let term = cluster.find_leader().unwrap().0;
-        cluster.machines[leader].is_paused = true;
-        wait_for_new_leader(&mut cluster, term, 2 * SECOND)
-    };
-    let mut delays = (0..20).map(|index| 10 * SECOND + 10 * index * TICK);
-    // `election_timeout`, `election_jitter`, and the rounds of the election.
-    assert!(delays.all(|delay| measure_failover(delay) <= (350 + 125 + 20) * TICK));
-}
-
-#[test]
 fn failover_takes_less_than_a_second() {
     for node_count in [3, 5] {
         let measure_failover = |seed| {

@@ -43,24 +43,3 @@ fn window_is_bounded_by_count_and_bytes_and_commits_after_its_rounds_are_lost() 
         assert_value(&mut cluster, expected_count + 1, &value);
     }
 }
-
-#[test]
-fn deferred_bytes_do_not_count_toward_the_backlog_of_a_follower() {
-    let parameters = [(
-        "backlog_bytes",
-        pavane_core::ParameterValue::Integer(10_000),
-    )];
-    for (deferred_bytes, is_complete) in [(0, false), (100_000, true)] {
-        let (mut cluster, leader, follower) = start_group(3, 0, &parameters);
-        cluster.machines[follower].sync_latency = 10 * SECOND;
-        cluster
-            .get_node(follower)
-            .set_deferred_bytes(deferred_bytes);
-        (0..30).for_each(|key| crate::write_value(&mut cluster, key, &"x".repeat(1_000)));
-        let last = cluster.get_replica(leader).get_last();
-        assert_eq!(
-            cluster.get_replica(follower).get_last() == last,
-            is_complete
-        );
-    }
-}

@@ -10,7 +10,6 @@ use pavane::Recovery;
 use pavane_core::ParameterValue;
 use pavane_simulation::{Records, TICK};
 use replicated_log::Leader;
-use std::time::Duration;
 
 /// Starts a group whose last `witness_count` nodes are witnesses, and waits until they are released.
 pub fn start_with_witnesses(
@@ -33,25 +32,10 @@ pub fn start_with_witnesses(
 #[track_caller]
 fn wait_for_release(cluster: &mut Cluster) {
     wait_for_service(cluster);
-    cluster.run_until(SECOND, has_released_witnesses);
-}
-
-fn has_released_witnesses(cluster: &mut Cluster) -> bool {
-    let leader = cluster.find_leader().unwrap().1;
-    (cluster.get_node(leader).get_role()).is_some_and(Leader::has_released_witnesses)
-}
-
-/// Starts a group of five with two released witnesses.
-fn start_with_placement(spans_machines: bool) -> Cluster {
-    let mut cluster = start_with_witnesses(5, 2, 0, &[]);
-    (0..5).for_each(|index| cluster.get_node(index).set_spans_machines(spans_machines));
-    cluster
-}
-
-fn measure_write(cluster: &mut Cluster) -> Duration {
-    let start = cluster.now;
-    write_value(cluster, 0, "a");
-    cluster.now - start
+    cluster.run_until(SECOND, |cluster| {
+        let leader = cluster.find_leader().unwrap().1;
+        (cluster.get_node(leader).get_role()).is_some_and(Leader::has_released_witnesses)
+    });
 }
 
 fn count_entries(cluster: &mut Cluster, index: usize) -> u64 {
@@ -134,44 +118,22 @@ fn witnesses_of_a_healthy_group_neither_receive_nor_store_payloads() {
 
 #[test]
 fn slow_full_replica_delays_only_one_round() {
-    for (spans_machines, max_tick_count, release_timeout) in
-        [(true, 30, 4 * SECOND), (false, 70, SECOND)]
-    {
-        let mut cluster = start_with_placement(spans_machines);
-        let follower = find_full_follower(&cluster);
-        let healthy = (0..100).map(|_| measure_write(&mut cluster)).max().unwrap();
-        cluster.machines[follower].sync_latency = 80 * TICK;
-        let first = measure_write(&mut cluster);
-        println!("a write takes {healthy:?}, and {first:?} when a full replica slows down");
-        assert!(first < max_tick_count * TICK, "{first:?}");
-        assert!((0..500).all(|_| measure_write(&mut cluster) <= healthy + 2 * TICK));
-        cluster.machines[follower].sync_latency = 2 * TICK;
-        cluster.run_until(release_timeout, has_released_witnesses);
-        cluster.run_until(SECOND, |cluster| count_entries(cluster, 3) == 0);
-    }
-}
-
-#[test]
-fn recurring_delays_keep_the_witnesses_engaged_only_on_separate_machines() {
-    for spans_machines in [true, false] {
-        let mut cluster = start_with_placement(spans_machines);
-        let follower = find_full_follower(&cluster);
-        for delay_index in 0..10 {
-            cluster.machines[follower].sync_latency = 25 * TICK;
-            let latency = measure_write(&mut cluster);
-            if spans_machines && delay_index > 0 {
-                assert!(latency < 10 * TICK, "{latency:?}");
-            }
-            let end_time = cluster.now + SECOND;
-            while cluster.now < end_time {
-                if cluster.now + 700 * TICK > end_time {
-                    cluster.machines[follower].sync_latency = 2 * TICK;
-                }
-                measure_write(&mut cluster);
-                assert_eq!(has_released_witnesses(&mut cluster), !spans_machines);
-            }
-        }
-    }
+    let mut cluster = start_with_witnesses(5, 2, 0, &[]);
+    let follower = find_full_follower(&cluster);
+    let measure_write = |cluster: &mut Cluster| {
+        let start = cluster.now;
+        write_value(cluster, 0, "a");
+        cluster.now - start
+    };
+    let healthy = (0..100).map(|_| measure_write(&mut cluster)).max().unwrap();
+    cluster.machines[follower].sync_latency = 80 * TICK;
+    let first = measure_write(&mut cluster);
+    println!("a write takes {healthy:?}, and {first:?} when a full replica slows down");
+    assert!(first < 30 * TICK, "{first:?}");
+    assert!((0..500).all(|_| measure_write(&mut cluster) <= healthy + 2 * TICK));
+    cluster.machines[follower].sync_latency = 2 * TICK;
+    wait_for_release(&mut cluster);
+    cluster.run_until(SECOND, |cluster| count_entries(cluster, 3) == 0);
 }
 
 #[test]

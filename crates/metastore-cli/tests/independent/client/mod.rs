@@ -161,9 +161,6 @@ impl<'a> Client<'a> {
     ) -> Result<T, Failure> {
         let path = format!("/v1/{procedure}");
         let can_expire = self.run.settings.background_load.is_some();
-        let cluster = self.run.cluster;
-        let address = cluster.get_address(cluster.list_gateways()[gateway_index]);
-        self.gateways[gateway_index].set_address(address);
         let result = self.gateways[gateway_index].post_json(&path, body, timeout);
         let failure = match &result {
             Ok((200, response)) => return Ok(serde_json::from_slice(response).unwrap()),

@@ -26,8 +26,7 @@ pub enum DiskFault {
 
 impl Cluster {
     fn get_shim_directory(&self, node: &Node) -> PathBuf {
-        let root = node.data_directory.ancestors().nth(2).unwrap();
-        root.join("disks").join(&node.name)
+        self.get_directory().join("disks").join(&node.name)
     }
 
     pub fn set_disk_fault(&self, node: &Node, fault: DiskFault) {

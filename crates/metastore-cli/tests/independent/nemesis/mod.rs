@@ -3,7 +3,6 @@
 mod broken_links;
 mod crashes;
 mod disk;
-mod machines;
 mod operations;
 mod overlapping;
 mod partitions;
@@ -17,7 +16,6 @@ use rand::prelude::*;
 use crate::client::{Client, Run};
 use crate::cluster::Node;
 use crate::keys::DATA_KEY_COUNT;
-use crate::settings::Schedule;
 
 pub use disk::DiskFault;
 
@@ -138,10 +136,7 @@ impl<'a> Nemesis<'a> {
     /// leases which were held across the restart expire.
     pub fn run_final_restart(&mut self) {
         self.run_probes(|probe, key_set| probe.require_lease(key_set, 500));
-        match self.run.settings.schedule {
-            Schedule::MachineFaults => self.restart_all_machines(),
-            _ => self.run_fault(Fault::ColdRestart),
-        }
+        self.run_fault(Fault::ColdRestart);
         self.run_probes(Client::wait_for_lease_expiry);
         self.probes[0].read_retained_log();
     }
@@ -299,11 +294,6 @@ impl<'a> Nemesis<'a> {
             println!("  the longest failover so far: {failover_time:.1?}");
             self.max_failover_time = failover_time;
         }
-        let limit = self.run.settings.failover_limit;
-        assert!(
-            failover_time <= limit,
-            "a commit on all shards took {failover_time:.1?}, over the limit of {limit:?}"
-        );
         let name = "progress: commits on all shards during a minority's fault";
         self.run.recorder.add_count(name, 1);
         self.sleep_randomly(100..600);

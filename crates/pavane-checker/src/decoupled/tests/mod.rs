@@ -46,7 +46,6 @@ fn create_settings(mask: u64) -> Settings {
         collected_backups,
         held_messages,
         pooled_replies,
-        local_budgets,
         ..
     } = &mut *settings;
     for (index, switch) in [
@@ -61,7 +60,6 @@ fn create_settings(mask: u64) -> Settings {
         collected_backups,
         held_messages,
         pooled_replies,
-        local_budgets,
     ]
     .into_iter()
     .enumerate()
@@ -83,7 +81,7 @@ fn compare_protocols(seeds: impl Iterator<Item = u64>) -> usize {
         };
         for (mask, options) in [
             (0, SearchOptions::default()),
-            (seed / 2 * 37 % 4096, small_cache),
+            (seed / 2 * 37 % 2048, small_cache),
         ] {
             let settings = create_settings(mask);
             if let Err(difference) = reference.compare_search(settings.clone(), &options) {
@@ -156,7 +154,6 @@ fn planted_defects_are_detected() {
         Defect::LateMarks,
         Defect::StaleMarks,
         Defect::UncountedPools,
-        Defect::UnsharedBudgets,
     ];
     let references = (0..1_000).filter_map(explore_reference);
     for reference in [explore_late_reply()].into_iter().chain(references) {

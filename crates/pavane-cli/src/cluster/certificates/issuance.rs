@@ -9,7 +9,7 @@ use crate::cluster::builds::Build;
 use crate::cluster::{Cluster, summarize_items};
 use crate::output::{format_count, print_line};
 
-pub fn verify_issuer_is_trusted(certificates: &Certificates) -> Result<()> {
+fn verify_issuer_is_trusted(certificates: &Certificates) -> Result<()> {
     ensure!(
         certificates.is_issued_by_newest_authority(),
         "a new node certificate would have another authority than tls/node.pem, or that file has expired; give the clients tls/ca.pem, \

@@ -16,7 +16,7 @@ use super::status::NodeReport;
 use super::{Cluster, DirectoryArgument};
 use crate::files::lock_directory;
 use crate::output::format_count;
-pub use issuance::{cover_new_hosts, verify_issuer_is_trusted};
+pub use issuance::cover_new_hosts;
 use rotation::Rotation;
 
 #[derive(clap::Args, Debug)]

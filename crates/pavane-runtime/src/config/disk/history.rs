@@ -297,9 +297,9 @@ impl DiskHistory {
         self.disk.progress.update_record(true, |_| {})
     }
 
-    /// Call it after each sync, and periodically while it returns true.
-    pub fn poll_rename(&mut self) -> bool {
-        self.disk.progress.poll_rename()
+    /// Call it after each sync, and periodically.
+    pub fn poll_rename(&mut self) {
+        self.disk.progress.poll_rename();
     }
 
     /// Records that the node makes no further output.

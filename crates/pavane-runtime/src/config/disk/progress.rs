@@ -253,9 +253,8 @@ impl Progress {
         self.update_record(is_first, |record| record.end_offset = end_offset)
     }
 
-    /// Renames the record if its offset has changed, at most once in [`RENAME_INTERVAL`]. Returns
-    /// whether a rename is still pending.
-    pub fn poll_rename(&mut self) -> bool {
+    /// Renames the record if its offset has changed, at most once in [`RENAME_INTERVAL`].
+    pub fn poll_rename(&mut self) {
         if self.needs_rename
             && self
                 .rename_time
@@ -263,7 +262,6 @@ impl Progress {
         {
             self.rename_record();
         }
-        self.needs_rename
     }
 
     /// It needs no sync, since the record is valid under either name. It fails if `markers/` was deleted,

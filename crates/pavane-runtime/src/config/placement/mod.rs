@@ -3,25 +3,22 @@
 
 mod addresses;
 mod destinations;
-mod draining;
 mod history;
 mod machines;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use super::{GroupSpec, MachineSpec, Manifest, NodeEntry, Topology};
+use super::{GroupSpec, Manifest, NodeEntry, Topology};
 use addresses::{assign_addresses, update_addresses, verify_addresses};
 pub(super) use history::DataMovesOfVersion2;
 use history::{EDIT_INCREMENT, MOVE_INCREMENT};
 pub(super) use machines::list_machines;
 use machines::{assign_machines, reconcile_machines, update_machines, verify_domains};
 
-/// Lists the nodes of `topology` in index order. Those of the `previous` manifest come first, and
-/// added ones avoid `excluded_machines`.
+/// Lists the nodes of `topology` in index order. Those of the `previous` manifest come first.
 pub(super) fn place_nodes(
     topology: &Topology,
     previous: Option<&Manifest>,
-    excluded_machines: &BTreeSet<String>,
 ) -> Result<Vec<NodeEntry>, String> {
     let machines = &topology.machines;
     let mut nodes: Vec<_> = topology.groups.iter().flat_map(create_nodes).collect();
@@ -35,15 +32,7 @@ pub(super) fn place_nodes(
     verify_witness_counts(topology, previous)?;
     nodes.retain(|node| previous.find_node(&node.name).is_none());
     nodes.splice(..0, update_machines(machines, previous)?);
-    let is_allowed = |machine: &MachineSpec| !excluded_machines.contains(&machine.name);
-    let suspect_machines = previous.list_suspect_machines(|_| true);
-    // A machine that may have been replaced gets nodes only once one fits nowhere else.
-    let is_preferred = |machine: &MachineSpec| {
-        is_allowed(machine) && !suspect_machines.contains_key(&machine.name)
-    };
-    if assign_machines(machines, &mut nodes, is_preferred).is_err() {
-        assign_machines(machines, &mut nodes, is_allowed)?;
-    }
+    assign_machines(machines, &mut nodes, |_| true)?;
     verify_domains(&nodes)?;
     update_addresses(machines, &mut nodes, previous);
     assign_addresses(machines, &mut nodes, &[])?;
@@ -66,8 +55,8 @@ impl Manifest {
         self.move_node_among(node_index, target, |_| true)
     }
 
-    /// Like [`Self::move_node`]. Without a `target`, the name of the new machine satisfies `is_candidate`.
-    pub fn move_node_among(
+    /// Without a `target`, the name of the new machine satisfies `is_candidate`.
+    fn move_node_among(
         &mut self,
         node_index: usize,
         target: Option<&str>,

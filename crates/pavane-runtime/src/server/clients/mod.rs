@@ -7,7 +7,7 @@ mod routes;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pavane_core::{PrefetchBatch, Refusal, RefusalKind, RequestInfo, Slots, Watermark};
+use pavane_core::{Refusal, RefusalKind, RequestInfo, Slots, Watermark, prefetch_range};
 
 use self::admission::{Admission, Decision};
 use self::converter::{Conversion, Converter};
@@ -34,8 +34,6 @@ const BYTES_PER_CLOCK_READ: usize = 32 << 10;
 const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
 /// The length, tag and id of a response packet.
 const RESPONSE_HEADER_BYTES: usize = 13;
-/// The responses whose cache misses are overlapped.
-const PREFETCH_RESPONSE_COUNT: usize = 64;
 const MAX_INTERRUPTIONS_PER_TURN: usize = 16 << 10;
 
 /// The requests that ran at `time`, and have yet to be refused.
@@ -65,8 +63,6 @@ pub(super) struct Destination {
 type Request = admission::Request<Destination>;
 /// An encoded result, and the watermark of its step.
 type Response = (Bytes, Watermark);
-/// The token of a request, and its result.
-type QueuedResponse = (u64, Result<Response, Refusal>);
 
 pub(super) struct Procedure {
     pub info: RequestInfo,
@@ -81,7 +77,7 @@ pub(super) struct Clients {
     pending: Slots<(usize, Request)>,
     pending_bytes: usize,
     interruption: Option<Interruption>,
-    responses: Vec<QueuedResponse>,
+    responses: Vec<(u64, Result<Response, Refusal>)>,
     /// What the responses that are queued from now on carry.
     pub watermark: Watermark,
     pub admission: Admission<Destination>,
@@ -178,48 +174,33 @@ impl Clients {
             })
     }
 
-    /// Queues a response until [`Self::send_responses`].
-    #[inline]
+    /// Queues a response until [`Self::send_responses`], and starts to load its request meanwhile.
     pub fn queue_response(&mut self, token: u64, result: Result<Bytes, Refusal>) {
+        self.pending.prefetch_slot(token as usize);
         let result = result.map(|payload| (payload, self.watermark));
         self.responses.push((token, result));
     }
 
-    /// Overlaps the cache misses of sending `responses`. Those to many connections interleave, so the
-    /// processor detects no sequential access.
-    fn prefetch_responses(&self, responses: &[QueuedResponse], connections: &mut Connections) {
-        let lines = &mut PrefetchBatch::default();
-        for (token, _) in responses {
-            self.pending.prefetch_in_batch(*token as usize, lines);
-        }
-        lines.start_loads();
-        for (token, result) in responses {
-            let (client_index, request) = &self.pending[*token as usize];
-            self.admission.prefetch_client(*client_index, lines);
-            let connection = connections.find_connection(request.destination.connection);
-            if let (Some(connection), Ok((payload, _))) = (connection, result) {
-                let end = connection.channel.get_output().as_ptr_range().end;
-                lines.add_range(end, RESPONSE_HEADER_BYTES + payload.len());
-            }
-        }
-        lines.start_loads();
-    }
-
     pub fn send_responses(&mut self, connections: &mut Connections, now: Duration) {
-        if self.responses.is_empty() {
-            return;
-        }
         let mut responses = std::mem::take(&mut self.responses);
-        for group in responses.chunks(PREFETCH_RESPONSE_COUNT) {
-            if group.len() > 1 {
-                self.prefetch_responses(group, connections);
-            }
-            for (token, result) in group {
-                let result = result.as_ref().map_err(Refusal::clone);
-                self.complete_request(connections, *token, result, now);
+        // The responses to many connections interleave, so the processor detects no sequential access.
+        for (token, result) in &responses {
+            let id = self.pending[*token as usize].1.destination.connection;
+            if let (Some(connection), Ok((payload, _))) = (connections.find_connection(id), result)
+            {
+                let end = connection.channel.get_output().as_ptr_range().end;
+                prefetch_range(end, RESPONSE_HEADER_BYTES + payload.len());
             }
         }
-        // Dropping a shared payload is an atomic operation, which would wait for each copy to reach the cache.
+        for (token, result) in &responses {
+            self.complete_request(
+                connections,
+                *token,
+                result.as_ref().map_err(Refusal::clone),
+                now,
+            );
+        }
+        // Dropping a payload is an atomic operation, which would wait for each copy to reach the cache.
         responses.clear();
         self.responses = responses;
     }

@@ -14,7 +14,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use pavane_core::PrefetchBatch;
 use slab::Slab;
 
 use self::surge::SurgeLimiter;
@@ -407,14 +406,6 @@ impl<T: Copy> Admission<T> {
                 Decision::Shed
             } else if self.quantum_cost < QUANTUM_COST && (has_priority || self.has_window(client))
             {
-                if self.quantum_cost == 0 {
-                    // The queue has left the cache since it was written.
-                    let lines = &mut PrefetchBatch::default();
-                    lines.add_deque(&client.queue);
-                    (client.payloads.chunks(1 << 10).take(4))
-                        .for_each(|bytes| lines.add_slice(bytes));
-                    lines.start_loads();
-                }
                 payload.clear();
                 payload.extend_from_slice(&client.payloads[..request.byte_count]);
                 self.quantum_cost += compute_cost(request.byte_count);
@@ -441,14 +432,6 @@ impl<T: Copy> Admission<T> {
             (client.queue, client.payloads, client.is_shedding) = Default::default();
             self.rotation.pop_front();
             self.quantum_cost = 0;
-        }
-    }
-
-    /// Adds the memory that [`Self::complete_request`] reads to `lines`.
-    #[inline]
-    pub fn prefetch_client(&self, client_index: usize, lines: &mut PrefetchBatch) {
-        if let Some(group) = self.clients[client_index].groups.back() {
-            lines.add_value(group);
         }
     }
 

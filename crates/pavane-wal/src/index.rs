@@ -1,6 +1,8 @@
 //! Maps logical offsets to blocks, with 16 bytes of memory for each batch.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::block::BatchHeader;
@@ -36,6 +38,8 @@ pub(crate) struct Index {
     segments: VecDeque<SegmentEntry>,
     pub retained_offset: u64,
     pub end_offset: u64,
+    /// The sequence number of the segment that receives appends, and the end of its metadata file.
+    pub active_metadata: Option<(u64, Arc<AtomicU64>)>,
 }
 
 impl Index {
@@ -44,6 +48,7 @@ impl Index {
             segments: VecDeque::new(),
             retained_offset: start.retained_offset,
             end_offset: start.segment_offset,
+            active_metadata: None,
         }
     }
 
@@ -99,6 +104,19 @@ impl Index {
         self.segments
             .partition_point(|segment| segment.offset <= offset)
             .checked_sub(1)
+    }
+
+    /// Returns the sequence number of the first segment with a batch that begins in `offsets`, and the offset and
+    /// first sector of each such batch in it. It omits the batches that recovery skipped.
+    pub fn list_segment_batches(&self, offsets: Range<u64>) -> Option<(u64, Vec<(u64, u32)>)> {
+        let offsets = offsets.start.max(self.retained_offset)..offsets.end;
+        let mut segments = (self.segments.iter()).skip(self.find_segment(offsets.start)?);
+        segments.find_map(|segment| {
+            let batches = (segment.batches.iter()).filter(|batch| offsets.contains(&batch.offset));
+            let batches =
+                Vec::from_iter(batches.map(|batch| (batch.offset, batch.first_sector_index)));
+            (!batches.is_empty()).then_some((segment.sequence, batches))
+        })
     }
 
     /// Verifies that a range is synced and retained.

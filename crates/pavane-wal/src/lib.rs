@@ -45,7 +45,7 @@ pub use directory::Directory;
 pub use error::{Error, Result};
 pub use manifest::Identity;
 pub use options::{Allocation, Options};
-pub use reader::{Reader, Verification};
+pub use reader::{MetadataRepair, Reader, Verification};
 pub use recovery::Recovery;
 pub use writer::Writer;
 

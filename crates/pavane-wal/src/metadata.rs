@@ -13,6 +13,8 @@ use std::io::Read;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -122,7 +124,8 @@ pub(crate) struct MetadataFile {
     sequence: u64,
     file: Option<File>,
     /// The end of the last valid frame. A recycled file continues with frames of another salt.
-    end_position: u64,
+    /// The writer shares it with the readers that repair the file.
+    pub end_position: Arc<AtomicU64>,
     /// The loaded frames, by the first sector of their batch.
     pub batches: BTreeMap<u32, BatchMetadata>,
 }
@@ -135,7 +138,7 @@ impl MetadataFile {
             log_id,
             sequence: segment.sequence,
             file: None,
-            end_position: 0,
+            end_position: Arc::default(),
             batches: BTreeMap::new(),
         }
     }
@@ -163,7 +166,7 @@ impl MetadataFile {
         let bytes = read_metadata_file(&segment.path, u64::MAX);
         for position in memchr::memmem::find_iter(&bytes, &segment.salt.to_le_bytes()) {
             if let Some((_, frame, length)) = decode_frame(&bytes[position..]) {
-                metadata.end_position = (position + length) as u64;
+                (metadata.end_position).store((position + length) as u64, Ordering::Relaxed);
                 if let Frame::Batch(batch) = frame {
                     (metadata.batches).insert(batch.header.first_sector_index, batch);
                 }
@@ -174,7 +177,7 @@ impl MetadataFile {
 
     /// Appends the frame of a synced batch.
     pub fn append_batch(&mut self, batch: BatchMetadata) -> Result<()> {
-        if self.end_position == 0 {
+        if self.end_position.load(Ordering::Relaxed) == 0 {
             self.write_header()?;
         }
         self.write_frame(&Frame::Batch(batch))
@@ -197,8 +200,7 @@ impl MetadataFile {
                 (self.file).insert(options.open(&self.path).add_context("create", &self.path)?)
             }
         };
-        (file.write_all_at(&bytes, self.end_position)).add_context("write", &self.path)?;
-        self.end_position += bytes.len() as u64;
-        Ok(())
+        let position = (self.end_position).fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        (file.write_all_at(&bytes, position)).add_context("write", &self.path)
     }
 }

@@ -7,8 +7,9 @@ use std::sync::Mutex;
 use bytes::Bytes;
 
 use crate::batch::Records;
-use crate::block::{BLOCK_BYTES, BODY_BYTES, BatchHeader, BlockState};
+use crate::block::{BLOCK_BYTES, BODY_BYTES, BatchHeader, BlockState, compute_sector_count};
 use crate::index::{BatchLocation, SharedIndex};
+use crate::metadata::{BatchMetadata, MetadataFile};
 use crate::segment::{BlockReader, Segment};
 use crate::{Error, Result};
 
@@ -24,6 +25,17 @@ pub struct Verification {
     pub disk_bytes: u64,
     /// The offsets that cannot be read, ascending.
     pub damaged_ranges: Vec<Range<u64>>,
+}
+
+/// The result of [`Reader::repair_metadata`].
+#[derive(Debug, Default)]
+pub struct MetadataRepair {
+    /// The offset at which the next call continues.
+    pub end_offset: u64,
+    /// The records that had no valid copy, and have one again.
+    pub repaired_count: usize,
+    /// The records that are damaged in both files. The next recovery that reads one fails.
+    pub unreadable_count: usize,
 }
 
 /// Reads synced ranges of the log and verifies their checksums. Each clone has its own buffer.
@@ -78,6 +90,11 @@ impl Reader {
 
     /// Returns the record that contains the byte at `offset`, after its own offset.
     pub fn read_record(&self, offset: u64) -> Result<(u64, Bytes)> {
+        self.read_batch_record(offset).map(|(_, record)| record)
+    }
+
+    /// Like [`Self::read_record`], after the header of the record's batch.
+    fn read_batch_record(&self, offset: u64) -> Result<(BatchHeader, (u64, Bytes))> {
         let mut cached = self.blocks.lock().expect("no thread panics during a read");
         let (blocks, mut batch, end_sector_index) = self.open_batch(&mut cached, offset)?;
         let mut bodies = Vec::new();
@@ -94,7 +111,8 @@ impl Reader {
         let mut records = Records::decode_batch(batch, bodies.into())
             .into_iter()
             .flatten();
-        (records.find(|(start, record)| start + record.len() as u64 > offset)).ok_or_else(|| {
+        let record = records.find(|(start, record)| start + record.len() as u64 > offset);
+        record.map(|record| (batch, record)).ok_or_else(|| {
             blocks.create_error(batch.first_sector_index, "has invalid record lengths")
         })
     }
@@ -150,6 +168,50 @@ impl Reader {
             ),
         };
         Ok(cached.insert(blocks))
+    }
+
+    /// Verifies the metadata file of the first segment with records in `offsets`, and appends the copies that it
+    /// lacks. Returns `None` if there is no such segment. The log must have [`crate::Options::copies_metadata`].
+    ///
+    /// A new copy includes the payloads, whose positions only the node knows. Records that recovery skipped need none.
+    pub fn repair_metadata(&self, offsets: Range<u64>) -> Result<Option<MetadataRepair>> {
+        let index = self.index.lock();
+        let Some((sequence, batches)) = index.list_segment_batches(offsets) else {
+            return Ok(None);
+        };
+        let active = index.active_metadata.clone();
+        drop(index);
+        MetadataFile::restore_header(&self.directory, self.log_id, sequence)?;
+        let segment = Segment::open(&self.directory, self.log_id, sequence)?;
+        let mut metadata = MetadataFile::load(&segment, self.log_id);
+        if let Some((_, end_position)) = active.filter(|active| active.0 == sequence) {
+            metadata.end_position = end_position;
+        }
+        let mut repair = MetadataRepair::default();
+        for (offset, first_sector_index) in batches {
+            repair.end_offset = offset + 1;
+            if metadata.batches.contains_key(&first_sector_index) {
+                continue;
+            }
+            match self.read_batch_record(offset) {
+                Ok((header, (_, record))) if header.record_count == 1 => {
+                    let end_sector_index =
+                        first_sector_index + compute_sector_count(header.get_encoded_bytes());
+                    metadata.append_batch(BatchMetadata::new(
+                        header,
+                        end_sector_index,
+                        &record,
+                        &[],
+                    ))?;
+                    repair.repaired_count += 1;
+                }
+                // A segment that was deleted meanwhile only looks damaged.
+                Err(_) if self.index.lock().verify_range(offset, 1).is_err() => {}
+                Err(error) if error.is_damage() => repair.unreadable_count += 1,
+                result => _ = result?,
+            }
+        }
+        Ok(Some(repair))
     }
 
     /// Verifies the first retained batch that ends after `offset`. Returns `None` at the end of the log.

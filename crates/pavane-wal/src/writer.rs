@@ -247,6 +247,10 @@ impl Writer {
         segment.sync_data()?;
         segment.verify_linked()?;
         active.next_sector_index += sector_count;
+        if let Some(metadata) = (segment.metadata.as_ref()).filter(|_| active.batch_count == 0) {
+            self.index.lock().active_metadata =
+                Some((segment.sequence, metadata.end_position.clone()));
+        }
         (self.index.lock()).add_batch(segment.sequence, header, active.next_sector_index);
 
         active.encoded_bytes += header.get_encoded_bytes();

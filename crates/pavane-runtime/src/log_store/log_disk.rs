@@ -37,11 +37,12 @@ impl LogDisk {
         reader: Reader,
         path: PathBuf,
         sharing_count: usize,
+        has_metadata: bool,
         damaged_ranges: Vec<Range<u64>>,
     ) -> io::Result<Self> {
         let sharing_count = sharing_count.max(1) as u64;
         Ok(Self {
-            scrubber: Scrubber::spawn(reader.clone(), sharing_count, damaged_ranges)?,
+            scrubber: Scrubber::spawn(reader.clone(), sharing_count, has_metadata, damaged_ranges)?,
             background_reader: RefCell::new(BackgroundReader::new(reader.clone())),
             read_ahead: RefCell::default(),
             reader,

@@ -51,6 +51,7 @@ pub(crate) fn recover_node(
             writer.create_reader(),
             path.to_owned(),
             sharing_count,
+            is_replica,
             damaged_ranges,
         )?;
         node.set_disk(Box::new(disk));

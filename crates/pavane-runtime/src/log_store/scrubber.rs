@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use pavane_wal::Reader;
+use pavane_wal::{MetadataRepair, Reader};
 
 /// The rate of a pass, for all logs of a host together.
 const HOST_BYTES_PER_SECOND: u64 = 16 << 20;
@@ -20,6 +20,8 @@ const DUTY_CYCLE_DIVISOR: u32 = 4;
 const MAX_SLOWDOWN: u32 = 16;
 /// The pause after a pass, as a multiple of its duration.
 const PAUSE_FACTOR: u32 = 10;
+/// The pause before each metadata file.
+const METADATA_PAUSE: Duration = Duration::from_millis(500);
 /// The least pause before a pass. Recovery has just verified the end of the log.
 const MIN_PAUSE: Duration = Duration::from_secs(10);
 
@@ -54,6 +56,7 @@ impl Scrubber {
     pub fn spawn(
         reader: Reader,
         sharing_count: u64,
+        has_metadata: bool,
         damaged_ranges: Vec<Range<u64>>,
     ) -> io::Result<Self> {
         let damage = Arc::new(PendingDamage::default());
@@ -61,6 +64,7 @@ impl Scrubber {
         let mut worker = Worker {
             reader,
             sharing_count,
+            has_metadata,
             damage: damage.clone(),
             stop_receiver,
             logged_offsets: BTreeSet::new(),
@@ -94,6 +98,8 @@ impl Scrubber {
 struct Worker {
     reader: Reader,
     sharing_count: u64,
+    /// [`pavane_wal::Options::copies_metadata`].
+    has_metadata: bool,
     damage: Arc<PendingDamage>,
     stop_receiver: Receiver<()>,
     /// A repair appends a copy, so each pass finds a damaged block again until compaction frees it.
@@ -133,10 +139,41 @@ impl Worker {
                 let pause = (step_start.elapsed() * DUTY_CYCLE_DIVISOR)
                     .clamp(min_pause, min_pause * MAX_SLOWDOWN);
                 if !self.pause_thread(pause * self.sharing_count as u32) {
-                    break;
+                    return Ok(());
                 }
                 (step_bytes, step_start) = (0, Instant::now());
             }
+        }
+        self.repair_metadata(&reader, end_offset)
+    }
+
+    fn repair_metadata(&self, reader: &Reader, end_offset: u64) -> pavane_wal::Result<()> {
+        let mut offset = 0;
+        while self.has_metadata && self.pause_thread(METADATA_PAUSE) {
+            let repair = match reader.repair_metadata(offset..end_offset) {
+                // The segment was deleted meanwhile.
+                Err(_) if reader.get_offsets().start > offset => {
+                    offset = reader.get_offsets().start;
+                    continue;
+                }
+                result => result?,
+            };
+            let Some(MetadataRepair {
+                end_offset,
+                repaired_count,
+                unreadable_count,
+            }) = repair
+            else {
+                break;
+            };
+            if repaired_count + unreadable_count > 0 {
+                tracing::warn!(
+                    repaired_count,
+                    unreadable_count,
+                    "a metadata file of the write-ahead log was damaged"
+                );
+            }
+            offset = end_offset;
         }
         Ok(())
     }

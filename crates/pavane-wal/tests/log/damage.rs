@@ -233,19 +233,54 @@ fn recycled_metadata_files_add_no_record() {
     }
 }
 
-/// An open bug: verification reads only the segments.
+/// Returns the numbers of repaired and of unreadable records.
+fn repair_metadata(reader: &Reader) -> (usize, usize) {
+    let (mut offset, mut counts) = (0, (0, 0));
+    while let Some(repair) = reader.repair_metadata(offset..u64::MAX).unwrap() {
+        offset = repair.end_offset;
+        counts = (
+            counts.0 + repair.repaired_count,
+            counts.1 + repair.unreadable_count,
+        );
+    }
+    counts
+}
+
 #[test]
-#[should_panic(expected = "verification neither reported nor repaired the corrupt metadata file")]
 fn verification_detects_a_corrupt_metadata_file() {
-    let (directory, _) = create_log(1);
-    let log = recover_log(directory.path(), false).unwrap();
-    assert_eq!(verify_log(&log.writer.create_reader()), []);
+    let damages: [fn(&Path); 3] = [
+        |path| edit_file(path, |bytes| bytes[60] ^= 1),
+        |path| edit_file(path, |bytes| bytes.fill(0)),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    for damage_file in damages {
+        let (directory, expected) = create_log(3);
+        let log = recover_log(directory.path(), false).unwrap();
+        assert_eq!(repair_metadata(&log.writer.create_reader()), (0, 0));
+        damage_file(&list_segments(directory.path())[0].with_extension("meta"));
+        assert!(repair_metadata(&log.writer.create_reader()).0 > 0);
+        assert_eq!(repair_metadata(&log.writer.create_reader()), (0, 0));
+        drop(log);
+        flip_first_batch(directory.path());
+        assert_eq!(
+            recover_log(directory.path(), false).unwrap().records,
+            expected
+        );
+    }
+}
+
+#[test]
+fn repair_of_the_active_metadata_file_shares_it_with_the_writer() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = recover_log(directory.path(), false).unwrap().writer;
+    let offset = writer.append_record(0, &create_bytes(0, 100), &[]).unwrap();
     let path = list_segments(directory.path())[0].with_extension("meta");
-    let intact_bytes = fs::read(&path).unwrap();
     edit_file(&path, |bytes| bytes[60] ^= 1);
-    let damaged_ranges = verify_log(&log.writer.create_reader());
-    assert!(
-        !damaged_ranges.is_empty() || fs::read(&path).unwrap() == intact_bytes,
-        "verification neither reported nor repaired the corrupt metadata file"
-    );
+    assert_eq!(repair_metadata(&writer.create_reader()), (1, 0));
+    (writer.append_record(offset, &create_bytes(offset, 100), &[])).unwrap();
+    assert_eq!(repair_metadata(&writer.create_reader()), (0, 0));
+
+    edit_file(&path, |bytes| bytes.fill(0));
+    flip_first_batch(directory.path());
+    assert_eq!(repair_metadata(&writer.create_reader()), (1, 1));
 }

@@ -118,6 +118,14 @@ impl ReplicatedStateMachine {
         self.host.storage.get_checkpoint_position().unwrap_or(1)
     }
 
+    /// Makes the next batch of a running role start or continue a checkpoint pass, even without changes.
+    pub fn advance_checkpoint(&mut self) {
+        if self.is_running() && !self.is_paused && !self.is_start_pending {
+            self.host.invalidate_decoded_state();
+            (self.host.storage.is_pass_forced, self.host.has_changes) = (true, true);
+        }
+    }
+
     /// Returns the index of the first entry that the log should keep: the checkpoint, or an earlier
     /// entry that the role may read again.
     pub fn get_retained_index(&self) -> u64 {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use metastore::{Write, read_log};
 use metastore_client::StoreClient;
 
-use crate::backups::compile_library;
+use crate::backups::{compile_library, get_backup_path};
 use crate::processes::assert_failure;
 use crate::support::{Cluster, expect_success, wait_until};
 
@@ -284,6 +284,29 @@ async fn majority_with_damaged_logs_supplies_the_commit_that_the_intact_replica_
     for number in 1..=5 {
         verify_log_entry(&client, number).await;
     }
+}
+
+#[tokio::test]
+async fn catch_up_and_backup_begin_after_a_retained_entry_without_an_intact_copy() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    replicate_values(&cluster, &client, &names).await;
+    for number in 5..=24 {
+        commit_value(&client, number).await;
+    }
+    // After a restart, no replica has the payload in memory.
+    cluster.apply_action("kill", &names);
+    cluster.run_pavane(&["up"]);
+    wait_until(|| cluster.wait_for_leader("shard-0") == names[0]);
+    cluster.apply_action("kill", &names[2..]);
+    fs::remove_dir_all(get_node_path(&cluster, &names[2])).unwrap();
+    (names[..2].iter()).for_each(|name| damage_value(&cluster, name, 2));
+    cluster.run_pavane(&["start", &names[2]]);
+    wait_until(|| find_value(&cluster, &names[2], 3).is_some());
+    cluster.run_pavane(&["status", "--wait"]);
+    assert!(find_value(&cluster, &names[2], 2).is_none());
+    cluster.run_pavane(&["backup", &get_backup_path(&cluster, "backup")]);
+    verify_log_entry(&client, 24).await;
 }
 
 #[tokio::test]

@@ -197,7 +197,8 @@ impl RoleExecutor {
         (self.stored_frames)
             .visit_durable(&mut |_, table| table.take_changes(&mut Vec::new(), None));
         self.begin_undo_log(true);
-        (self.has_changes, self.has_stepped) = (self.storage.has_staged_changes(), false);
+        self.has_changes = self.storage.has_staged_changes() || self.storage.is_pass_forced;
+        self.has_stepped = false;
         Ok(())
     }
 

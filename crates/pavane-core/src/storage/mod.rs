@@ -133,6 +133,8 @@ struct Pass {
 pub(crate) struct Storage {
     coverage: Coverage,
     pass: Option<Pass>,
+    /// Whether the next record has a chunk of the largest size.
+    pub is_pass_forced: bool,
     /// The position of the latest stored start of a pass.
     begin_position: u64,
     /// Whether that pass is phased. Its writer reads it too, if another node ends the pass.
@@ -313,8 +315,12 @@ impl Storage {
         let change_bytes = output.len() - start_length;
         self.count_logged_bytes(change_bytes, settings);
         self.retention.inspect_fields(fields);
-        if is_outdated && !is_genesis {
-            // After this pass, no build needs to open the earlier types.
+        let is_forced = std::mem::take(&mut self.is_pass_forced);
+        if (is_outdated || is_forced) && !is_genesis {
+            if !is_outdated && self.pass.is_none() {
+                self.routes.write_section(fields, settings, output);
+            }
+            // After a pass with new types, no build needs to open the earlier ones.
             return self.advance_pass(fields, settings, MAXIMUM_CHUNK_BYTES, output);
         }
         if is_genesis || !self.is_pass_due(fields, settings) || self.is_pass_postponed(fields) {

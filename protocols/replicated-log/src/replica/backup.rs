@@ -31,7 +31,7 @@ fn create_refusal(message: String) -> Refusal {
 impl Replica {
     /// A checkpoint that begins after the base is committed by now, so it ends before any entry that is held later.
     pub(crate) fn pin_entries(&mut self, backup_id: u64, context: &Context) {
-        let (base, rebuild_base) = (self.get_base(), *self.rebuild_base);
+        let (base, rebuild_base) = (self.find_readable_base(), *self.rebuild_base);
         self.pins.insert(backup_id, Pin { base, rebuild_base });
         self.pin_timers.set(backup_id, PIN_TIMEOUT, context);
     }

@@ -325,8 +325,10 @@ impl Replica {
 
     /// Returns the entry before those that answer `pull`.
     fn find_chunk_start(&self, pull: &Pull) -> EntryId {
-        self.find_common_position(&pull.term_ends)
-            .unwrap_or(self.get_base())
+        (self
+            .find_common_position(&pull.term_ends)
+            .unwrap_or_default())
+        .max(self.find_readable_base())
     }
 
     pub(crate) fn read_chunk(&self, pull: &Pull, context: &Context) -> Chunk {
@@ -354,7 +356,7 @@ impl Replica {
             byte_count += get_entry_bytes(&payload);
             entries.push(Entry { term, payload });
         }
-        let is_first = previous == self.get_base() && !*self.lacks_checkpoint;
+        let is_first = previous == self.find_readable_base() && !*self.lacks_checkpoint;
         let first_term = if is_first { 0 } else { previous.term + 1 };
         Chunk {
             is_first,

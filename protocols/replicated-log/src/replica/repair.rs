@@ -299,9 +299,30 @@ impl Replica {
                     Some((entry, self.poll_copy(entry.index, copy_index, context)?))
                 });
                 self.store_copies(payloads.collect(), context);
+                self.replace_applied_entries(context);
             }
         }
         self.report_status(context);
+    }
+
+    /// The leader's role has the effects of a damaged entry in memory, so a checkpoint can replace it.
+    fn replace_applied_entries(&self, context: &mut Context) {
+        let indices = self.get_base().index.max(*self.rebuild_base) + 1..=self.commit_index;
+        if (self.damage.entries.iter()).any(|entry| indices.contains(&entry.index)) {
+            context.get_port_mut().advance_checkpoint();
+        }
+    }
+
+    /// Returns the entry after which a catch-up or backup without a common position begins: the base, or a
+    /// later entry without a copy that is retained only for readers.
+    pub(super) fn find_readable_base(&self) -> EntryId {
+        let mut entries = self.damage.entries.iter().rev().copied();
+        (self.damage.unanswered_entry)
+            .and_then(|_| {
+                entries
+                    .find(|&entry| entry.index <= *self.rebuild_base && self.contains_entry(entry))
+            })
+            .unwrap_or_else(|| self.get_base())
     }
 
     fn store_copies(&mut self, mut payloads: Vec<(EntryId, Bytes)>, context: &mut Context) {

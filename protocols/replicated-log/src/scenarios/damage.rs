@@ -1,6 +1,6 @@
 //! Damaged payloads. Each start of `detect_damage` damages any one entry of its replica.
 
-use super::bounds::{Bounds, KIND, NONE, create_scenario};
+use super::bounds::{Bounds, KIND, NONE, create_scenario, create_write};
 use super::lost_disks::create_lost_majority;
 use crate::Replica;
 use crate::register::write;
@@ -62,11 +62,31 @@ fn create_damaged_tail(name: &str, bounds: Bounds) -> Scenario {
     })
 }
 
+/// Every copy of a committed write may be damaged.
+fn create_damaged_applied_entry() -> Scenario {
+    allow_damage(create_scenario("damaged-applied-entry", 2, NONE), 2)
+        .add_setup(Setup::request(KIND, create_write(0, 0)))
+        .add_setup(Setup::start("send_heartbeat", KIND))
+        .limit_starts("send_heartbeat", 1)
+        .set_engine(Engine::Stateful)
+        .limit_timeouts(1)
+        .require_progress(&["repair_entries", "send_heartbeat"])
+        .add_progress_goal(
+            "no damaged entry remains",
+            |node| Some(node.get_role::<Replica>()?.damage.entries.is_empty()),
+            |views: &[bool]| !views.contains(&false),
+        )
+        .expect_node("a checkpoint replaces the write", |node| {
+            (node.get_role::<Replica>()).is_some_and(|replica| replica.get_base().index >= 2)
+        })
+}
+
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_damaged_majority(),
         create_damaged_tail("damaged-tail", NONE),
+        create_damaged_applied_entry(),
         create_damaged_tail("damaged-and-emptied", Bounds { restarts: 1, disks: &[Disk::Empty], ..NONE })
             .map_recoveries(KIND, |_, recovery| vec![Recovery { has_lost_disk: false, ..recovery }]),
     ]

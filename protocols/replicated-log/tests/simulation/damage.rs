@@ -135,9 +135,7 @@ fn checkpoint_replaces_a_damaged_entry_that_the_other_replicas_have_dropped() {
     assert_value(&mut cluster, 99, &create_value(99));
 }
 
-/// The leader has the state in memory, but starts no checkpoint to replace the entry.
 #[test]
-#[should_panic(expected = "the emptied replica does not vote")]
 fn emptied_replica_rejoins_although_an_applied_entry_has_no_intact_copy() {
     for is_damaged in [false, true] {
         let (mut cluster, ..) = start_group(3, 0, &[]);
@@ -162,5 +160,7 @@ fn emptied_replica_rejoins_although_an_applied_entry_has_no_intact_copy() {
             cluster.are_all_voting(),
             "the emptied replica does not vote"
         );
+        crate::recovery::move_leadership(&mut cluster, follower);
+        assert_value(&mut cluster, 1, &create_value(1));
     }
 }

@@ -63,6 +63,8 @@ choreography! {
         durable operator_record: Cell<OperatorRecord>,
         /// The latest recoveries that precede an entry of `log`.
         durable epoch_starts: Cell<EpochStarts>,
+        /// The end of `log` before the appends that this replica has stored since it last was voting.
+        durable acknowledged_end: Cell<Option<EntryId>>,
         /// The last commit that each other member has announced.
         durable stored_commits: Cell<MemberMap<EntryId>>,
         /// The index of this process's last announcement.

@@ -12,7 +12,7 @@ const CHUNK_BYTES: usize = 512 << 10;
 
 /// Backups store this encoding: the `rebuild_base` if the chunk is the first, the term and index of
 /// the entry before it, and the term and payload of each entry.
-type BackupChunk = (Option<u64>, (Term, u64), Vec<(Term, Bytes)>);
+pub type BackupChunk = (Option<u64>, (Term, u64), Vec<(Term, Bytes)>);
 
 /// What a backup has yet to read.
 #[pavane::data]

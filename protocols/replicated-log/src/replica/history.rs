@@ -82,9 +82,18 @@ impl Replica {
     }
 
     /// The winner of a recovery has the longest log of all. A longer one from before it was on a disk
-    /// that did not vote, and its last entry may be committed.
+    /// that did not vote, and its last acknowledged entry may be committed.
     fn was_absent_from(&self, epoch_term: Term, previous: EntryId) -> bool {
-        self.get_last().term < epoch_term && self.get_last() > previous
+        let last = self.get_last();
+        last.term < epoch_term && self.acknowledged_end.map_or(last, |end| end.min(last)) > previous
+    }
+
+    /// Follows an append to the log that ended at `previous_end`. A disk that has forgotten its vote in a
+    /// recovery stores the late appends of the deposed leader, but does not acknowledge them.
+    pub(super) fn update_acknowledged_end(&mut self, previous_end: EntryId) {
+        if !self.is_voting() && self.acknowledged_end.is_none() && self.get_last() != previous_end {
+            self.acknowledged_end.set(Some(previous_end));
+        }
     }
 
     /// Stores that a recovery has begun `epoch_term` from a log that ended at `previous`. No log precedes term 1.

@@ -70,6 +70,7 @@ impl Replica {
         ));
         self.reset_log(EntryId::default(), TermEnds::default());
         self.rebuild_base.set(0);
+        self.acknowledged_end.set(None);
         self.has_lost_log.set(true);
         self.commit_index = 0;
         if self.is_voting() {

@@ -25,7 +25,7 @@ mod witness;
 
 pub use admission::{AdmissionReport, Admissions};
 pub use adoption::{Adoption, AdoptionReply};
-pub use backup::Pin;
+pub use backup::{BackupChunk, Pin};
 pub use catch_up::{Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PullBackoff};
 pub use election::{PLACEMENT_RANK, find_rank};
 pub use partial_recovery::Quorum;

@@ -48,6 +48,7 @@ impl Replica {
             && self.epoch.term > 0
         {
             self.voting_status = VotingStatus::Voting;
+            self.acknowledged_end.set(None);
             self.has_lost_log.set(false);
             self.lost_log_end = None;
             self.is_disk_unverified = false;

@@ -56,8 +56,10 @@ impl Replica {
         }
         let is_idle = append.is_heartbeat;
         self.add_rebuild_credit(&append);
+        let previous_end = self.get_last();
         self.store_append(append, context);
         self.store_reordered_appends(context);
+        self.update_acknowledged_end(previous_end);
         self.schedule_announcement(is_idle, context);
         context.announce_log_progress(pavane::LogProgress {
             last_index: self.get_last().index,

@@ -102,6 +102,7 @@ impl Replica {
             // A replica that rebuilds its role starts no election, so it displaces no leader that could serve at once.
             self.commit_index = self.commit_index.max(self.find_proven_commit().index);
             self.voting_status = VotingStatus::Voting;
+            self.acknowledged_end.set(None);
             self.report_status(context);
         }
         self.update_voter_record();

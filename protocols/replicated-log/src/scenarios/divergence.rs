@@ -1,6 +1,6 @@
 //! Disks that are older or newer than the history of their group, although their nodes cannot tell.
 
-use super::bounds::KIND;
+use super::bounds::{Bounds, KIND, NONE, create_scenario};
 use super::lost_disks::has_diverged;
 use super::operator::{compact_log, create_lossy_scenario, create_write, restore_disks};
 use crate::replica::VotingStatus;
@@ -82,6 +82,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("send_heartbeat", 1)
             .add_node_invariant("a follower is in the history of its epoch", is_in_history_of_epoch)
             .expect_node("a replica keeps its entry", has_diverged),
+        // A replica votes in a recovery, returns to a disk without that vote, and stores a late entry of the deposed leader.
+        create_scenario("old-disk-during-recovery", 3, Bounds { recoveries: 1, writes: 1, restarts: 1, disks: &[Disk::Old], ..NONE })
+            .add_node_invariant("no log diverges", |node| !has_diverged(node)),
         allow_returning_disk(create_lossy_scenario("one-entry-ahead-of-two-recoveries", 2))
             .add_request(KIND, create_write(0))
             .limit_restarts(2)

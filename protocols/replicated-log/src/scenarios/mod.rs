@@ -6,6 +6,7 @@ mod candidates;
 mod catch_up;
 mod damage;
 mod divergence;
+mod exports;
 mod failed_minority;
 mod holds;
 mod lost_disks;
@@ -48,6 +49,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         damage::list_scenarios(),
         divergence::list_scenarios(),
         failed_minority::list_scenarios(),
+        exports::list_scenarios(),
         holds::list_scenarios(),
         lost_disks::list_scenarios(),
         nightly::list_scenarios(),

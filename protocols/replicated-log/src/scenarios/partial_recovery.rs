@@ -1,6 +1,6 @@
 //! Recoveries by four of five replicas.
 
-use super::bounds::{Bounds, NONE, create_scenario};
+use super::bounds::{Bounds, NONE, create_scenario, enable_timers};
 use super::lost_disks::{create_lost_majority, has_diverged};
 use crate::Elected;
 use pavane::checker::prelude::*;
@@ -23,6 +23,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_node_invariant("no replica diverges", |node| !has_diverged(node)),
         create_lost_majority("partial-recovery-without-longest-log", 5, Bounds { disks: &[Disk::Intact], ..one_old })
             .add_node_invariant("no replica diverges", |node| !has_diverged(node)),
+        create_lost_majority("partial-recovery-with-timeouts", 5, Bounds { disks: &[Disk::Intact], ..one_old })
+            .limit_timeouts_in("recover_partially", 2)
+            .limit_starts("recover", 0)
+            .set_suite(Suite::Nightly),
         create_scenario("partial-recovery-and-election", 5, Bounds { elections: 1, use_pre_vote: false, writes: 0, ..one_old })
             .set_suite(Suite::Nightly),
         create_scenario("partial-recovery-and-elections", 5, Bounds { elections: 2, use_pre_vote: false, writes: 0, ..one_old })
@@ -30,6 +34,14 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_timeouts(0)
             .set_suite(Suite::Nightly),
     ]
+    .into_iter()
     .map(allow_partial_recovery)
-    .into()
+    .chain([
+        // The candidate hears of the leader while it waits.
+        enable_timers(create_scenario("partial-recovery-and-heartbeat", 5, Bounds { heartbeats: 1, writes: 1, ..NONE }))
+            .set_parameter("recover_without_one_replica", true)
+            .limit_starts("recover_partially", 1)
+            .set_suite(Suite::Nightly),
+    ])
+    .collect()
 }

@@ -33,6 +33,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_parameter("Leader.election_rank", u64::from(PLACEMENT_RANK))
             .limit_starts("probe_group", 1)
             .limit_timeouts(1),
+        create_scenario("transfer-with-timeout", 3, TRANSFER).limit_timeouts_in("ask_successor", 1),
         // A follower skips its second probe.
         create_scenario("two-probes", 2, NONE).limit_starts("probe_group", 2).set_suite(Suite::Nightly),
         // No timer expires at a follower, so only closed connections allow the election.

@@ -22,12 +22,8 @@ fn get_coverage(node: &NodeView) -> Option<(bool, EntryId)> {
 }
 
 fn add_witnesses(scenario: Scenario, size: usize) -> Scenario {
-    add_witness_properties(scenario, size)
-        .add_node_invariant("no log diverges", |node| !has_diverged(node))
-}
-
-fn add_witness_properties(scenario: Scenario, size: usize) -> Scenario {
     scenario
+        .add_node_invariant("no log diverges", |node| !has_diverged(node))
         .set_witnesses(KIND, (size - 1) / 2)
         .limit_starts("pull_from_witness", 0)
         .add_pair_invariant(
@@ -202,9 +198,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let mut nightly = Vec::from_iter([5, 13].into_iter().flat_map(list_hazards));
     let cold = Bounds { recoveries: 1, writes: 1, can_all_restart: true, disks: &[Disk::Intact], ..NONE };
     let lost = Bounds { can_all_restart: false, restarts: 1, disks: &[Disk::Empty], ..cold };
-    // With or without witnesses, an old disk can diverge in a recovery (tests/false_divergence.rs).
     let old_disk = create_lost_majority("witness-old-disk", 3, Bounds { disks: &[Disk::Old], ..lost });
-    nightly.push(allow_adoptions(add_witness_properties(old_disk, 3), 1));
+    nightly.push(allow_adoptions(add_witnesses(old_disk, 3), 1));
     for (name, bounds) in [("witness-cold-restart", cold), ("witness-lost-disk", lost)] {
         nightly.push(allow_adoptions(add_witnesses(create_lost_majority(name, 3, bounds), 3), 1).limit_starts("recover", 2));
     }
@@ -221,6 +216,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         }), 3), 2)
             .limit_starts("elect", 2)
             .set_parameter("chunk_entry_count", 1),
+        create_failover("witness-announcement", 3, Bounds { elections: 1, writes: 1, ..NONE })
+            .limit_starts("elect", 2)
+            .limit_starts("announce_witness", 1),
         create_adopted_epoch(),
         create_replacement(),
         create_damaged_replica(),

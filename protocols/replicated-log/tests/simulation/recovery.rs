@@ -231,6 +231,22 @@ fn disk_with_an_uncommitted_entry_rejoins_after_a_recovery_without_it() {
     assert_eq!(cluster.get_node(leader).get_problem(), None);
 }
 
+/// A probe may confirm the entries before the next append arrives.
+#[test]
+fn all_entries_count_as_acknowledged_once_a_replica_votes() {
+    let (mut cluster, _, follower) = start_group(3, 0, &[]);
+    write_values(&mut cluster, 1, "a");
+    let disk = cluster.machines[follower].copy_disk();
+    restart_on_disk(&mut cluster, follower, &disk, Recovery::default());
+    cluster.run_until(3 * SECOND, |cluster| {
+        cluster.get_replica(follower).acknowledged_end.is_some()
+    });
+    cluster.run_until(3 * SECOND, |cluster| {
+        cluster.get_replica(follower).is_voting()
+    });
+    assert_eq!(*cluster.get_replica(follower).acknowledged_end, None);
+}
+
 #[test]
 fn restored_replica_refuses_a_leader_that_was_not_restored() {
     let (mut cluster, _, follower) = start_group(3, 0, &[]);

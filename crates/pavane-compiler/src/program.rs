@@ -498,6 +498,17 @@ pub(crate) struct Call {
 }
 
 impl Procedure {
+    /// Returns whether one frame of the initiator binds all other names, and passes none to a child frame.
+    pub fn is_bound_by_initiator(&self) -> bool {
+        self[Self::ROOT_BODY].participants == [Self::INITIATOR]
+            && self.actions.iter().all(|action| match &action.kind {
+                ActionKind::Bind { .. } => action.name == Self::INITIATOR,
+                ActionKind::Call(call) => call.participants.len() == 1,
+                ActionKind::Par(_) => false,
+                _ => true,
+            })
+    }
+
     /// Returns the field of `ProcedureInfo` with this name.
     pub fn has_only_plain_receives(&self) -> bool {
         let mut receivers = std::collections::BTreeSet::new();

@@ -139,6 +139,13 @@ impl FrameId {
         }
     }
 
+    /// Returns an address of the same instance that only `member` derives from this shared one.
+    pub(crate) fn derive_for_member(self, member: Member) -> Self {
+        let mut id = self.derive_child(u32::MAX, &[member.to_bits().into()]);
+        id.path &= !Self::SHARED_BIT;
+        id
+    }
+
     /// Whether this frame of `part` is the first of its instance, which no call has started.
     pub fn is_root(self, part: PartId) -> bool {
         self.path == Self::create_root(self.origin, 0, 0, part, self.is_durable()).path

@@ -90,7 +90,7 @@ pub use port::{DroppedEvents, ReplicatedStateMachine};
 pub use prefetch::{prefetch_range, prefetch_value};
 pub use program::{
     Arrival, Frame, FrameDecoder, GatherStatus, HeaderExpression, PartInfo, PointInfo,
-    ProcedureInfo, Readiness, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
+    ProcedureInfo, Readiness, Senders, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
     decode_frame, merge_timeout_flags,
 };
 #[doc(hidden)]

@@ -301,6 +301,17 @@ pub struct TriggerInfo {
 /// Appends the types of some keys. It does not access its first argument, which is the role.
 pub type KeyDescriber = fn(&mut dyn Any, &mut Vec<KeyType>);
 
+/// What a node knows about the members that can send to a frame of one part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Senders {
+    /// The part is the initiator's and binds all other names, so it has selected each of them.
+    BoundMembers,
+    /// Only the initiator sends to the part.
+    Initiator,
+    /// Other names bind names, or may do so in a call or `par`.
+    Unknown,
+}
+
 /// The projection of one procedure to one name.
 #[derive(Debug)]
 pub struct PartInfo {
@@ -316,6 +327,8 @@ pub struct PartInfo {
     pub points: &'static [PointInfo],
     /// Whether the part receives in a loop or makes calls, so that its messages have no static bound.
     pub has_unbounded_input: bool,
+    /// The senders of `points`.
+    pub senders: Senders,
     /// The header, in the initiator's part of a procedure that has one.
     pub trigger: Option<TriggerInfo>,
     /// Creates a frame that is ready for every [`Arrival::Starts`] point.

@@ -56,6 +56,9 @@ define_settings! {
     volatile_mailbox_bytes: usize = 1 << 30, 1 << 30;
     /// The number of unacknowledged messages of a durable frame at which it pauses.
     unacknowledged_limit: usize = 1 << 14, 1 << 14;
+    /// The memory for durable messages to the members of a group after one member has acknowledged its copy.
+    /// Within it they count toward neither `unacknowledged_limit` nor `frame_limit`.
+    straggler_bytes: usize = 1 << 30, 1 << 30;
     /// Whether `Context::get_shortage` reports anything. In a scenario, each call then has several results.
     reports_shortages: bool = true, false;
     /// Whether stored fields and roles that this build lacks are discarded instead of refused.

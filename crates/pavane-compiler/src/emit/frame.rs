@@ -2,7 +2,7 @@
 
 use super::naming::{PartEmitter, create_ident};
 use super::procedure::HeaderMethod;
-use crate::program::{ActionKind, MessageKind, RegionKind};
+use crate::program::{ActionKind, MessageId, MessageKind, Procedure, RegionKind};
 use crate::project::{Local, State};
 use proc_macro2::{Literal, TokenStream};
 use quote::ToTokens;
@@ -291,6 +291,12 @@ impl PartEmitter<'_> {
             name.role.to_token_stream(),
             emit_option(trigger),
         );
+        let is_from_initiator = |&id: &MessageId| self.procedure[id].sender == Procedure::INITIATOR;
+        let senders = match self.procedure.is_bound_by_initiator() {
+            true if self.part.name == Procedure::INITIATOR => code!(BoundMembers),
+            true if self.part.messages.iter().all(is_from_initiator) => code!(Initiator),
+            _ => code!(Unknown),
+        };
         let (has_unbounded_input, describe_keys) =
             (self.has_unbounded_input(), emit_option(describe_keys));
         code! {
@@ -301,6 +307,7 @@ impl PartEmitter<'_> {
                 role: <#role as pavane_core::Role>::INFO.id,
                 points: &[#(#points),*],
                 has_unbounded_input: #has_unbounded_input,
+                senders: pavane_core::Senders::#senders,
                 trigger: #trigger,
                 create: #create,
                 decode: pavane_core::decode_frame::<#frame_type>,

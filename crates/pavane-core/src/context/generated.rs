@@ -5,7 +5,7 @@ use crate::activity::{ActivityKind, hash_address};
 use crate::host::{Effect, verify_decoded};
 use crate::{
     Delivery, Frame, FrameId, GroupName, Header, Iteration, Member, MemberSet, Message, Name,
-    PartId, PartInfo, Refusal,
+    PartId, PartInfo, Refusal, Senders,
 };
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -24,12 +24,18 @@ impl Context<'_> {
     /// Binds the name declared at `site`, which must differ from the site of every call.
     pub fn bind(&mut self, member: Member, site: u32, iteration: &[u64]) -> Name {
         let frame = self.allocate_frame_id(site, iteration);
+        if let Some(bound_members) = self.get_bound_members() {
+            bound_members.insert(member);
+        }
         self.trace_activity(|_| ActivityKind::Child(Name { member, frame }));
         Name { member, frame }
     }
 
     pub fn bind_group(&mut self, members: MemberSet, site: u32, iteration: &[u64]) -> GroupName {
         let frame = self.allocate_frame_id(site, iteration).mark_shared();
+        if let Some(bound_members) = self.get_bound_members() {
+            (members.iter_by_id()).for_each(|member| _ = bound_members.insert(member));
+        }
         let group = GroupName { members, frame };
         if self.environment.is_tracing {
             for name in group.list_names() {
@@ -39,14 +45,30 @@ impl Context<'_> {
         group
     }
 
+    /// Returns the running frame's entry in `Services::bound_members`, if it needs one.
+    #[inline]
+    fn get_bound_members(&mut self) -> Option<&mut MemberSet> {
+        let (id, services) = (self.frame, &mut *self.services);
+        // A frame from before this start may have bound further members.
+        (id.is_durable()
+            && !id.is_shared()
+            && self.part.senders == Senders::BoundMembers
+            && (id.origin, id.nonce) == (services.member, services.nonce)
+            && !self.environment.is_checked())
+        .then(|| services.bound_members.entry(id).or_default())
+    }
+
     fn allocate_frame_id(&mut self, site: u32, iteration: &[u64]) -> FrameId {
         // The members of a group would all derive the same address, and could bind the same node.
-        let parent = if self.frame.is_shared() {
-            self.services
-                .allocate_root(self.part, self.frame.is_durable())
-                .add_trigger_tag(self.frame.get_trigger_tag())
-        } else {
-            self.frame
+        let parent = match (self.frame.is_shared(), self.frame.is_durable()) {
+            (false, _) => self.frame,
+            // A suspension recognizes the later attempts of an instance by its counter. The checker has no
+            // suspensions, and cannot rename a member inside a hash.
+            (true, true) if !self.environment.is_checked() => {
+                self.frame.derive_for_member(self.services.member)
+            }
+            (true, is_durable) => (self.services.allocate_root(self.part, is_durable))
+                .add_trigger_tag(self.frame.get_trigger_tag()),
         };
         parent.derive_child(site, iteration)
     }

@@ -3,6 +3,7 @@
 use super::flow::Windows;
 use super::retransmission::Retransmission;
 use crate::codec::create_error;
+use crate::settings::Settings;
 use crate::{
     Delivery, Durable, Header, Lineage, Message, Output, PartId, PartInfo, RoleId, SequenceNumber,
     Table, encode,
@@ -59,8 +60,9 @@ impl Channels {
         !self.unacknowledged.is_empty()
     }
 
+    /// Counts the unacknowledged messages other than stragglers.
     pub fn count_unacknowledged(&self) -> usize {
-        self.unacknowledged.len()
+        self.unacknowledged.len() - self.windows.count_stragglers()
     }
 
     /// Lists the receiving parts of the unacknowledged messages.
@@ -154,11 +156,25 @@ impl Channels {
         &mut self,
         header: &Header,
         number: &SequenceNumber,
-        limit: usize,
+        settings: &Settings,
     ) -> bool {
         let key = get_acknowledged_key(header, number);
         self.unacknowledged.remove(&key);
-        self.windows.remove_message(&key, limit)
+        for copy in self.windows.take_other_copies(&key, header) {
+            if let Some(message) = self.unacknowledged.get(&copy) {
+                (self.windows).add_straggler(copy, message, settings.straggler_bytes);
+            }
+        }
+        (self.windows).remove_message(&key, settings.unacknowledged_limit)
+    }
+
+    /// Counts the stored messages to groups as stragglers, so that `straggler_bytes` holds across restarts.
+    pub fn restore_stragglers(&mut self, settings: &Settings) {
+        for (key, message) in self.unacknowledged.iter() {
+            if message.header.frame.is_shared() {
+                (self.windows).add_straggler(key.clone(), message, settings.straggler_bytes);
+            }
+        }
     }
 
     pub fn handle_deferral(&mut self, header: &Header, number: &SequenceNumber) {

@@ -92,11 +92,8 @@ impl RoleExecutor {
     pub fn handle_acknowledgement(&mut self, message: &Message, number: &crate::SequenceNumber) {
         self.note_contact(message.header.sender);
         self.has_stepped = true;
-        let (channels, limit) = (
-            &mut self.services.channels,
-            self.settings.unacknowledged_limit,
-        );
-        if channels.handle_acknowledgement(&message.header, number, limit) {
+        let channels = &mut self.services.channels;
+        if channels.handle_acknowledgement(&message.header, number, &self.settings) {
             self.resume_paused_frames();
         }
     }

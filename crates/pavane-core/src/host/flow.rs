@@ -3,19 +3,38 @@
 //! A receiver stores every message, but answers with a deferral instead of an acknowledgement while
 //! the mailbox exceeds `mailbox_limit`. A message counts against the frame that sent it, and then
 //! against that frame's caller. A frame thus waits only for messages that precede its next action in
-//! program order, never for another instance or `par` block. See `journal/durable-flow-control.md`.
+//! program order, never for another instance or `par` block.
+//!
+//! Once one member of a group has acknowledged a message, the copies for the others are *stragglers*. They
+//! count only toward `straggler_bytes`, so a failed member does not stop the frame. A deferral still does.
+//! See `journal/durable-flow-control.md`.
 
 use super::channels::MessageKey;
 use super::{RoleExecutor, StepContext};
-use crate::{FrameId, Header, Wait};
+use crate::{FrameId, Header, Message, Wait, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// An estimate of the memory for one straggler, beside its payload.
+const STRAGGLER_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// The unacknowledged messages that count against one frame.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Window {
     keys: BTreeSet<MessageKey>,
     deferred_count: usize,
+    straggler_count: usize,
+}
+
+impl Window {
+    fn is_congested(&self, limit: usize) -> bool {
+        self.deferred_count > 0 || self.keys.len() - self.straggler_count >= limit.max(1)
+    }
+}
+
+/// Returns what the copies of one message to a group have in common.
+fn encode_copy_id(header: &Header) -> Vec<u8> {
+    encode(&(header.frame, header.point, &header.iteration))
 }
 
 /// The windows of a role. They are volatile.
@@ -25,7 +44,12 @@ pub(super) struct Windows {
     owners: BTreeMap<MessageKey, FrameId>,
     /// The unacknowledged messages that their receiver has stored.
     deferred: BTreeSet<MessageKey>,
-    /// The frames whose window has a deferred message or `unacknowledged_limit` messages, each with
+    /// By [`encode_copy_id`], the unacknowledged messages to groups that are not stragglers.
+    copies: BTreeMap<Vec<u8>, BTreeSet<MessageKey>>,
+    /// The bytes of each straggler, and their sum.
+    stragglers: BTreeMap<MessageKey, usize>,
+    straggler_bytes: usize,
+    /// The frames whose window has a deferred message or `unacknowledged_limit` others than stragglers, each with
     /// the children that it has started since. Older children may be what unblocks the receiver.
     congested: BTreeMap<FrameId, BTreeSet<FrameId>>,
     /// The frames whose step was postponed. The checker asks [`RoleExecutor::is_paused`] in each state instead.
@@ -37,11 +61,48 @@ impl Windows {
     pub fn add_message(&mut self, key: MessageKey, owner: FrameId, limit: usize) {
         let window = self.by_frame.entry(owner).or_default();
         window.deferred_count += usize::from(self.deferred.contains(&key));
+        window.straggler_count += usize::from(self.stragglers.contains_key(&key));
         window.keys.insert(key.clone());
         self.owners.insert(key, owner);
-        if window.deferred_count > 0 || window.keys.len() >= limit {
+        if window.is_congested(limit) {
             self.congested.entry(owner).or_default();
         }
+    }
+
+    /// Notes the sent message with `header`, if it is for a member of a group.
+    pub fn add_copy(&mut self, key: &MessageKey, header: &Header) {
+        if header.frame.is_shared() {
+            let copies = self.copies.entry(encode_copy_id(header)).or_default();
+            copies.insert(key.clone());
+        }
+    }
+
+    /// Returns the other copies of the acknowledged message with `header`. The caller passes each to
+    /// [`Self::add_straggler`].
+    pub fn take_other_copies(&mut self, key: &MessageKey, header: &Header) -> BTreeSet<MessageKey> {
+        if !header.frame.is_shared() {
+            return BTreeSet::new();
+        }
+        let mut copies = (self.copies.remove(&encode_copy_id(header))).unwrap_or_default();
+        copies.remove(key);
+        copies
+    }
+
+    /// Makes `message` a straggler, unless all would then exceed `byte_limit`.
+    pub fn add_straggler(&mut self, key: MessageKey, message: &Message, byte_limit: usize) {
+        let byte_count = STRAGGLER_OVERHEAD_BYTES + message.payload.len();
+        if self.straggler_bytes + byte_count > byte_limit {
+            return;
+        }
+        if let Some(owner) = self.owners.get(&key) {
+            self.by_frame.entry(*owner).or_default().straggler_count += 1;
+        }
+        self.stragglers.insert(key, byte_count);
+        self.straggler_bytes += byte_count;
+    }
+
+    pub fn count_stragglers(&self) -> usize {
+        self.stragglers.len()
     }
 
     pub fn defer_message(&mut self, key: MessageKey) {
@@ -68,15 +129,17 @@ impl Windows {
     /// Returns whether the removal ends the congestion of a frame.
     pub fn remove_message(&mut self, key: &MessageKey, limit: usize) -> bool {
         let was_deferred = self.deferred.remove(key);
+        let straggler_bytes = self.stragglers.remove(key);
+        self.straggler_bytes -= straggler_bytes.unwrap_or(0);
         let Some(owner) = self.owners.remove(key) else {
             return false;
         };
         let window = self.by_frame.entry(owner).or_default();
         window.keys.remove(key);
         window.deferred_count -= usize::from(was_deferred);
-        let is_empty = window.keys.is_empty();
-        let is_open = is_empty || (window.deferred_count == 0 && window.keys.len() < limit);
-        if is_empty {
+        window.straggler_count -= usize::from(straggler_bytes.is_some());
+        let is_open = !window.is_congested(limit);
+        if window.keys.is_empty() {
             self.by_frame.remove(&owner);
         }
         is_open && self.congested.remove(&owner).is_some()

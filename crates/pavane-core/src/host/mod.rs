@@ -315,6 +315,7 @@ impl RoleExecutor {
         self.uptime.start(step_context.environment.read_clock());
         let outdated_slots = self.load_stored_frames(step_context)?;
         (self.services.channels).verify_versions(&self.get_program().parts)?;
+        self.services.channels.restore_stragglers(&self.settings);
         self.verify_stored_instances(step_context)?;
         outdated_slots
             .into_iter()

@@ -5,9 +5,11 @@ use super::{channels::Channels, responders::ResponderSweeps, waiters::Waiters};
 use crate::credits::{Credits, Permits};
 use crate::environment::Environment;
 use crate::responder::DeferredRequests;
-use crate::{Frame, FrameId, Lineage, Member, Message, Output, PartId, PartInfo, Refusal, RoleId};
+use crate::{
+    Frame, FrameId, Lineage, Member, MemberSet, Message, Output, PartId, PartInfo, Refusal, RoleId,
+};
 use bytes::Bytes;
-use std::{any::Any, time::Duration};
+use std::{any::Any, collections::BTreeMap, time::Duration};
 
 /// A request of a step that the host carries out once the frame has returned.
 pub(crate) enum Effect {
@@ -70,6 +72,8 @@ pub(crate) struct Services {
     pub waiters: Waiters,
     /// `None` unless a durable frame runs on a node with channels.
     pub step_lineage: Option<StepLineage>,
+    /// The members that each durable frame with [`crate::Senders::BoundMembers`] has bound, if all are known.
+    pub bound_members: BTreeMap<FrameId, MemberSet>,
     pub(super) role: RoleId,
     /// The number of instances of each procedure under `nonce`, sorted. Separate counters keep the
     /// state independent of the order in which different procedures started.
@@ -102,6 +106,7 @@ impl Services {
             sweeps: ResponderSweeps::default(),
             waiters: Waiters::default(),
             step_lineage: None,
+            bound_members: BTreeMap::new(),
             role,
             counters: Vec::new(),
             minimum_number: 0,
@@ -179,6 +184,7 @@ impl Services {
             let key = channels.add_message(&mut message, self.role, self.nonce, lineage);
             if let Some(step) = &self.step_lineage {
                 let limit = environment.settings.unacknowledged_limit;
+                channels.windows.add_copy(&key, &message.header);
                 channels.windows.add_message(key, step.id, limit);
             }
         }

@@ -537,6 +537,7 @@ impl RoleExecutor {
     fn finish_frame(&mut self, slot: usize, is_abandoned: bool) {
         if self.entries.slots[slot].id.is_durable() {
             self.transfer_window(slot);
+            (self.services.bound_members).remove(&self.entries.slots[slot].id);
             self.record_procedure(self.entries.slots[slot].part);
             if self.entries.slots[slot].get_key().is_some() {
                 self.remove_former_callers(slot);

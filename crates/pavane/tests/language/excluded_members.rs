@@ -11,9 +11,78 @@ choreography! {
     use role crate::case::Peer;
     node peer { Peer }
 
+    /// Node 0 cannot know that `c` is not the silent node.
     durable on request withhold() at a: Peer {
         let b: Peer = a.(get_peer(context, 1));
+        let c: Peer = b.(get_peer(context, 1));
+        c.(None)? -> a._: ();
+    }
+
+    durable on request withhold_reply() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
         b.(None)? -> a._: ();
+    }
+
+    durable on request withhold_decision() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        a.(()) -> b._: ();
+        a.(None)? -> b._: ();
+    }
+
+    /// The initiator binds every name, and waits for `b` while the silent node waits at a gate.
+    durable on request await_gate() -> u32 at a: Peer {
+        let gate: Peer = a.(get_peer(context, 2));
+        let b: Peer = a.(get_peer(context, 1));
+        wait gate.(self.value > 0);
+        gate.(7) -> b.x: u32;
+        b.(x) -> a.x: u32;
+        return a.(x);
+    }
+
+    /// The initiator is the only sender to `b`, and binds the silent node before its message.
+    durable on request decide_late() at a: Peer {
+        let b: Peer = a.(get_peer(context, 0));
+        a.(()) -> b._: ();
+        let gate: Peer = a.(get_peer(context, 2));
+        wait gate.(self.value > 0);
+        gate.(7) -> a.x: u32;
+        a.(x) -> b.x: u32;
+        b.{ self.stored.set(x); }
+    }
+
+    /// The initiator of the callee is not the origin of its addresses.
+    durable on request delegate_decision() at a: Peer {
+        let silent: Peer = a.(get_peer(context, 2));
+        call decide_after_gate() at silent;
+    }
+
+    procedure decide_after_gate() at a: Peer {
+        let b: Peer = a.(get_peer(context, 0));
+        a.(()) -> b._: ();
+        wait a.(self.value > 0);
+        a.(7) -> b.x: u32;
+        b.{ self.stored.set(x); }
+    }
+
+    /// Like `decide_after_gate`, as the origin.
+    durable on request decide() at a: Peer {
+        let b: Peer = a.(get_peer(context, 0));
+        a.(()) -> b._: ();
+        wait a.(self.value > 0);
+        a.(7) -> b.x: u32;
+        b.{ self.stored.set(x); }
+    }
+
+    /// The initiator binds a live node after a restart, and the silent one before it.
+    durable on request bind_twice() -> u32 at a: Peer {
+        let silent: Peer = a.(get_peer(context, 2));
+        a.(()) -> silent._: ();
+        sleep a.(ABANDON_TIMEOUT / 8);
+        let b: Peer = a.(get_peer(context, 1));
+        b.{}
+        wait silent.(self.value > 0);
+        silent.(7) -> a.x: u32;
+        return a.(x);
     }
 
     /// The address of `a` moves through `b` to the silent node, which holds it at a gate.
@@ -90,6 +159,58 @@ fn assert_relay_completes(mut cluster: Cluster) {
         "{:?}",
         cluster.responses
     );
+}
+
+#[test]
+fn the_collector_continues_without_one_node() {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 3);
+    cluster.send_request(0, withhold_reply::Request {});
+    for _ in 0..5 {
+        cluster.advance_time(ABANDON_TIMEOUT);
+        cluster.deliver_messages(|message| get_receiver(message) != SILENT_INDEX);
+    }
+    assert_eq!(cluster.count_frames(), [0; 3], "the frame is not reclaimed");
+}
+
+#[test]
+fn an_earlier_frame_that_only_a_live_initiator_addresses_is_reclaimed() {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 3);
+    cluster.send_request(0, withhold_decision::Request {});
+    cluster.deliver_messages(|_| true);
+    assert_eq!(cluster.count_frames(), [0, 1, 0]);
+    run_sweeps(&mut cluster, involves_silent_node);
+    assert_eq!(cluster.count_frames(), [0; 3]);
+}
+
+/// Runs `request` up to its gate at the silent node, which then falls silent.
+fn start_before_silence(node_index: usize, request: impl pavane::Call) -> Cluster {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 3);
+    cluster.send_request(node_index, request);
+    cluster.deliver_messages(|_| true);
+    cluster
+}
+
+#[test]
+fn an_earlier_frame_is_kept_if_it_has_bound_the_node() {
+    assert_relay_completes(start_before_silence(0, await_gate::Request {}));
+    let mut cluster = start_before_silence(0, bind_twice::Request {});
+    restart_node(&mut cluster, 0);
+    run_sweeps(&mut cluster, involves_silent_node);
+    assert_eq!(cluster.count_frames(), [1, 0, 1]);
+}
+
+#[test]
+fn an_earlier_frame_is_kept_if_its_initiator_depends_on_the_node() {
+    for mut cluster in [
+        start_before_silence(0, decide_late::Request {}),
+        start_before_silence(1, decide_late::Request {}),
+        start_before_silence(SILENT_INDEX, decide::Request {}),
+        start_before_silence(1, delegate_decision::Request {}),
+    ] {
+        run_sweeps(&mut cluster, involves_silent_node);
+        end_silence(&mut cluster);
+        assert_eq!(*cluster.nodes[0].get_role::<Peer>().unwrap().stored, 7);
+    }
 }
 
 #[test]

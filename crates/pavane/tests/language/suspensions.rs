@@ -304,9 +304,9 @@ fn a_keyed_instance_does_not_return_into_a_suspended_caller() {
     assert_eq!(node.cluster.count_frames(), [0]);
 }
 
-/// An open bug. A name that the member of a group binds has the address of a new instance.
 #[test]
-#[should_panic(expected = "the node has panicked again")]
 fn a_retry_loop_does_not_repeat_the_panic_of_a_name_that_a_group_binds() {
-    RestartedNode::restart_after_panic(retry_through_group::Request {});
+    let mut node = RestartedNode::restart_after_panic(retry_through_group::Request {});
+    node.resolve_only_instance(Resolution::Abandon);
+    node.retry_after_repair();
 }

@@ -7,10 +7,13 @@
 //!
 //! One round makes each live host watch for these answers, and the next one records where its instance counters
 //! are. An answer, a restart or an election changes a host's [`ExclusionReport::contact`], and repeats both rounds.
+//!
+//! An earlier address is no root either if the [`Senders`] of its frame are known, and none of them is excluded.
 
 use super::{HostAddress, Version};
 use crate::host::RoleExecutor;
-use crate::{FrameId, Member, MemberSet};
+use crate::host::entry::Entries;
+use crate::{FrameId, Lineage, Member, MemberSet, Senders};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -118,6 +121,30 @@ impl Exclusion {
         !self.is_established()
             || hosts.peek().is_none()
             || hosts.any(|(_, first)| target.get_number() < first.1)
+    }
+}
+
+/// Returns whether `target` is one of `entries` to which no excluded member can send.
+pub(super) fn has_only_live_senders(
+    exclusion: &Exclusion,
+    target: FrameId,
+    entries: &Entries,
+    bound_members: &BTreeMap<FrameId, MemberSet>,
+) -> bool {
+    let Some(entry) = entries.find_slot(target).map(|slot| &entries.slots[slot]) else {
+        return false;
+    };
+    match entry.part.senders {
+        Senders::BoundMembers => bound_members.get(&target).is_some_and(|members| {
+            !(members.iter_by_id()).any(|member| exclusion.is_excluded(member))
+        }),
+        // The initiator is the origin only in a procedure that nothing has called.
+        Senders::Initiator => {
+            !entry.is_tombstone()
+                && *entry.get_lineage() == Lineage::EMPTY
+                && !exclusion.is_excluded(target.origin)
+        }
+        Senders::Unknown => false,
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{
     Wake, decode, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use exclusion::{Exclusion, ExclusionProbe, ExclusionReport};
+use exclusion::{Exclusion, ExclusionProbe, ExclusionReport, has_only_live_senders};
 use references::{Watches, get_target, is_call_passed, list_message_references};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, time::Duration};
@@ -344,7 +344,14 @@ impl RoleExecutor {
                 }
                 let (sweep, exclusion) = (sweep.as_mut(), exclusion.as_mut());
                 match sweep.map_or(Progress::Waiting, |sweep| {
-                    sweep.add_report(report, exclusion)
+                    sweep.add_report(report, exclusion, |exclusion, target| {
+                        has_only_live_senders(
+                            exclusion,
+                            target,
+                            &self.entries,
+                            &self.services.bound_members,
+                        )
+                    })
                 }) {
                     Progress::Waiting => {}
                     Progress::Invalid => self.collector.sweep = None,

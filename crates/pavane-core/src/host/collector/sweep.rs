@@ -109,10 +109,12 @@ impl Sweep {
         self.hosts.iter().zip(0..).map(create_probe).collect()
     }
 
+    /// `has_only_live_senders` tells whether no excluded member can send to a target.
     pub fn add_report(
         &mut self,
         report: Report,
         mut exclusion: Option<&mut Exclusion>,
+        has_only_live_senders: impl Fn(&Exclusion, FrameId) -> bool,
     ) -> Progress {
         if self.round != Some(report.round) || !self.pending.remove(&report.host_index) {
             return Progress::Waiting;
@@ -136,7 +138,9 @@ impl Sweep {
             _ if !self.pending.is_empty() => Progress::Waiting,
             Some(exclusion) if !exclusion.is_established() => Progress::RoundEnded,
             Some(exclusion) => {
-                self.add_excluded_references(exclusion);
+                self.add_excluded_references(exclusion, |target| {
+                    has_only_live_senders(exclusion, target)
+                });
                 self.finish_round()
             }
             None => self.finish_round(),
@@ -144,8 +148,12 @@ impl Sweep {
     }
 
     /// Stands for the reports of the excluded members.
-    fn add_excluded_references(&mut self, exclusion: &Exclusion) {
-        for &target in &self.candidates {
+    fn add_excluded_references(
+        &mut self,
+        exclusion: &Exclusion,
+        is_exempt: impl Fn(FrameId) -> bool,
+    ) {
+        for &target in self.candidates.iter().filter(|&&target| !is_exempt(target)) {
             if exclusion.may_hold(target) {
                 self.reachable.insert(target);
             } else {

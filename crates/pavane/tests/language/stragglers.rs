@@ -1,0 +1,84 @@
+//! A failed member of a group stops a durable frame only once its messages fill `straggler_bytes`.
+
+use crate::case::Peer;
+use crate::cluster::{Cluster, Log, get_receiver};
+use pavane::__private::{ParameterValue, Parameters};
+use std::time::Duration;
+
+mod quorum {
+    use crate::case::*;
+
+    choreography! {
+        protocol Quorum;
+        use role crate::case::Peer;
+        node peer { Peer }
+
+        durable on request run() at a: Peer {
+            while a.(self.value < 20) {
+                let voters: [Peer] = a.(list_peers(context, &[1, 2, 3]));
+                voters.(()) -> a._: join () until majority;
+                a.{ self.value += 1; }
+            }
+        }
+
+        durable on request count_vote() at a: Peer {
+            let voters: [Peer] = a.(list_peers(context, &[1, 2, 3]));
+            voters.{ *self.stored += 1; }
+            voters.(()) -> a._: join () until majority;
+        }
+    }
+}
+
+fn start_cluster(logs: Vec<Log>, settings: &[(&str, u64)]) -> Cluster {
+    let parameters = (settings.iter())
+        .map(|&(name, value)| (format!("Node.{name}"), ParameterValue::Integer(value)));
+    let (system, kind) = (quorum::describe_system(), quorum::nodes::peer());
+    Cluster::recover_with_parameters(system, kind, logs, Parameters(parameters.collect())).unwrap()
+}
+
+fn run_without_last_member(cluster: &mut Cluster) {
+    cluster.deliver_messages(|message| get_receiver(message) != 3);
+    cluster.in_flight.clear();
+}
+
+fn is_paused(cluster: &Cluster) -> bool {
+    cluster.nodes[0].list_frames().any(|frame| frame.is_paused)
+}
+
+#[test]
+fn a_durable_quorum_loop_continues_without_one_member() {
+    let mut cluster = start_cluster(vec![Log::new(); 4], &[("unacknowledged_limit", 8)]);
+    cluster.send_request(0, quorum::run::Request {});
+    run_without_last_member(&mut cluster);
+    assert!(!is_paused(&cluster));
+    assert_eq!(cluster.responses.len(), 1, "the loop has stopped");
+}
+
+#[test]
+fn the_loop_pauses_beyond_straggler_bytes_and_continues_with_the_member() {
+    let settings = [("unacknowledged_limit", 4), ("straggler_bytes", 6 << 10)];
+    let mut cluster = start_cluster(vec![Log::new(); 4], &settings);
+    cluster.send_request(0, quorum::run::Request {});
+    run_without_last_member(&mut cluster);
+    assert!(is_paused(&cluster) && cluster.responses.is_empty());
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.responses.len(), 1);
+}
+
+#[test]
+fn stragglers_shed_no_request_and_reach_the_member_after_a_restart() {
+    let mut logs = vec![Log::new(); 4];
+    for _ in 0..2 {
+        let mut cluster = start_cluster(logs, &[("frame_limit", 16)]);
+        for _ in 0..20 {
+            cluster.send_request(0, quorum::count_vote::Request {});
+            run_without_last_member(&mut cluster);
+        }
+        assert!(cluster.responses.len() == 20 && cluster.responses.iter().all(Result::is_ok));
+        logs = cluster.logs;
+    }
+    let mut cluster = start_cluster(logs, &[]);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(*cluster.nodes[3].get_role::<Peer>().unwrap().stored, 40);
+    assert!(!cluster.nodes[0].has_durable_work());
+}

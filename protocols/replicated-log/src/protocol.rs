@@ -34,6 +34,7 @@ choreography! {
     protocol ReplicatedLog;
 
     /// Stores the log, votes, and applies committed entries to the replicated role.
+    #[pavane(legacy_enums(RestoreStage))]
     role Replica[] {
         /// The highest term seen. A replica votes only by raising it, so at most once in a term.
         durable term: Cell<Term>,

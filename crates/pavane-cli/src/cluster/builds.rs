@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
+use pavane_runtime::BuildIdentity;
 use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{BuildDescription, StorageConflict};
 use rustix::io::Errno;
@@ -179,11 +180,13 @@ impl Build {
     /// Lists the fields that `running` has stored and this build cannot open.
     fn list_storage_conflicts(&self, running: &BuildDescription) -> Result<Vec<StorageConflict>> {
         let own = self.descriptions.get(&running.kind);
-        if own.is_none_or(|own| own.storage == running.storage) {
+        let mut storage = running.storage.clone();
+        storage.is_legacy = running.identity.id == BuildIdentity::UNKNOWN_ID;
+        if own.is_none_or(|own| own.storage == storage) {
             return Ok(Vec::new());
         }
         let file = tempfile::NamedTempFile::new()?;
-        fs::write(&file, serde_json::to_vec(&running.storage)?)?;
+        fs::write(&file, serde_json::to_vec(&storage)?)?;
         let mut command = Command::new(self.directory.join(&running.kind));
         let output = command.arg("--check-storage").arg(file.path()).output()?;
         serde_json::from_slice(&output.stdout).with_context(|| format!("{command:?} failed"))

@@ -126,6 +126,7 @@ struct Options {
     migrate_from: Option<Type>,
     encode_as: Option<Type>,
     legacy_ids: Vec<u32>,
+    legacy_enums: Vec<String>,
     /// The name and type of each retired field, and the function that takes its value.
     migrations: Vec<(Ident, Type, Expr)>,
 }
@@ -166,6 +167,12 @@ impl Options {
                         for id in content.parse_terminated(LitInt::parse, Token![,])? {
                             options.legacy_ids.push(id.base10_parse()?);
                         }
+                    }
+                    "legacy_enums" => {
+                        let content;
+                        syn::parenthesized!(content in meta.input);
+                        let names = content.parse_terminated(Ident::parse, Token![,])?;
+                        (options.legacy_enums).extend(names.iter().map(Ident::to_string));
                     }
                     _ => {
                         let content;
@@ -276,12 +283,23 @@ pub(super) fn emit_describe_fields(role: &Role, type_checks: &TypeChecks) -> Tok
         );
         code!(schema.add_migration::<Self, #ty>(#name, #describe, #function);)
     };
-    let syntax = ["migrate(FIELD: OLD_TYPE => FUNCTION)", LEGACY_SYNTAX];
+    let syntax = [
+        "migrate(FIELD: OLD_TYPE => FUNCTION)",
+        LEGACY_SYNTAX,
+        "legacy_enums(NAME, ...)",
+    ];
     let migrations = Options::parse(&role.attributes, &syntax).map(|options| {
         let (ids, migrations) = (options.legacy_ids, options.migrations.into_iter());
         let declaration =
             (!ids.is_empty()).then(|| code!(schema.declare_legacy_types(&[#(#ids),*]);));
-        migrations.map(emit_migration).chain(declaration).collect()
+        let names = options.legacy_enums;
+        let enums =
+            (!names.is_empty()).then(|| code!(schema.declare_legacy_enums(&[#(#names),*]);));
+        migrations
+            .map(emit_migration)
+            .chain(declaration)
+            .chain(enums)
+            .collect()
     });
     let items = role
         .fields

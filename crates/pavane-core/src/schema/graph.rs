@@ -168,9 +168,7 @@ impl TypeGraph {
         let (mut pending, mut visited) = (vec![(old, new)], BTreeSet::new());
         while let Some(pair) = pending.pop() {
             let (old, new) = (&stored.nodes[pair.0], &self.nodes[pair.1]);
-            if self.is_legacy_type(stored, pair.0, pair.1)
-                && (self.legacy_ids).contains(&self.compute_legacy_id(stored, pair.0, pair.1))
-            {
+            if self.is_declared_legacy_type(stored, pair.0, pair.1) {
                 continue;
             }
             let is_same = match (old.kind, new.kind) {

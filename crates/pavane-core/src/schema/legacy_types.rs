@@ -6,6 +6,7 @@
 use super::graph::{Kind, TypeGraph, TypeNode};
 use super::library_types::is_library_name;
 use crate::{PartId, PartInfo, encode};
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Precedes the hashes in the detail of a [`Kind::Opaque`]. Version 0.3.0 stored no hash.
@@ -43,6 +44,38 @@ impl TypeNode {
 }
 
 impl TypeGraph {
+    fn has_index_tags(&self, node: &TypeNode) -> bool {
+        (node.children.iter().enumerate())
+            .all(|(index, &variant)| self.nodes[variant].detail == index.to_string())
+    }
+
+    /// Lists the enums of `stored`, a type of version 0.5.0 or earlier, whose data may have other tags than
+    /// the stored ones. It omits the types that a `legacy_types` id declares.
+    pub(super) fn list_ambiguous_enums<'a>(&self, stored: &'a Self) -> Vec<&'a str> {
+        let (mut pending, mut visited, mut names) = (vec![0], BTreeSet::new(), Vec::new());
+        while let Some(old) = pending.pop() {
+            if !visited.insert(old)
+                || (0..self.nodes.len()).any(|new| self.is_declared_legacy_type(stored, old, new))
+            {
+                continue;
+            }
+            let node = &stored.nodes[old];
+            // With one variant, another tag fails to decode.
+            if node.kind == Kind::Enum && node.children.len() > 1 && stored.has_index_tags(node) {
+                names.push(node.name.as_str());
+            }
+            pending.extend(&node.children);
+        }
+        names
+    }
+
+    /// Returns whether an id declares the legacy type `old` of `stored` equal to node `new`.
+    pub(super) fn is_declared_legacy_type(&self, stored: &Self, old: usize, new: usize) -> bool {
+        !self.legacy_ids.is_empty()
+            && self.is_legacy_type(stored, old, new)
+            && (self.legacy_ids).contains(&self.compute_legacy_id(stored, old, new))
+    }
+
     /// Returns whether node `old` of `stored` is a legacy type, where this build has node `new`.
     pub(super) fn is_legacy_type(&self, stored: &Self, old: usize, new: usize) -> bool {
         let (old, new) = (&stored.nodes[old], &self.nodes[new]);
@@ -50,7 +83,6 @@ impl TypeGraph {
             Kind::Opaque => true,
             Kind::Named if !is_library_name(&old.name) => true,
             Kind::Enum if new.code.has_discriminant_tags => {
-                let list_variants = || old.children.iter().map(|&child| &stored.nodes[child]);
                 let has_other_tag = |variant: &TypeNode| {
                     (new.children.iter().map(|&child| &self.nodes[child])).any(|current| {
                         current.detail != variant.detail
@@ -58,9 +90,8 @@ impl TypeGraph {
                                 || current.code.previous_name == Some(&variant.name))
                     })
                 };
-                (list_variants().enumerate())
-                    .all(|(index, variant)| variant.detail == index.to_string())
-                    && list_variants().any(has_other_tag)
+                stored.has_index_tags(old)
+                    && (old.children.iter()).any(|&child| has_other_tag(&stored.nodes[child]))
             }
             // A user's `Durable` type had the schema of its value, and not that of its records.
             kind => kind != Kind::Container && new.kind == Kind::Container,

@@ -52,6 +52,10 @@ pub(crate) enum Mismatch {
     Consumed(String),
     #[error("in role `{0}`, {1}")]
     SkippedMigration(String, String),
+    #[error(
+        "version 0.5.0 or earlier stored enums, such as those in `{field}`, without showing whether their tags are variant indices or discriminants. For each that had `#[borsh(crate = \"...\", use_discriminant = true)]`, in that order, restore that attribute and its discriminants. Name the others before the role: `#[pavane(legacy_enums({enums}))]`"
+    )]
+    UndeclaredEnums { field: String, enums: String },
 }
 
 /// The types of a role's durable fields. Generated code fills it.
@@ -62,6 +66,8 @@ pub struct RoleSchema {
     /// The first field of this build that contains a timer.
     pub(crate) timer_field: Option<&'static str>,
     pub(crate) consumed_types: ConsumedTypes,
+    /// The arguments of the `legacy_enums` attributes.
+    legacy_enums: BTreeSet<&'static str>,
 }
 
 impl RoleSchema {
@@ -72,6 +78,7 @@ impl RoleSchema {
             types: StoredTypes::new(),
             timer_field: None,
             consumed_types: ConsumedTypes::new(),
+            legacy_enums: BTreeSet::new(),
         };
         state.describe_fields(&mut schema);
         schema
@@ -82,8 +89,40 @@ impl RoleSchema {
         self.hasher.declare_legacy_types(ids);
     }
 
-    pub(crate) fn has_legacy_ids(&self) -> bool {
-        !self.hasher.graph.legacy_ids.is_empty()
+    /// Adds the arguments of the role's `legacy_enums` attribute.
+    pub fn declare_legacy_enums(&mut self, names: &[&'static str]) {
+        self.legacy_enums.extend(names);
+    }
+
+    pub(crate) fn has_legacy_declarations(&self) -> bool {
+        !self.hasher.graph.legacy_ids.is_empty() || !self.legacy_enums.is_empty()
+    }
+
+    /// Fails if no attribute declares the tags of an enum in `types`, which version 0.5.0 or earlier stored.
+    /// Fields that this build does not open are exempt. Returns whether `legacy_enums` was needed.
+    pub(crate) fn verify_legacy_enums(&self, types: &StoredTypes) -> Result<bool, Mismatch> {
+        let (mut first_field, mut undeclared, mut has_enum) = (None, BTreeSet::new(), false);
+        for (field, bytes) in types {
+            let (Ok(_), Ok(stored)) = (
+                self.find_target(types, field),
+                TypeGraph::decode_stored(bytes),
+            ) else {
+                continue;
+            };
+            for name in self.hasher.graph.list_ambiguous_enums(&stored) {
+                has_enum = true;
+                if !self.legacy_enums.contains(name) {
+                    first_field.get_or_insert(field);
+                    undeclared.insert(name.to_owned());
+                }
+            }
+        }
+        first_field.map_or(Ok(has_enum), |field| {
+            Err(Mismatch::UndeclaredEnums {
+                field: field.clone(),
+                enums: Vec::from_iter(undeclared).join(", "),
+            })
+        })
     }
 
     /// Adds the field `name`, whose type `describe` adds.
@@ -299,6 +338,9 @@ pub struct StorageDescription {
     /// By the name of a hosted role with migrations: the fields that they consume.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     consumed_types: BTreeMap<String, ConsumedTypes>,
+    /// Whether version 0.5.0 or earlier described it. Those versions do not say so themselves.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_legacy: bool,
 }
 
 /// A field of another build that this build cannot open.
@@ -358,6 +400,11 @@ impl NodeKind {
                 if let Some(mismatch) = mismatch {
                     add_conflict(field, mismatch);
                 }
+            }
+            if let Some((_, _, schema)) = schema.filter(|_| other.is_legacy)
+                && let Err(mismatch) = schema.verify_legacy_enums(types)
+            {
+                add_conflict(role, mismatch);
             }
             if let Some(cause) = schema.and_then(|entry| entry.2.find_skipped_migration()) {
                 add_conflict(role, Mismatch::SkippedMigration(role.clone(), cause));

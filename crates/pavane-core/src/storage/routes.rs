@@ -27,6 +27,9 @@ pub(super) struct SchemaSection {
     /// For each field of the earlier records, the [`Decisions::hashes`] with which it was read.
     /// Records of version 3 have none.
     decision_hashes: Option<BTreeMap<String, BTreeSet<u64>>>,
+    /// Whether version 0.5.0 or earlier wrote it.
+    #[borsh(skip)]
+    is_legacy: bool,
 }
 
 impl SchemaSection {
@@ -46,6 +49,7 @@ impl SchemaSection {
             original_hashes,
             consumed_types,
             decision_hashes,
+            is_legacy: version < 5,
         })
     }
 }
@@ -158,9 +162,10 @@ impl Routes {
         (self.by_name.values()).any(|route| route.is_used && route.decisions.is_declared)
     }
 
-    /// Whether the data may need a `legacy_types` attribute, until a record has stated this build's types.
+    /// Whether the data may need `legacy_types` or `legacy_enums`, until a record has stated this build's types.
     pub fn has_legacy_types(&self) -> bool {
-        !self.is_current && (self.schema.as_ref()).is_some_and(|schema| schema.has_legacy_ids())
+        !self.is_current
+            && (self.schema.as_ref()).is_some_and(|schema| schema.has_legacy_declarations())
     }
 
     /// Whether the next record must state the types of this build.
@@ -191,6 +196,7 @@ impl Routes {
                 .collect(),
             consumed_types: &self.consumed_types | &schema.consumed_types,
             decision_hashes: Some(decision_hashes.collect()),
+            is_legacy: false,
         };
         encode_into(&(super::Section::Schemas, &section), output);
         *self = Self::new(
@@ -224,6 +230,11 @@ impl Routes {
         );
         let mut previous = std::mem::replace(self, routes);
         error.map_or(Ok(()), Err)?;
+        if section.is_legacy {
+            let result = schema.verify_legacy_enums(&self.types);
+            self.has_mismatch = result.is_err();
+            self.is_current &= !result.map_err(|mismatch| mismatch.to_string())?;
+        }
         self.has_data = previous.has_data;
         let mut is_verified =
             !self.has_data || previous.types == self.types || section.decision_hashes.is_some();

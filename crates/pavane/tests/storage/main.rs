@@ -16,6 +16,7 @@ mod hidden_timers;
 mod huge_migrations;
 mod key_order;
 mod large_records;
+mod legacy_enums;
 mod legacy_types;
 mod migrated_keys;
 mod names;

@@ -158,39 +158,6 @@ fn stored_indices_are_not_trusted_for_any_spelling_of_use_discriminant() {
     assert_converts(Indexed::Paid, Migrated::Paid);
 }
 
-/// An open bug: new discriminants that equal the variant indices match the schema that version 0.5.0 stored.
-#[test]
-#[should_panic(expected = "the stored `Open` was decoded as `Paid`")]
-fn change_of_discriminants_that_0_5_0_did_not_store_is_detected() {
-    use pavane::borsh::{BorshDeserialize, BorshSerialize, to_vec};
-
-    #[derive(BorshSerialize)]
-    #[borsh(crate = "pavane::borsh", use_discriminant = true)]
-    enum Stored {
-        Open = 1,
-        Paid = 2,
-    }
-    // Version 0.5.0 stored this schema for `Stored`.
-    #[pavane::data]
-    enum Indexed {
-        Open,
-        Paid,
-    }
-    #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize, Schema)]
-    #[borsh(crate = "pavane::borsh", use_discriminant = true)]
-    enum Renumbered {
-        Open = 0,
-        Paid = 1,
-    }
-    let bytes = to_vec(&(Stored::Open, Stored::Paid)).unwrap();
-    let stored_open = Indexed::try_from_slice(&bytes[..1]).unwrap();
-    assert_ne!(
-        convert_stored::<_, Renumbered>(&stored_open).ok(),
-        Some(Renumbered::Paid),
-        "the stored `Open` was decoded as `Paid`"
-    );
-}
-
 #[test]
 fn no_value_is_guessed_or_dropped() {
     define_versions! {

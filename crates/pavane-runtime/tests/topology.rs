@@ -446,9 +446,7 @@ fn witnesses_are_a_fixed_minority() {
     );
 }
 
-/// An open bug: unlike a move, the placement of an added node ignores `list_suspect_machines`.
 #[test]
-#[should_panic(expected = "gateway-1 is on the replaced machine")]
 fn added_gateway_avoids_a_replaced_machine() {
     let initial = resolve_topology(&format_topology(&[A, B, C]));
     let text = format_topology(&[A, B, C, D]);

@@ -337,9 +337,7 @@ fn mistyped_host_of_a_data_move_can_be_corrected_beside_the_moved_directory() {
     machines.verify_keys();
 }
 
-/// An open bug: no replica of a new group votes before all have started, and `replace` needs a voting majority.
 #[test]
-#[should_panic(expected = "no node was moved: without `shard-0-2`, only 0 of the 3 replicas")]
 fn machine_that_dies_before_the_first_start_is_replaced() {
     let machines = Machines::create();
     expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
@@ -350,4 +348,8 @@ fn machine_that_dies_before_the_first_start_is_replaced() {
     // This delivers the permits of m1 and m2, and times out on m3.
     machines.expect_refusal(OPERATOR, "bootstrap --timeout 2", "are not bootstrapped");
     machines.run_pavane(OPERATOR, "replace m3 --to m4 --no-start");
+    machines.distribute_files("m4");
+    machines.start_machine("m4");
+    machines.run_pavane(OPERATOR, "bootstrap");
+    machines.run_pavane(OPERATOR, "status --wait");
 }

@@ -2,19 +2,44 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::control::ControlRequest;
 
-use super::Cluster;
 use super::builds::describe_durable_work;
-use super::status::StatusClient;
+use super::relocation::list_descriptions;
+use super::status::{StatusClient, is_same_group};
 use super::survey::ClusterStatus;
+use super::{Cluster, summarize_items};
 
 /// The time after which nodes accept requests again if the command dies.
 const PAUSE_TTL: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The queries of one round are not simultaneous, so it can miss an instance that moves between nodes.
 const IDLE_ROUND_COUNT: usize = 2;
+
+/// Fails if a node that does not answer may store a durable instance. A leader reports those of its group.
+fn verify_stopped_nodes(cluster: &Cluster, survey: &ClusterStatus) -> Result<()> {
+    let (build, mut names) = (cluster.inspect_build(), Vec::new());
+    for replicas in survey.reports.chunk_by(is_same_group) {
+        let has_leader = (replicas.iter()).any(|replica| replica.is_leader == Some(true));
+        let descriptions = list_descriptions(&build, survey, &replicas[0].kind);
+        if descriptions.is_empty()
+            || descriptions.iter().any(|kind| {
+                !kind.durable_procedures.is_empty() && (kind.has_unreplicated_data || !has_leader)
+            })
+        {
+            let stopped = replicas.iter().filter(|replica| !replica.has_answered());
+            names.extend(stopped.map(|replica| replica.name.clone()));
+        }
+    }
+    ensure!(
+        names.is_empty(),
+        "these nodes do not answer and may store durable instances, so no node was stopped: {}. Start them, or run \
+         `down` without `--drain` if the cluster was drained from another machine",
+        summarize_items(names.into_iter(), ", ")
+    );
+    Ok(())
+}
 
 /// Makes the running nodes of all machines refuse new requests, and waits until none has durable work.
 /// They then refuse for a further `timeout`, in which the other machines can be stopped.
@@ -30,6 +55,7 @@ pub fn drain_cluster(cluster: &mut Cluster, timeout: Duration) -> Result<()> {
             report.name
         );
     }
+    verify_stopped_nodes(cluster, &survey)?;
     let (client, nodes) = (
         StatusClient::new(cluster)?,
         cluster.list_answering_nodes(&survey),

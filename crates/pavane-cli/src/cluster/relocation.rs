@@ -42,7 +42,7 @@ pub struct MoveArguments {
 
 /// Lists the descriptions of `kind` by `build` and by the running nodes. `build` has none if its executable is
 /// missing or for another platform.
-fn list_descriptions<'a>(
+pub(super) fn list_descriptions<'a>(
     build: &'a Build,
     survey: &'a ClusterStatus,
     kind: &str,
@@ -227,6 +227,11 @@ impl MoveArguments {
                 moved.next().is_none(),
                 "`{name}` and another replica of its group are named; move one at a time"
             );
+            // The node has never stored anything, and the permit creates its successor.
+            if (cluster.directory).has_unused_permit(cluster.manifest.cluster_id, name)? {
+                goal = Goal::Answering;
+                continue;
+            }
             ensure!(
                 !has_stored_data(&build, survey, kind) || can_copy_data(&build, survey, replicas),
                 "node `{name}` has the only copy of its data; stop it, \

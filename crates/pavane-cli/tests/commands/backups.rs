@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use serde_json::json;
 
+use crate::cluster::create_project;
 use crate::resumption::wait_until;
 use crate::*;
 
@@ -21,7 +22,7 @@ impl Project {
 
 #[test]
 fn new_crate_is_saved_with_a_node_down_and_restored_beside_the_original() {
-    let project = Project::create("saved_template");
+    let project = create_project("saved_template");
     let write_value = |project: &Project, value| {
         project.call_node("primary-0", "write", &json!({ "value": value }))
     };

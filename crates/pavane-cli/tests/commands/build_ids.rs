@@ -185,9 +185,7 @@ fn instances_are_drained_before_another_build_starts() {
     );
 }
 
-/// An open bug: the drain queries only the running nodes.
 #[test]
-#[should_panic(expected = "`down --drain` succeeded although server-0 has a durable instance")]
 fn drain_fails_if_a_stopped_node_has_a_durable_instance() {
     let topology = "group = [{ kind = 'server' }]";
     let project = create_project("undrained", DECISION_SOURCE, topology);

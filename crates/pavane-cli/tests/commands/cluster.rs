@@ -29,7 +29,7 @@ impl Project {
 }
 
 /// Returns a project whose writes do not time out on a slow machine.
-fn create_project(name: &str) -> Project {
+pub fn create_project(name: &str) -> Project {
     let project = Project::create(name);
     project.replace_text("topologies/local.toml", "\"1s\"", "\"120s\"");
     project

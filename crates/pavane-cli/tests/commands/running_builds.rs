@@ -5,6 +5,7 @@ use std::process::Command;
 
 use serde_json::json;
 
+use crate::cluster::create_project;
 use crate::{Output, Project, assert_contains, run_command};
 
 #[track_caller]
@@ -29,7 +30,7 @@ fn create_foreign_executables(project: &Project) {
 
 #[test]
 fn only_copy_of_data_is_not_moved_without_a_local_description() {
-    let project = Project::create("undescribed");
+    let project = create_project("undescribed");
     let topology = "group = [{ kind = 'primary' }, { kind = 'backup', replicas = 3 }]\n\
                     machine = [{ name = 'a', host = '127.0.0.1', kinds = ['primary'] }, \
                     { name = 'b', host = '127.0.0.2', kinds = ['backup'] }, \
@@ -147,7 +148,7 @@ fn start_refuses_a_deployed_build_with_an_older_replicated_type() {
 
 #[test]
 fn data_move_is_recorded_without_any_description() {
-    let project = Project::create("undescribed-move");
+    let project = create_project("undescribed-move");
     project.replace_text(
         "src/lib.rs",
         "durable stored: Cell<Versioned>",

@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use serde_json::json;
 
+use crate::cluster::create_project;
 use crate::resumption::wait_until;
 use crate::*;
 
@@ -11,7 +12,7 @@ const UP: &str = "cluster up --topology topologies/local.toml --data-dir data";
 
 #[test]
 fn a_changed_durable_struct_opens_correctly_or_is_refused() {
-    let project = Project::create("stored-types");
+    let project = create_project("stored-types");
     let redeploy = |old_text, new_text, expected_exit_code| {
         project.run_pavane("cluster down --data-dir data", 0);
         project.replace_text("src/lib.rs", old_text, new_text);

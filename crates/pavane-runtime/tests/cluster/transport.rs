@@ -217,11 +217,14 @@ pub async fn leader_announces_itself_to_a_restarted_peer() {
 }
 
 /// The large values fill the sockets, so the threads' writes are incomplete and their reads split packets.
+/// They total 17 MB, at which a node with a slow disk and the default `backlog_bytes` refuses requests.
 pub async fn io_threads_keep_the_bytes_of_each_connection_in_order() {
     for has_tls in [false, true] {
         let prefix = format!(
-            "tls = {has_tls}\n[runtime]\nwriter_thread_load_percent = 0\nuse_unix_sockets = {}",
-            !has_tls
+            "tls = {has_tls}\n[runtime]\nwriter_thread_load_percent = 0\nuse_unix_sockets = {}\n\
+             [parameters]\nNode.backlog_bytes = {}",
+            !has_tls,
+            64 << 20
         );
         let cluster = Cluster::start(&prefix, &[FRONT, BACK]).await;
         let mut puts = Vec::new();

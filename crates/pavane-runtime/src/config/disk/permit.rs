@@ -234,6 +234,18 @@ impl ClusterDirectory {
             && !crate::backup::has_image(&self.get_node_directory(name), cluster_id)
     }
 
+    /// Returns whether this directory has the permit that creates the node called `name`, and no directory has received it.
+    pub fn has_unused_permit(
+        &self,
+        cluster_id: ClusterId,
+        name: &str,
+    ) -> Result<bool, ConfigError> {
+        let permit = self.lock_permit(cluster_id, name, PermitScope::AnyBoot)?;
+        Ok(permit.is_some_and(|permit| {
+            !permit.is_for_export() && permit.contents.directory_id.is_none()
+        }))
+    }
+
     /// Lists the nodes for which this directory has a valid permit, by name.
     pub fn list_permits(
         &self,

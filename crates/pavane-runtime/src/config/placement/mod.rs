@@ -8,7 +8,7 @@ mod machines;
 
 use std::collections::BTreeMap;
 
-use super::{GroupSpec, Manifest, NodeEntry, Topology};
+use super::{GroupSpec, MachineSpec, Manifest, NodeEntry, Topology};
 use addresses::{assign_addresses, update_addresses, verify_addresses};
 pub(super) use history::DataMovesOfVersion2;
 use history::{EDIT_INCREMENT, MOVE_INCREMENT};
@@ -32,7 +32,12 @@ pub(super) fn place_nodes(
     verify_witness_counts(topology, previous)?;
     nodes.retain(|node| previous.find_node(&node.name).is_none());
     nodes.splice(..0, update_machines(machines, previous)?);
-    assign_machines(machines, &mut nodes, |_| true)?;
+    let suspect_machines = previous.list_suspect_machines(|_| true);
+    // A machine that may have been replaced gets nodes only once one fits nowhere else.
+    let is_preferred = |machine: &MachineSpec| !suspect_machines.contains_key(&machine.name);
+    if assign_machines(machines, &mut nodes, is_preferred).is_err() {
+        assign_machines(machines, &mut nodes, |_| true)?;
+    }
     verify_domains(&nodes)?;
     update_addresses(machines, &mut nodes, previous);
     assign_addresses(machines, &mut nodes, &[])?;

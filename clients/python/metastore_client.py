@@ -73,6 +73,13 @@ class RequestRefusedError(Exception):
     """The store refused a request, and a retry would be refused too."""
 
 
+class OtherClusterError(Exception):
+    """Every gateway belongs to another cluster, as after a restore.
+
+    An earlier attempt may have taken effect.
+    """
+
+
 class HistoryLostError(Exception):
     """The store lacks a state that this client has seen, and no operator has accepted the loss.
 
@@ -937,6 +944,7 @@ class MetastoreClient:
         causes: dict[_Gateway, tuple[int, str]] = {}
         # Another kind of node may have the address of a gateway that was moved.
         candidates = set(balancer.gateways)
+        foreign_gateways: set[_Gateway] = set()
         while is_waiting():
             while targets:
                 causes.setdefault(targets[-1], (1, "the gateway did not answer"))
@@ -972,6 +980,16 @@ class MetastoreClient:
                 return text
             cause = f"status {status}: {text.strip()}" if status else f"{gateway.address}: {text}"
             causes[gateway] = 0 if status else 2, cause
+            if status == http.client.SERVICE_UNAVAILABLE and "belongs to cluster" in text:
+                if not (others := set(balancer.gateways) - foreign_gateways - {gateway}):
+                    raise OtherClusterError(
+                        f"`{name}` was refused with {cause}; if the store was restored, "
+                        "create a new client from its cluster.json"
+                    )
+                # The balancer would not retry a gateway that is down while others refuse.
+                if not open_attempts.transfers:
+                    targets.append(others.pop())
+                foreign_gateways.add(gateway)
             if status == http.client.NOT_FOUND:
                 candidates.discard(gateway)
                 if candidates:
@@ -1171,7 +1189,7 @@ def main() -> None:
     try:
         client = MetastoreClient.open_directory(arguments.data_directory)
         print(increment_counter(client, arguments.key))
-    except (OSError, ValueError, RequestRefusedError, HistoryLostError) as error:
+    except (OSError, ValueError, RequestRefusedError, OtherClusterError, HistoryLostError) as error:
         sys.exit(f"error: {error}")
 
 

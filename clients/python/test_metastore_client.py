@@ -25,6 +25,7 @@ from metastore_client import (
     Item,
     LogDiscardedError,
     MetastoreClient,
+    OtherClusterError,
     RequestRefusedError,
     _Balancer,
     _Call,
@@ -215,8 +216,8 @@ class ClientTest(unittest.TestCase):
         manifest = json.loads((self.data_directory / "cluster.json").read_text())
         (directory / "cluster.json").write_text(json.dumps(manifest | {"cluster_id": "1" * 32}))
         (directory / "tls").symlink_to(self.data_directory / "tls")
-        with closing(MetastoreClient.open_directory(directory, timeout_seconds=1)) as client:
-            self.assertRaises(TimeoutError, client.commit_writes, {"foreign": "1"})
+        with closing(MetastoreClient.open_directory(directory)) as client:
+            self.assertRaises(OtherClusterError, client.commit_writes, {"foreign": "1"})
         self.assertIsNone(self.client.read_keys(["foreign"])[0].value)
 
     def test_threads_share_one_client(self) -> None:

@@ -133,6 +133,11 @@ impl Reassignments {
         });
     }
 
+    /// Keeps only the reassignments that satisfy `is_kept`.
+    pub fn retain_reassignments(&mut self, is_kept: impl FnMut(&Reassignment) -> bool) {
+        self.shards.retain(is_kept);
+    }
+
     /// Adds those of `other`. It keeps the bounds of both, which differ if `shards_per_group` has changed.
     pub fn merge_reassignments(&mut self, other: &Self) {
         let intervals = self

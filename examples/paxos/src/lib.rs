@@ -87,6 +87,7 @@ fn create_scenario(name: &str, acceptor_count: usize) -> Scenario {
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_scenario("three-acceptors", 3),
+        create_scenario("timeout", 3).limit_timeouts(1),
         create_scenario("twelve-acceptors", 12).set_suite(Suite::Nightly),
     ]
 }

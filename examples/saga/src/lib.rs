@@ -57,7 +57,14 @@ fn list_reservations(node: &NodeView) -> Option<Vec<String>> {
 
 /// Lists the scenarios that `pavane check` explores.
 pub fn list_scenarios() -> Vec<Scenario> {
-    let scenario = Scenario::new("one-room-two-travelers")
+    vec![
+        create_scenario("one-room-two-travelers"),
+        create_scenario("one-seat-two-travelers").set_parameter("seat_count", 1),
+    ]
+}
+
+fn create_scenario(name: &str) -> Scenario {
+    Scenario::new(name)
         .add_nodes(nodes::agency(), 1)
         .add_nodes(nodes::airline(), 1)
         .add_nodes(nodes::hotel(), 1)
@@ -82,8 +89,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
             list_reservations,
             |views: &[Vec<String>]| views[0] == views[1],
         )
-        .expect_response("a compensation", |_: &book_trip::Request, is_booked| {
-            !*is_booked
-        });
-    vec![scenario]
+        .expect_response(
+            "a trip is not booked",
+            |_: &book_trip::Request, is_booked| !*is_booked,
+        )
 }

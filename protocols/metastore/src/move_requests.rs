@@ -113,9 +113,10 @@ impl Gateway {
         if !reports.is_complete() {
             return Err(refuse_as_unavailable());
         }
-        let mut moves = Vec::new();
+        // The gateway's own map may have moves that an accepted loss has undone.
+        let (mut reassignments, mut moves) = (Reassignments::default(), Vec::new());
         for (group, report) in reports.into_map().into_iter_ordered::<Shard>() {
-            self.merge_reassignments(&report.reassignments);
+            reassignments.merge_reassignments(&report.reassignments);
             moves.extend(report.outgoing.map(|outgoing| {
                 let description = MoveDescription {
                     source_group: context.get_index::<Shard>(group) as u32,
@@ -126,6 +127,7 @@ impl Gateway {
                 (outgoing.reassignment.interval, description)
             }));
         }
+        self.set_reassignments(reassignments);
         let describe_shard = |(shard, current): (u32, Reassignment)| ShardDescription {
             shard,
             group: current.group_index,

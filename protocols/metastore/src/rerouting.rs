@@ -1,13 +1,14 @@
 //! How a gateway learns of moves, and repeats the requests that a group has refused because of one.
 //!
 //! A group compares every key with its own shards, so an old map costs only time. The group that a shard has left knows its
-//! successor.
+//! successor. An accepted loss can undo a move, so a group's own report overrides a higher epoch that names it.
 
 use crate::responses::{refuse_as_unavailable, send_outcome};
-use crate::{CommitResponse, Gateway, ReadResponse};
+use crate::{CommitResponse, Gateway, ReadResponse, Shard};
 use pavane::prelude::*;
 use two_phase_commit::{
-    Action, Attempt, Commit, Item, Key, Outcome, Plan, Reassignments, RequestError, ShardMap,
+    Action, Attempt, Commit, HashInterval, Item, Key, Outcome, Plan, Reassignments, RequestError,
+    ShardMap,
 };
 
 /// The first pause of a request, and the least time between two fetches.
@@ -23,6 +24,15 @@ pub(crate) enum MisroutedRequest {
     Read(Key, Responder<ReadResponse>),
 }
 
+/// A group's answer to a gateway that it has refused.
+#[pavane::data]
+pub(crate) struct OwnershipReport {
+    group_index: u32,
+    reassignments: Reassignments,
+    /// The shards that it may be about to take.
+    awaited_intervals: Vec<HashInterval>,
+}
+
 choreography! {
     protocol Rerouting;
 
@@ -35,10 +45,11 @@ choreography! {
         interval (MIN_PAUSE)
     {
         let groups: [Shard] = gateway.(self.take_refusing_groups(context));
+        gateway.(!self.reassignments.is_empty()) -> groups.knows_moves: bool;
         // A second name for the gateway, so that a group that does not answer delays no other.
         let receiver: Gateway = groups.(gateway);
-        groups.(self.get_covered_reassignments().filter(|known| !known.is_empty()))? -> receiver.reassignments: Reassignments;
-        receiver.{ self.merge_reassignments(&reassignments); }
+        groups.(self.report_ownership().filter(|report| knows_moves || !report.reassignments.is_empty()))? -> receiver.report: OwnershipReport;
+        receiver.{ self.apply_ownership_report(&report); }
     }
 
     /// A stalled group cannot tell that a shard has left it.
@@ -149,12 +160,30 @@ choreography! {
     }
 }
 
+impl Shard {
+    fn report_ownership(&self) -> Option<OwnershipReport> {
+        Some(OwnershipReport {
+            reassignments: self.get_covered_reassignments()?,
+            group_index: self.get_participant().owned_shards.group_index,
+            awaited_intervals: self.get_participant().list_awaited_intervals(),
+        })
+    }
+}
+
 impl Gateway {
-    /// Routes by `reassignments` too, where they are the later ones.
-    pub(crate) fn merge_reassignments(&mut self, reassignments: &Reassignments) {
-        let previous = self.reassignments.clone();
-        self.reassignments.merge_reassignments(reassignments);
-        if self.reassignments != previous {
+    fn apply_ownership_report(&mut self, report: &OwnershipReport) {
+        let mut reassignments = self.reassignments.clone();
+        reassignments.retain_reassignments(|shard| {
+            shard.group_index != report.group_index
+                || (report.awaited_intervals.iter()).any(|awaited| awaited.overlaps(shard.interval))
+        });
+        reassignments.merge_reassignments(&report.reassignments);
+        self.set_reassignments(reassignments);
+    }
+
+    pub(crate) fn set_reassignments(&mut self, reassignments: Reassignments) {
+        if self.reassignments != reassignments {
+            self.reassignments = reassignments;
             self.shard_map = ShardMap::new(
                 self.groups.len(),
                 self.shards_per_group,
@@ -166,9 +195,7 @@ impl Gateway {
     }
 
     fn select_groups(&self, is_selected: impl Fn(Member) -> bool, context: &Context) -> MemberSet {
-        context
-            .list_members::<crate::Shard>()
-            .select_members(is_selected)
+        context.list_members::<Shard>().select_members(is_selected)
     }
 
     fn take_refusing_groups(&mut self, context: &Context) -> MemberSet {

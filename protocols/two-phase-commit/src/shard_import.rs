@@ -14,6 +14,9 @@ pub struct IncomingMove {
     /// Present until the move ends.
     interval: Option<HashInterval>,
     chunk_count: u64,
+    /// Whether the source may have released the shard.
+    #[pavane(added)]
+    has_last_chunk: bool,
 }
 
 impl Participant {
@@ -22,10 +25,17 @@ impl Participant {
     }
 
     pub(crate) fn list_imported_intervals(&self) -> Vec<HashInterval> {
-        let intervals = self
-            .moves
-            .incoming
-            .map_values(|_, incoming| incoming.interval);
+        self.select_intervals(|_| true)
+    }
+
+    /// Lists the shards that their source may have released to this group, which does not own them yet.
+    pub fn list_awaited_intervals(&self) -> Vec<HashInterval> {
+        self.select_intervals(|incoming| incoming.has_last_chunk)
+    }
+
+    fn select_intervals(&self, is_selected: impl Fn(&IncomingMove) -> bool) -> Vec<HashInterval> {
+        let intervals = (self.moves.incoming)
+            .map_values(|_, incoming| incoming.interval.filter(|_| is_selected(incoming)));
         Vec::from_iter(
             intervals
                 .list_sorted_values()
@@ -87,6 +97,7 @@ impl Participant {
             IncomingMove {
                 interval,
                 chunk_count,
+                has_last_chunk: chunk.is_last,
                 ..incoming
             },
         );

@@ -13,6 +13,9 @@ mod moves;
 mod outages;
 mod queries;
 mod races;
+mod refusals;
+mod reroutes;
+mod restores;
 mod retries;
 mod script_model;
 mod scripts;
@@ -46,12 +49,14 @@ pub fn list_scenarios() -> Vec<Scenario> {
         outages::list_scenarios(),
         queries::list_scenarios(),
         races::list_scenarios(),
+        refusals::list_scenarios(),
+        reroutes::list_scenarios(),
         retries::list_scenarios(),
         scripts::list_scenarios(),
         shortages::list_scenarios(),
         slow_holders::list_scenarios(),
         whole_store::list_scenarios(),
-        vec![fleet::create_scenario()],
+        vec![fleet::create_scenario(), restores::create_scenario()],
     ];
     groups.into_iter().flatten().collect()
 }

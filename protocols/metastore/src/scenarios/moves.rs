@@ -51,7 +51,7 @@ impl MoveModel {
     }
 }
 
-fn create_move(group: u32) -> move_shard::Request {
+pub fn create_move(group: u32) -> move_shard::Request {
     move_shard::Request {
         shard: 0,
         group,
@@ -71,7 +71,7 @@ fn create_model() -> SequentialModel<MoveModel> {
         })
 }
 
-fn create_store(name: &str, gateway_count: usize) -> Scenario {
+pub fn create_store(name: &str, gateway_count: usize) -> Scenario {
     create_nodes(name, gateway_count).require_linearizability(create_model())
 }
 
@@ -92,14 +92,14 @@ fn begin_move(scenario: Scenario) -> Scenario {
 }
 
 /// The shard has one key.
-fn create_running_move(name: &str) -> Scenario {
+pub fn create_running_move(name: &str) -> Scenario {
     begin_move(
         create_store(name, 1).add_setup(Setup::request("gateway", create_commit(1, &[], &[0]))),
     )
 }
 
 /// Requires that the move ends, and that its owner alone has the key then.
-fn require_end(scenario: Scenario) -> Scenario {
+pub fn require_end(scenario: Scenario) -> Scenario {
     scenario
         .require_progress(&["continue_move", "pull"])
         .add_progress_goal(
@@ -119,12 +119,12 @@ fn require_end(scenario: Scenario) -> Scenario {
         )
 }
 
-fn get_lease_name() -> Key {
+pub fn get_lease_name() -> Key {
     format!("{{{}}}", find_key(0)).into()
 }
 
 /// The lease has the token 1.
-fn create_leased_move(name: &str) -> Scenario {
+pub fn create_leased_move(name: &str) -> Scenario {
     let acquisition = acquire_lease::Request {
         client_id: "client".into(),
         request_id: 1,
@@ -147,7 +147,7 @@ fn describe_group(node: &NodeView) -> Option<(bool, bool, bool, bool)> {
 }
 
 /// Requires one owner among groups that all serve, unless the shard is released and not yet taken.
-fn require_one_owner(scenario: Scenario) -> Scenario {
+pub fn require_one_owner(scenario: Scenario) -> Scenario {
     scenario.add_global_invariant("the shard has one owner", describe_group, |views| {
         let owner_count = views.iter().filter(|view| view.0 && view.1).count();
         owner_count == 1 || (owner_count == 0 && views.iter().any(|view| !view.0 || view.3))
@@ -186,6 +186,22 @@ fn mark_operator_action(restart_count: u32, recovery: Recovery) -> Vec<Recovery>
         operator_time_ms: restart_count.into(),
         ..recovery
     }]
+}
+
+/// The gateway knows of a move, which both groups then lose, as in an `accept-loss`.
+fn create_undone_move() -> Scenario {
+    create_nodes("gateway-after-undone-move", 1)
+        .set_parameter("reroute_limit", 0)
+        .add_setup(Setup::request("gateway", create_move(1)))
+        .add_setup(Setup::request("gateway", list_shards::Request {}))
+        .allow_restarts_per_node("shard", 1, &[Disk::Empty])
+        .allow_losses(0)
+        .limit_timeouts(0)
+        .map_recoveries("shard", mark_operator_action)
+        .add_request("gateway", create_read(&[0]))
+        // As after that command, no group reconciles before all have restarted.
+        .limit_starts("reconcile_ownership", 0)
+        .require_progress(&["reconcile_ownership", "fetch_reassignments", "pull"])
 }
 
 /// Group 0 has two shards, and has committed one write to each. The first then moves.
@@ -350,6 +366,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 .send("gateway", create_move(0))
                 .send("gateway", list_shards::Request {}),
         ),
+        create_undone_move(),
         // The source has issued more versions than the target, and keeps the last outcome only as its client's floor.
         (2..8)
             .fold(

@@ -37,6 +37,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_suite(Suite::Nightly),
         add_dependent_read(create_whole_store("three-failovers", 3, 3)).set_suite(Suite::Nightly),
         add_requests(create_whole_store("two-failovers", 3, 2)).set_suite(Suite::Nightly),
+        create_whole_store("transaction-with-two-failovers", 3, 2)
+            .add_request("gateway", create_transaction())
+            .set_suite(Suite::Nightly),
         create_transaction_pair("transactions-and-write", 0)
             .add_request("gateway", create_commit(2, &[], &[0]))
             .set_suite(Suite::Nightly),

@@ -318,9 +318,7 @@ fn restarted_gateway_serves_a_shard_whose_move_was_undone() {
     assert!(serves_shard_after_undone_move(true));
 }
 
-/// An open bug: the gateway keeps the highest epoch of the shard, which the accepted loss has discarded.
 #[test]
-#[should_panic(expected = "the surviving gateway does not serve shard 0")]
 fn surviving_gateway_serves_a_shard_whose_move_was_undone() {
     assert!(
         serves_shard_after_undone_move(false),

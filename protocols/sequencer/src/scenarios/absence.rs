@@ -157,5 +157,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_late_evidence("absent-writer-returns", 2),
         create_late_evidence("absent-writer-of-three-returns", 3).set_suite(Suite::Nightly),
         create_power_loss(),
+        create_late_evidence("absent-writer-with-timeout", 2)
+            .limit_starts("report_evidence", 2)
+            .limit_timeouts(1)
+            .set_suite(Suite::Nightly),
     ]
 }

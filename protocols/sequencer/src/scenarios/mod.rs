@@ -51,6 +51,11 @@ fn list_history_scenarios() -> Vec<Scenario> {
             .expect_node("the writer is refused", |node| {
                 has_mismatch(node, "is behind the sequencer")
             }),
+        // A claim waits at the sequencer for that of the other writer.
+        create_scenario("claim-with-timeout", 2, 1)
+            .allow_restarts("sequencer", 1, &[Disk::Intact])
+            .limit_timeouts_in("open_session", 1)
+            .set_suite(Suite::Nightly),
         create_scenario("read-from-old-writer", 1, 0)
             .add_client(reader)
             .allow_restarts("writer", 1, ANY_DISK)

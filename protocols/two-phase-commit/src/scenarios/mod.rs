@@ -32,7 +32,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_quick_scenarios();
     scenarios.extend(list_hot_key_scenarios());
     scenarios.extend(bounded_steps::list_scenarios());
-    scenarios.push(terms::create_conflict_scenario());
+    scenarios.extend(terms::list_scenarios());
     scenarios.extend(direct::list_scenarios());
     scenarios.extend(lock_table::list_scenarios());
     scenarios.extend(slices::list_scenarios());

@@ -5,8 +5,15 @@ use super::{create_put, create_scenario};
 use crate::{Outcome, Participant};
 use pavane::checker::prelude::*;
 
-pub fn create_conflict_scenario() -> Scenario {
-    create_scenario("conflict-in-new-term", 1, 1, 1)
+pub fn list_scenarios() -> [Scenario; 2] {
+    [
+        create_conflict("conflict-in-new-term"),
+        create_conflict("conflict-in-new-term-with-timeout").limit_timeouts_in("admit_attempt", 1),
+    ]
+}
+
+fn create_conflict(name: &str) -> Scenario {
+    create_scenario(name, 1, 1, 1)
         .set_parameter("trusts_disks", false)
         .add_setup(Setup::request("driver", create_put(1, false)))
         .add_setup(Setup::request("participant", raise_term::Request {}))

@@ -9,6 +9,9 @@ use std::{fmt, io, ops::Range};
 
 const SEGMENT_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 12;
+/// One step of a trim drops this many segments, or this fraction of the remaining ones if that is more.
+const MIN_TRIMMED_SEGMENT_COUNT: usize = 4;
+const TRIM_STEP_DIVISOR: usize = 32;
 /// An append prefetches the bytes that lie this far ahead. A recycled segment is in no cache.
 const PREFETCH_DISTANCE_BYTES: usize = 1 << 10;
 
@@ -156,6 +159,16 @@ impl History {
                 self.spare_buffers.push(bytes);
             }
             self.spare_buffers.truncate(2 * self.segments.len());
+        }
+    }
+
+    /// Returns the start after one step of a trim toward `start`.
+    pub(crate) fn limit_trim(&self, start: u64) -> u64 {
+        let count =
+            pavane::find_partition_point(&self.segments, |segment| segment.last_number < start);
+        match MIN_TRIMMED_SEGMENT_COUNT.max(count / TRIM_STEP_DIVISOR) {
+            limit if limit < count => self.segments[limit].first_number,
+            _ => start,
         }
     }
 

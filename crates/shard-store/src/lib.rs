@@ -296,9 +296,27 @@ impl Store {
         self.log_record(Record::Abort(id));
     }
 
-    /// Drops the single-shard commits below `index` and the transactions below `position`.
-    pub fn trim_history(&mut self, index: u64, position: u64) {
+    fn trim_history(&mut self, index: u64, position: u64) {
         self.log_record(Record::TrimHistory { index, position });
+    }
+
+    /// Drops some of the single-shard commits below `index` and of the transactions below `position`: a leader
+    /// copies them into its undo record. Repeat it until [`Self::get_history_start`] is `position`.
+    pub fn continue_trim(&mut self, index: u64, position: u64) {
+        let Contents {
+            singles,
+            transactions,
+            ..
+        } = &self.contents;
+        match singles.limit_trim(index) {
+            limit if limit < index => self.trim_history(limit, transactions.start),
+            _ => self.trim_history(index, transactions.limit_trim(position)),
+        }
+    }
+
+    /// Returns the `position` of the last completed trim, or one between that and the `position` of a later trim.
+    pub fn get_history_start(&self) -> u64 {
+        self.contents.transactions.start.max(1)
     }
 
     fn run_replay(

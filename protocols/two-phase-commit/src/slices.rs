@@ -121,13 +121,15 @@ impl Participant {
         if self.source.applied.first_position > first_position {
             self.copy_early_commits(first_position);
             let first_index = self.source.get_first_retained_index();
-            self.store
-                .trim_history(first_index, self.source.applied.first_position);
             // A retry needs the position of its commit for as long as its outcome is recorded.
             let window_start = self
                 .store
                 .find_first_recorded_index(self.counters.progress.count);
             self.source.forget_positions(first_index.min(window_start));
+        }
+        if self.store.get_history_start() < self.source.applied.first_position {
+            let first_index = self.source.get_first_retained_index();
+            (self.store).continue_trim(first_index, self.source.applied.first_position);
         }
     }
 

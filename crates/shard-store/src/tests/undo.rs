@@ -47,6 +47,24 @@ fn assert_equal_stores(actual: &Store, expected: &Store, requests: &[RequestKey]
     assert_eq!(actual, expected);
 }
 
+#[test]
+fn each_step_of_a_long_trim_has_a_short_undo_record() {
+    let (mut store, end) = (Store::default(), 16_000);
+    for number in 0..end + 1 {
+        store.contents.singles.push(number, &[0; 1000]);
+        store.contents.transactions.push(number, &[0; 1000]);
+    }
+    store.set_undo_recording(true);
+    while store.get_history_start() < end {
+        store.continue_trim(end, end);
+        let undo_bytes = take_batch(&mut store).0.len();
+        assert!(undo_bytes < 1 << 20, "{undo_bytes}");
+    }
+    for history in [&store.contents.singles, &store.contents.transactions] {
+        assert!(history.iter_from(0).map(|pair| pair.0).eq([end]));
+    }
+}
+
 proptest! {
     #[test]
     fn undo_of_uncommitted_batches_equals_a_replay_of_the_committed_ones(

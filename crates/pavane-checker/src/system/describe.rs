@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use pavane_core::exposure::hide_exposure;
 use pavane_core::{
     ActionKind, Arrival, Codec, Delivery, Member, Message, ProcedureInfo, Refusal, SiteKind, decode,
 };
@@ -186,9 +187,8 @@ impl SystemMachine {
         let Some(part) = action.part else {
             return verb.to_owned();
         };
-        let frame = action
-            .frame
-            .map(|frame| format!(".{}@{frame:?}", part.name));
+        // The checker only compares and prints this text, so the frame's origin is not exposed.
+        let frame = hide_exposure(|| (action.frame).map(|id| format!(".{}@{id:?}", part.name)));
         format!(
             "{verb} {}{}",
             part.procedure.name,

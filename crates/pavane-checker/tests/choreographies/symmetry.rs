@@ -187,3 +187,41 @@ fn equal_outcomes_hide_no_further_outcome_of_another_node() {
         assert!(!report.reductions.contains(&"symmetry"), "{report:#}");
     }
 }
+
+mod waiting_frames {
+    use super::*;
+
+    choreography! {
+        protocol WaitingFrames;
+
+        role Server { is_idle: bool }
+        role Caller[] {}
+
+        node server { Server }
+        node caller { Caller }
+
+        on request ask() at caller: Caller {
+            let server: Server = caller.(context.get_single_member::<Server>());
+            caller.(()) -> server._: ();
+            wait server.(self.is_idle) timeout (Duration::from_secs(1)) else {}
+        }
+
+        on condition stop at server: Server when (context.is_stopping() && self.is_idle) {
+            server.{ self.is_idle = false; }
+        }
+    }
+
+    /// The checker compares the actions of a node under each hint, and three frames of 11 callers
+    /// have over 720 renamings.
+    #[test]
+    fn origins_of_frames_beside_a_hinted_condition_are_not_exposed() {
+        let scenario = Scenario::new("waiting-frames")
+            .add_nodes(nodes::server(), 1)
+            .add_nodes(nodes::caller(), 11);
+        let scenario = (0..3).fold(scenario, |scenario, _| {
+            scenario.add_request("caller", ask::Request {})
+        });
+        let report = assert_passes(describe_system(), scenario);
+        assert!(report.reductions.contains(&"symmetry"), "{report:#}");
+    }
+}

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Result;
-use crate::block::BatchHeader;
+use crate::block::{BLOCK_SECTOR_COUNT, BatchHeader};
 use crate::directory::FILE_MODE;
 use crate::error::IoContext;
 use crate::segment::{Segment, get_segment_path};
@@ -36,6 +36,11 @@ pub(crate) struct BatchMetadata {
     parts: Vec<(u32, Vec<u8>)>,
 }
 
+fn ends_in_last_block(header: BatchHeader, end_sector_index: u32) -> bool {
+    let sector_count = end_sector_index.saturating_sub(header.get_last_block_sector_index());
+    (1..=BLOCK_SECTOR_COUNT).contains(&sector_count)
+}
+
 impl BatchMetadata {
     /// `payload_ranges` are disjoint, ascending offsets within `record`.
     pub fn new(
@@ -44,6 +49,11 @@ impl BatchMetadata {
         record: &[u8],
         payload_ranges: &[Range<u64>],
     ) -> Self {
+        assert!(
+            ends_in_last_block(header, end_sector_index),
+            "end_sector_index {end_sector_index} is not that of the batch at offset {}",
+            header.offset
+        );
         let get_position = |offset| (offset - header.offset) as usize;
         let starts = payload_ranges.iter().map(|range| get_position(range.end));
         let ends = payload_ranges.iter().map(|range| get_position(range.start));
@@ -172,7 +182,19 @@ impl MetadataFile {
                 }
             }
         }
+        metadata.remove_mispaired_frames();
         metadata
+    }
+
+    /// Release 0.6.0 could store a batch's header with the end sector of a later batch, which recovery would
+    /// skip after damage. The header alone does not expose that in a log with short blocks.
+    fn remove_mispaired_frames(&mut self) {
+        let first_indices = Vec::from_iter(self.batches.keys().copied());
+        let mut next_indices = first_indices.into_iter().skip(1);
+        self.batches.retain(|_, batch| {
+            batch.end_sector_index <= next_indices.next().unwrap_or(u32::MAX)
+                && ends_in_last_block(batch.header, batch.end_sector_index)
+        });
     }
 
     /// Appends the frame of a synced batch.

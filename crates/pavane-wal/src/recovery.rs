@@ -55,6 +55,7 @@ impl SegmentScan {
         offset: u64,
         damaged_ranges: &mut Vec<Range<u64>>,
     ) -> Result<Option<(BatchHeader, Records)>> {
+        self.uncopied_record = None;
         let (sector_index, sector_count) =
             (self.next_sector_index, self.blocks.segment.sector_count);
         let Some(metadata) = &mut self.blocks.segment.metadata else {
@@ -301,8 +302,16 @@ impl Recovery {
             let record = self
                 .records
                 .find(|(offset, record)| offset + record.len() as u64 > self.start_offset);
-            if record.is_some() || !self.load_batch()? {
+            if record.is_some() {
                 return Ok(record);
+            }
+            // The caller never sees a deleted record, but each recovery reads its batch.
+            let uncopied = (self.scan.as_ref()).and_then(|scan| scan.uncopied_record.as_ref());
+            if uncopied.is_some_and(|(header, _)| header.get_end_offset() <= self.start_offset) {
+                self.copy_missing_metadata(Vec::new)?;
+            }
+            if !self.load_batch()? {
+                return Ok(None);
             }
         }
     }

@@ -173,6 +173,60 @@ fn recovery_replaces_missing_and_damaged_metadata() {
 }
 
 #[test]
+fn deleted_records_without_metadata_get_it_at_the_next_recovery() {
+    let (directory, _) = create_log(1);
+    let path = directory.path();
+    let mut writer = recover_log(path, false).unwrap().writer;
+    let expected = write_records(&mut writer, 1).split_off(2);
+    writer.delete_prefix(expected[0].0);
+    drop(writer);
+    let mut segment_paths = list_segments(path);
+    for segment_path in &segment_paths {
+        fs::remove_file(segment_path.with_extension("meta")).unwrap();
+    }
+    for _ in 0..3 {
+        assert_eq!(recover_log(path, false).unwrap().records, expected);
+    }
+    segment_paths.retain(|path| path.with_extension("meta").exists());
+    edit_file(&segment_paths[0], |bytes| bytes[BLOCK_BYTES + 40] ^= 1);
+    assert_eq!(recover_log(path, false).unwrap().records, expected);
+}
+
+/// Release 0.6.0 wrote this log, and panics in its recovery. Segment 1 has deleted records at the offsets 100, 200
+/// and 300, and a retained one at 400. The first two have no frame, and the third has the end sector of the fourth.
+fn copy_mispaired_log() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let fixture_path = Path::new("tests/fixtures/mispaired-metadata-0.6.0");
+    copy_files(fixture_path, directory.path());
+    directory
+}
+
+fn flip_mispaired_batch(path: &Path) {
+    edit_file(&list_segments(path)[1], |bytes| {
+        bytes[3 * BLOCK_BYTES + 40] ^= 1
+    });
+}
+
+#[test]
+fn log_that_release_0_6_0_panics_in_has_all_records() {
+    let (directory, expected) = (copy_mispaired_log(), [(400, create_bytes(400, 100))]);
+    for _ in 0..2 {
+        let log = recover_log(directory.path(), false).unwrap();
+        assert_eq!(log.records, expected);
+    }
+    flip_mispaired_batch(directory.path());
+    let log = recover_log(directory.path(), false).unwrap();
+    assert_eq!(log.records, expected);
+}
+
+#[test]
+fn frame_with_the_end_of_a_later_batch_does_not_hide_that_batch() {
+    let directory = copy_mispaired_log();
+    flip_mispaired_batch(directory.path());
+    assert!(recover_log(directory.path(), false).is_err_and(|error| error.is_corruption()));
+}
+
+#[test]
 fn manifest_and_its_copy_replace_each_other() {
     let (directory, expected) = create_log(1);
     for name in ["manifest", "manifest.copy", "manifest"] {

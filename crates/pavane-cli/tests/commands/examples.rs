@@ -79,6 +79,7 @@ fn traces_of_earlier_versions_reproduce_their_violations() {
         ("0.3.0", "right: Some(2)"),
         ("0.4.0", "right: Some(1)"),
         ("0.5.0", "right: Some(1)"),
+        ("0.6.0", "right: Some(1)"),
     ] {
         let arguments = format!("replay --no-html tests/fixtures/trace-{version}.json");
         let output = run_command(&mut create_command(directory, &arguments), 1);

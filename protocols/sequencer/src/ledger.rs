@@ -148,7 +148,7 @@ impl Changeable for SequencerState {
     /// The store's tests open the data of its releases.
     const IS_COMPATIBLE_WITH_UNKNOWN_BUILD: bool = true;
 
-    /// `follower_rebuilds_the_ledger_from_its_records` pins the results.
+    /// The logs of version 0.6.0 hold cuts. `follower_rebuilds_the_ledger_from_its_records` pins the results.
     const HAS_STABLE_CHANGES: bool = true;
 
     fn apply_change(&mut self, cut: Cut) {

@@ -1,4 +1,4 @@
-//! The changes of a [`crate::Logged`] value in the records of version 0.5.0 and earlier ones.
+//! The changes of a [`crate::Logged`] value in the records of version 0.6.0 and earlier ones.
 //!
 //! They are applied only when the role starts, so no code runs for those that a later value supersedes.
 
@@ -18,6 +18,8 @@ pub(super) struct LegacyChanges {
     checksum: Option<(usize, u64)>,
     /// Whether the writer had another type, so that no checksum applies.
     is_converted: bool,
+    /// Whether version 0.6.0 logged them under [`Changeable::HAS_STABLE_CHANGES`].
+    is_stable: bool,
 }
 
 fn apply_changes<T: Changeable>(value: &mut T, mut changes: &[u8]) -> io::Result<()> {
@@ -53,6 +55,16 @@ impl LegacyChanges {
         Ok(())
     }
 
+    pub fn read_stable_change<T: Changeable>(
+        &mut self,
+        input: &mut &[u8],
+        conversion: &Conversion,
+    ) -> io::Result<()> {
+        self.is_stable = true;
+        self.is_converted |= !conversion.is_type_unchanged(1);
+        self.read_change::<T>(input, conversion)
+    }
+
     pub fn set_checksum(&mut self, checksum: u64) {
         self.checksum = (!self.is_converted).then_some((self.changes.len(), checksum));
     }
@@ -64,6 +76,15 @@ impl LegacyChanges {
         build: &BuildIdentity,
     ) -> io::Result<()> {
         let (type_name, writer) = (std::any::type_name::<T>(), BuildIdentity::default());
+        if self.is_stable {
+            // Derived code, such as `Ord`, makes the result depend on the types too.
+            if self.is_converted || !T::HAS_STABLE_CHANGES {
+                return Err(create_error(format!(
+                    "Pavane 0.6.0 has logged changes of `{type_name}`, which need the stored types and `HAS_STABLE_CHANGES`; start a build that has both once, and edit them in a later deployment"
+                )));
+            }
+            return apply_changes(value, &self.changes);
+        }
         let checked_length = self.checksum.map_or(0, |(length, _)| length);
         let (checked, unchecked) = self.changes.split_at(checked_length);
         let is_declared = T::IS_COMPATIBLE_WITH_UNKNOWN_BUILD || build.is_compatible(&writer);

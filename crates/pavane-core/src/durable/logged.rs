@@ -18,7 +18,8 @@ const MAX_DELTA_COUNT: usize = 256;
 /// A delta at most doubles its base, which bounds what a damaged one allocates.
 const MAX_GROWTH_FACTOR: usize = 2;
 
-/// The byte before each item of a record. Only version 0.5.0 and earlier ones wrote `CHANGE_TAG` and checksums.
+/// The byte before each item of a record. Only version 0.5.0 and earlier ones wrote `CHANGE_TAG` and checksums,
+/// and only version 0.6.0 wrote `STABLE_CHANGE_TAG`.
 const CHANGE_TAG: u8 = 0;
 const VALUE_TAG: u8 = 1;
 const CHECKSUM_TAG: u8 = 2;
@@ -34,11 +35,11 @@ pub trait Changeable: Data {
     /// whose records hold changes. It is for a library that tests this on stored data.
     const IS_COMPATIBLE_WITH_UNKNOWN_BUILD: bool = false;
 
-    /// Declares that no later build edits `apply_change`, so that records can hold the changes. A record then costs
-    /// time for its changes, and not for the whole value. Pin the function's results with a test.
+    /// Declares that `apply_change` computes what it did in every build with Pavane 0.6.0 that had this declaration,
+    /// whose records hold changes. It has no effect on the records that this version writes.
     const HAS_STABLE_CHANGES: bool = false;
 
-    /// Applies `change`. By default only the resulting value is stored, so a later build may compute another.
+    /// Applies `change`. Only the resulting value is stored, so a later build may compute another.
     fn apply_change(&mut self, change: Self::Change);
 }
 
@@ -54,8 +55,6 @@ pub struct Logged<T> {
     encoding: Vec<u8>,
     /// The deltas that may precede the next whole value. It is 0 unless this value has logged `encoding`.
     remaining_delta_count: usize,
-    /// The items for the next record, if it will hold stable changes.
-    pending_changes: Vec<u8>,
     legacy_changes: LegacyChanges,
     binding: Binding,
 }
@@ -68,7 +67,6 @@ impl<T> Logged<T> {
             is_changed: false,
             encoding: Vec::new(),
             remaining_delta_count: 0,
-            pending_changes: Vec::new(),
             legacy_changes: LegacyChanges::default(),
             binding: Binding::default(),
         }
@@ -79,29 +77,8 @@ impl<T: Changeable> Logged<T> {
     /// Applies `change`, and logs the result.
     pub fn apply_change(&mut self, change: T::Change) {
         self.decode_pending_value().expect(DECODING_MESSAGE);
-        if T::HAS_STABLE_CHANGES && self.remaining_delta_count > 0 {
-            encode_into(&(STABLE_CHANGE_TAG, &change), &mut self.pending_changes);
-        }
-        self.get_decoded_value().apply_change(change);
+        (self.value.get_mut().expect("the value is decoded")).apply_change(change);
         self.is_changed = true;
-    }
-
-    fn get_decoded_value(&mut self) -> &mut T {
-        self.value.get_mut().expect("the value is decoded")
-    }
-
-    fn read_stable_change(&mut self, input: &mut &[u8], conversion: &Conversion) -> io::Result<()> {
-        if !T::HAS_STABLE_CHANGES {
-            let type_name = std::any::type_name::<T>();
-            return Err(create_error(format!(
-                "the record holds a change, but `{type_name}` does not declare `HAS_STABLE_CHANGES`"
-            )));
-        }
-        let change = conversion.read_value(1, input)?;
-        self.decode_pending_value()?;
-        self.get_decoded_value().apply_change(change);
-        (self.encoding, self.remaining_delta_count) = (Vec::new(), 0);
-        Ok(())
     }
 
     fn decode_pending_value(&mut self) -> io::Result<()> {
@@ -216,16 +193,9 @@ impl<T: Changeable> Durable for Logged<T> {
         if !self.has_changes() {
             return;
         }
-        let changes = self.pending_changes.drain(..);
-        if changes.len() > 0 && !self.binding.is_replaced {
-            output.extend_from_slice(changes.as_slice());
-            (self.remaining_delta_count, self.is_changed) = (self.remaining_delta_count - 1, false);
-            return;
-        }
-        drop(changes);
         let mut encoding = Vec::with_capacity(self.encoding.len());
         encode_into::<T>(self, &mut encoding);
-        if !T::HAS_STABLE_CHANGES && self.try_write_delta(&encoding, output) {
+        if self.try_write_delta(&encoding, output) {
             self.remaining_delta_count -= 1;
         } else {
             output.push(VALUE_TAG);
@@ -250,7 +220,7 @@ impl<T: Changeable> Durable for Logged<T> {
                     self.restore_value(Some(value), encoding, conversion);
                 }
                 DELTA_TAG => self.read_delta(input, conversion)?,
-                STABLE_CHANGE_TAG => self.read_stable_change(input, conversion)?,
+                STABLE_CHANGE_TAG => (self.legacy_changes).read_stable_change::<T>(input, conversion)?,
                 CHANGE_TAG => self.legacy_changes.read_change::<T>(input, conversion)?,
                 CHECKSUM_TAG => self.legacy_changes.set_checksum(u64::deserialize(input)?),
                 tag => {
@@ -288,6 +258,8 @@ impl<T: Changeable> Durable for Logged<T> {
 
     fn open_value(&mut self, build: &BuildIdentity) -> io::Result<()> {
         self.decode_pending_value()?;
+        // Since this replica last led, another build may have written a checkpoint with another encoding of the value.
+        self.remaining_delta_count = 0;
         self.is_changed |= !self.legacy_changes.is_empty();
         self.replay_legacy_changes(build)
     }
@@ -298,5 +270,53 @@ impl<T: Changeable> Durable for Logged<T> {
 
     fn get_binding(&mut self) -> Option<&mut Binding> {
         Some(&mut self.binding)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+    struct Jobs(BTreeSet<u64>);
+
+    impl Changeable for Jobs {
+        type Change = u64;
+
+        const HAS_STABLE_CHANGES: bool = true;
+
+        fn apply_change(&mut self, job: u64) {
+            self.0.insert(job);
+        }
+    }
+
+    fn add_job(jobs: &mut Logged<Jobs>, job: u64) -> Vec<u8> {
+        let mut record = Vec::new();
+        jobs.apply_change(job);
+        jobs.take_changes(&mut record, None);
+        record
+    }
+
+    #[test]
+    fn records_hold_only_values_and_deltas() {
+        let mut jobs = Logged::default();
+        let tags = BTreeSet::from_iter((0..1000).map(|job| add_job(&mut jobs, job)[0]));
+        assert_eq!(tags, [VALUE_TAG, DELTA_TAG].into());
+    }
+
+    #[test]
+    fn record_of_a_returning_leader_follows_the_checkpoint_of_another_build() {
+        let mut leader = Logged::default();
+        (0..1000).for_each(|job| _ = add_job(&mut leader, job));
+        // That build has the opposite order, and a complete replica skips its chunk.
+        let chunk = encode(&Vec::from_iter((0..1000_u64).rev()));
+        leader.open_value(&BuildIdentity::default()).unwrap();
+        let record = add_job(&mut leader, 1000);
+
+        let mut rebuilt = Logged::<Jobs>::default();
+        rebuilt.apply_chunk(&chunk).unwrap();
+        rebuilt.apply_changes(&record, None).unwrap();
+        assert_eq!(rebuilt.0, leader.0);
     }
 }

@@ -12,6 +12,9 @@ pub struct Cell<T> {
     value: T,
     #[borsh(skip)]
     is_changed: bool,
+    /// Whether the conversion of `value` has dropped an entry.
+    #[borsh(skip)]
+    has_merged_keys: bool,
     #[borsh(skip)]
     binding: Binding,
 }
@@ -22,6 +25,7 @@ impl<T> Cell<T> {
         Self {
             value,
             is_changed: false,
+            has_merged_keys: false,
             binding: Binding::default(),
         }
     }
@@ -85,8 +89,12 @@ impl<T: Data> Durable for Cell<T> {
     }
 
     fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
-        self.value = conversion.decode_value(chunk)?;
+        (self.value, self.has_merged_keys) = conversion.decode_value(chunk)?;
         Ok(())
+    }
+
+    fn open_value(&mut self, _: &crate::BuildIdentity) -> io::Result<()> {
+        super::refuse_merged_keys(self.has_merged_keys)
     }
 
     fn log_default(&mut self) {

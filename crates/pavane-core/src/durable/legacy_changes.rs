@@ -20,6 +20,8 @@ pub(super) struct LegacyChanges {
     is_converted: bool,
     /// Whether version 0.6.0 logged them under [`Changeable::HAS_STABLE_CHANGES`].
     is_stable: bool,
+    /// Whether the conversion of one has dropped an entry of a map or set.
+    has_merged_keys: bool,
 }
 
 fn apply_changes<T: Changeable>(value: &mut T, mut changes: &[u8]) -> io::Result<()> {
@@ -49,7 +51,8 @@ impl LegacyChanges {
         conversion: &Conversion,
     ) -> io::Result<()> {
         self.is_converted |= !conversion.is_type_unchanged(0);
-        let change: T::Change = conversion.read_value(1, input)?;
+        let (change, has_merged_keys): (T::Change, _) = conversion.read_value(1, input)?;
+        self.has_merged_keys |= has_merged_keys;
         // The byte counts a change whose encoding is empty.
         encode_into(&(0_u8, change), &mut self.changes);
         Ok(())
@@ -76,6 +79,7 @@ impl LegacyChanges {
         build: &BuildIdentity,
     ) -> io::Result<()> {
         let (type_name, writer) = (std::any::type_name::<T>(), BuildIdentity::default());
+        super::refuse_merged_keys(self.has_merged_keys)?;
         if self.is_stable {
             // Derived code, such as `Ord`, makes the result depend on the types too.
             if self.is_converted || !T::HAS_STABLE_CHANGES {
@@ -116,6 +120,8 @@ mod tests {
     impl<const FEE: u64> Changeable for Balance<FEE> {
         type Change = u64;
 
+        const HAS_STABLE_CHANGES: bool = FEE == 0;
+
         fn apply_change(&mut self, deposit: u64) {
             self.0 += deposit
                 .checked_sub(FEE)
@@ -148,6 +154,16 @@ mod tests {
                 .contains(r#"["unknown", "current"]"#)
         );
         assert_eq!(open_balance::<0>(&record, "unknown"), Ok(100));
+    }
+
+    #[test]
+    fn stable_changes_need_their_declaration_until_a_value_supersedes_them() {
+        let mut record = encode(&(1_u8, 5_u64, 4_u8, 100_u64));
+        let error = open_balance::<10>(&record, "unknown").unwrap_err();
+        assert!(error.contains("`HAS_STABLE_CHANGES`"), "{error}");
+        assert_eq!(open_balance::<0>(&record, "other"), Ok(105));
+        encode_into(&(1_u8, 105_u64), &mut record);
+        assert_eq!(open_balance::<10>(&record, "other"), Ok(105));
     }
 
     #[test]

@@ -51,6 +51,8 @@ pub struct Logged<T> {
     /// Changes are ignored until the checkpoint, which contains them, has been applied.
     is_rebuilding: bool,
     is_changed: bool,
+    /// Whether the conversion of `value` has dropped an entry of a map or set.
+    has_merged_keys: bool,
     /// The last logged encoding, in the types of the build that wrote it.
     encoding: Vec<u8>,
     /// The deltas that may precede the next whole value. It is 0 unless this value has logged `encoding`.
@@ -65,6 +67,7 @@ impl<T> Logged<T> {
             value: value.into(),
             is_rebuilding,
             is_changed: false,
+            has_merged_keys: false,
             encoding: Vec::new(),
             remaining_delta_count: 0,
             legacy_changes: LegacyChanges::default(),
@@ -98,8 +101,16 @@ impl<T: Changeable> Logged<T> {
         Ok(())
     }
 
-    fn restore_value(&mut self, value: Option<T>, encoding: Vec<u8>, conversion: &Conversion) {
-        self.value = value.map_or_else(OnceLock::new, OnceLock::from);
+    fn restore_value(
+        &mut self,
+        value: Option<(T, bool)>,
+        encoding: Vec<u8>,
+        conversion: &Conversion,
+    ) {
+        (self.value, self.has_merged_keys) = value
+            .map_or_else(Default::default, |(value, has_merged_keys)| {
+                (value.into(), has_merged_keys)
+            });
         (self.encoding, self.remaining_delta_count) = (encoding, 0);
         self.legacy_changes = LegacyChanges::new(conversion);
     }
@@ -220,7 +231,9 @@ impl<T: Changeable> Durable for Logged<T> {
                     self.restore_value(Some(value), encoding, conversion);
                 }
                 DELTA_TAG => self.read_delta(input, conversion)?,
-                STABLE_CHANGE_TAG => (self.legacy_changes).read_stable_change::<T>(input, conversion)?,
+                STABLE_CHANGE_TAG => {
+                    (self.legacy_changes).read_stable_change::<T>(input, conversion)?
+                }
                 CHANGE_TAG => self.legacy_changes.read_change::<T>(input, conversion)?,
                 CHECKSUM_TAG => self.legacy_changes.set_checksum(u64::deserialize(input)?),
                 tag => {
@@ -257,6 +270,7 @@ impl<T: Changeable> Durable for Logged<T> {
     }
 
     fn open_value(&mut self, build: &BuildIdentity) -> io::Result<()> {
+        super::refuse_merged_keys(self.has_merged_keys)?;
         self.decode_pending_value()?;
         // Since this replica last led, another build may have written a checkpoint with another encoding of the value.
         self.remaining_delta_count = 0;

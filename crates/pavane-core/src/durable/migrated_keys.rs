@@ -1,8 +1,9 @@
-//! Detects a migration that gives two stored keys of a table one value.
+//! Detects a migration that gives two stored keys of a table, a map or a set one value.
 //!
 //! A replay migrates the keys of all logged changes. If two keys that existed together become equal,
 //! the change or removal of one would apply to the row of the other.
 
+use crate::codec::create_error;
 use crate::{Data, decode, encode};
 use std::collections::BTreeMap;
 use std::io;
@@ -20,6 +21,16 @@ pub(crate) struct KeyCollision {
 impl KeyCollision {
     pub fn is_cause_of(error: &io::Error) -> bool {
         error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
+/// Fails if a live value `has_merged_keys`. One that a later record has replaced or removed does no harm.
+pub(crate) fn refuse_merged_keys(has_merged_keys: bool) -> io::Result<()> {
+    match has_merged_keys {
+        true => Err(create_error(
+            "`migrate_from` makes two keys of a map or set equal, which would drop an entry; remove one with the previous build, or migrate a type around that map or set, and combine the entries there",
+        )),
+        false => Ok(()),
     }
 }
 

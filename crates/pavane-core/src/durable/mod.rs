@@ -36,7 +36,7 @@ mod table;
 pub use binding::Binding;
 pub use cell::Cell;
 pub use logged::{Changeable, Logged};
-pub(crate) use migrated_keys::KeyCollision;
+pub(crate) use migrated_keys::{KeyCollision, refuse_merged_keys};
 pub use sequence::Sequence;
 pub use spill_sequence::SpillSequence;
 pub use table::Table;

@@ -4,7 +4,7 @@ use super::sequence_undo::SequenceUndo;
 use super::{Binding, Conversion, UndoMethod};
 use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::{VecDeque, vec_deque};
+use std::collections::{BTreeSet, VecDeque, vec_deque};
 use std::{fmt, io, ops::Range};
 
 /// A durable sequence in memory. Elements keep their indices, which start at 0, when a prefix is
@@ -20,6 +20,9 @@ pub struct Sequence<T> {
     pub(super) binding: Binding,
     #[borsh(skip)]
     undo: Option<SequenceUndo<T>>,
+    /// The indices of the elements whose conversion has dropped an entry of a map or set.
+    #[borsh(skip)]
+    merged_indices: BTreeSet<u64>,
 }
 
 impl<T> Sequence<T> {
@@ -138,7 +141,12 @@ impl<T> Sequence<T> {
 
     pub(super) fn clear_unlogged(&mut self) {
         self.elements.clear();
+        self.merged_indices.clear();
         self.start = 0;
+    }
+
+    pub(super) fn verify_conversion(&self) -> io::Result<()> {
+        super::refuse_merged_keys(!self.merged_indices.is_empty())
     }
 
     /// Returns the index before which the elements are logged.
@@ -166,12 +174,15 @@ impl<T> Sequence<T> {
     pub(super) fn read_changes(
         &mut self,
         mut input: &[u8],
-        mut read: impl FnMut(&mut &[u8]) -> io::Result<T>,
+        mut read: impl FnMut(&mut &[u8]) -> io::Result<(T, bool)>,
     ) -> io::Result<()> {
         let (start, changed_from, end) = <(u64, u64, u64)>::deserialize(&mut input)?;
         self.move_end(changed_from);
-        for _ in changed_from..end {
-            self.elements.push_back(read(&mut input)?);
+        (self.merged_indices).retain(|index| (start..changed_from).contains(index));
+        for index in changed_from..end {
+            let (element, has_merged_keys) = read(&mut input)?;
+            self.elements.push_back(element);
+            self.merged_indices.extend(has_merged_keys.then_some(index));
         }
         self.drop_prefix(start);
         self.changed_from = None;
@@ -208,17 +219,18 @@ impl<T> Sequence<T> {
     pub(super) fn read_elements(
         &mut self,
         mut input: &[u8],
-        mut read: impl FnMut(&mut &[u8]) -> io::Result<T>,
+        mut read: impl FnMut(&mut &[u8]) -> io::Result<(T, bool)>,
     ) -> io::Result<()> {
         let mut index = u64::deserialize(&mut input)?;
         if index > self.get_range().end {
             self.move_end(index);
         }
         while input.split_off_first().is_some() {
-            let element = read(&mut input)?;
+            let (element, has_merged_keys) = read(&mut input)?;
             if index == self.start && index > 0 {
                 self.elements.push_front(element);
                 self.start -= 1;
+                (self.merged_indices).extend(has_merged_keys.then_some(self.start));
             }
             index = index.saturating_sub(1);
         }
@@ -234,6 +246,7 @@ impl<T> Default for Sequence<T> {
             changed_from: None,
             binding: Binding::default(),
             undo: None,
+            merged_indices: BTreeSet::new(),
         }
     }
 }
@@ -275,6 +288,10 @@ impl<T: Data> Durable for Sequence<T> {
 
     fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
         self.read_elements(chunk, |input| conversion.read_value(0, input))
+    }
+
+    fn open_value(&mut self, _: &crate::BuildIdentity) -> io::Result<()> {
+        self.verify_conversion()
     }
 
     fn begin_rebuild(&mut self) {

@@ -255,15 +255,16 @@ impl<M: Data> Durable for SpillSequence<M> {
     ) -> io::Result<()> {
         self.has_offsets |= offset.is_some();
         self.elements.read_changes(changes, |input| {
-            let metadata = conversion.read_value(0, input)?;
+            let (metadata, has_merged_keys) = conversion.read_value(0, input)?;
             let payload = read_slice(input)?;
-            Ok(Element {
+            let element = Element {
                 metadata,
                 length: payload.len() as u32,
                 offset: offset
                     .map(|offset| offset + (changes.len() - input.len() - payload.len()) as u64),
                 payload: offset.is_none().then(|| Bytes::copy_from_slice(payload)),
-            })
+            };
+            Ok((element, has_merged_keys))
         })
     }
 
@@ -283,7 +284,7 @@ impl<M: Data> Durable for SpillSequence<M> {
 
     fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
         self.elements.read_elements(chunk, |input| {
-            let metadata = conversion.read_value(0, input)?;
+            let (metadata, has_merged_keys) = conversion.read_value(0, input)?;
             let (length, offset, payload) = BorshDeserialize::deserialize(input)?;
             let element = Element {
                 metadata,
@@ -292,8 +293,12 @@ impl<M: Data> Durable for SpillSequence<M> {
                 payload,
             };
             self.has_offsets |= element.offset.is_some();
-            Ok(element)
+            Ok((element, has_merged_keys))
         })
+    }
+
+    fn open_value(&mut self, _: &crate::BuildIdentity) -> io::Result<()> {
+        self.elements.verify_conversion()
     }
 
     fn get_retained_offset(&self) -> Option<u64> {

@@ -4,6 +4,7 @@ use super::migrated_keys::MigratedKeys;
 use super::{Binding, Conversion, UndoMethod};
 use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry, OccupiedEntry};
 use std::ops::{Bound, Deref};
 use std::{borrow::Borrow, fmt, io, panic::UnwindSafe};
@@ -76,6 +77,8 @@ pub struct Table<K, V> {
     binding: Binding,
     /// It is empty from the first change with this build's key type.
     migrated_keys: MigratedKeys<K>,
+    /// The encoded keys of the rows whose conversion has dropped an entry of a map or set.
+    merged_rows: BTreeSet<Vec<u8>>,
 }
 
 impl<K: Data + Ord, V: Data> Table<K, V> {
@@ -137,6 +140,7 @@ impl<K, V> Default for Table<K, V> {
             changes: Changes::default(),
             binding: Binding::default(),
             migrated_keys: MigratedKeys::default(),
+            merged_rows: BTreeSet::new(),
         }
     }
 }
@@ -165,9 +169,7 @@ impl<K: BorshDeserialize + Ord, V: BorshDeserialize> BorshDeserialize for Table<
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(Self {
             entries: BTreeMap::deserialize_reader(reader)?,
-            changes: Changes::default(),
-            binding: Binding::default(),
-            migrated_keys: MigratedKeys::default(),
+            ..Self::default()
         })
     }
 }
@@ -225,21 +227,33 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
         }
         while !chunk.is_empty() {
             let mut source_hashes = Vec::new();
-            let key: K = conversion.read_traced_value(0, &mut chunk, &mut source_hashes)?;
+            let (key, is_key_merged): (K, _) =
+                conversion.read_traced_value(0, &mut chunk, &mut source_hashes)?;
             let has_value = bool::deserialize(&mut chunk)?;
             (self.migrated_keys).record_change(&key, source_hashes, has_value)?;
-            match has_value {
-                true => self
-                    .entries
-                    .insert(key, conversion.read_value(1, &mut chunk)?),
-                false => self.entries.remove(&key),
-            };
+            if !self.merged_rows.is_empty() {
+                self.merged_rows.remove(&encode(&key));
+            }
+            if !has_value {
+                self.entries.remove(&key);
+                continue;
+            }
+            let (value, is_value_merged) = conversion.read_value(1, &mut chunk)?;
+            if is_key_merged || is_value_merged {
+                self.merged_rows.insert(encode(&key));
+            }
+            self.entries.insert(key, value);
         }
         Ok(())
     }
 
+    fn open_value(&mut self, _: &crate::BuildIdentity) -> io::Result<()> {
+        super::refuse_merged_keys(!self.merged_rows.is_empty())
+    }
+
     fn begin_rebuild(&mut self) {
         self.entries.clear();
+        self.merged_rows.clear();
         self.migrated_keys = MigratedKeys::default();
     }
 

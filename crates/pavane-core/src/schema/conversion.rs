@@ -5,6 +5,7 @@ use super::graph::{Decoder, Kind, Migrator, TypeGraph, TypeNode};
 use super::unnamed_fields::{are_names_shifted, list_assignments};
 use super::versions::Decisions;
 use crate::codec::create_error;
+use crate::durable::refuse_merged_keys;
 use crate::{Data, Schema, SchemaHasher, decode, encode, encode_into};
 use borsh::BorshDeserialize;
 use std::collections::BTreeSet;
@@ -153,34 +154,39 @@ impl Conversion {
         all
     }
 
-    /// Decodes a stored value of the field's type at `type_index`, and advances `input`.
+    /// Decodes a stored value of the field's type at `type_index`, and advances `input`. Also returns whether
+    /// a migration has merged keys of a map or set in it, so that it lacks entries.
     #[inline]
-    pub(crate) fn read_value<T: BorshDeserialize>(
+    pub(crate) fn read_value<T: Data>(
         &self,
         type_index: usize,
         input: &mut &[u8],
-    ) -> io::Result<T> {
+    ) -> io::Result<(T, bool)> {
         self.read_traced_value(type_index, input, &mut Vec::new())
     }
 
     /// Like [`Self::read_value`]. Appends a hash of the argument of each migration to `hashes`.
     #[inline]
-    pub(crate) fn read_traced_value<T: BorshDeserialize>(
+    pub(crate) fn read_traced_value<T: Data>(
         &self,
         type_index: usize,
         input: &mut &[u8],
         hashes: &mut Vec<u64>,
-    ) -> io::Result<T> {
+    ) -> io::Result<(T, bool)> {
         let Some(&root) = self.roots.get(type_index) else {
-            return T::deserialize(input);
+            return Ok((T::deserialize(input)?, false));
         };
-        let mut output = Vec::new();
+        let (mut output, hash_count) = (Vec::new(), hashes.len());
         self.run_step(root, input, &mut output, hashes)?;
-        decode(&output)
+        let value = decode(&output)?;
+        // Decoding keeps one of the entries with equal keys, by the new type's own comparison.
+        let has_merged_keys =
+            hashes.len() > hash_count && borsh::object_length(&value)? < output.len();
+        Ok((value, has_merged_keys))
     }
 
     /// Like [`Self::read_value`], for a value of the first type that fills `bytes`.
-    pub(crate) fn decode_value<T: BorshDeserialize>(&self, mut bytes: &[u8]) -> io::Result<T> {
+    pub(crate) fn decode_value<T: Data>(&self, mut bytes: &[u8]) -> io::Result<(T, bool)> {
         let value = self.read_value(0, &mut bytes)?;
         decode::<()>(bytes).map(|()| value)
     }
@@ -583,9 +589,10 @@ pub fn convert_stored<Old: Data + Schema, New: Data + Schema>(old: &Old) -> io::
     let stored = stored.graph.extract_type(old_root, false);
     let mut planner = Planner::new(&stored, &current.graph);
     let roots = vec![planner.plan_type(0, root).map_err(create_error)?];
-    Conversion {
+    let conversion = Conversion {
         steps: planner.steps,
         roots,
-    }
-    .decode_value(&encode(old))
+    };
+    let (value, has_merged_keys) = conversion.decode_value(&encode(old))?;
+    refuse_merged_keys(has_merged_keys).map(|()| value)
 }

@@ -1,6 +1,7 @@
 //! A migration of a table's keys also applies to the logged changes of removed keys.
 
 use crate::cluster::{Cluster, Log};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[pavane::data]
 #[derive(PartialOrd, Ord)]
@@ -98,4 +99,83 @@ fn keys_that_never_existed_together_pass_through_a_chain_of_migrations() {
     assert_eq!(by_type::run(&mut log, &[8]).unwrap(), "{Key { id: 7 }: 27}");
     assert_eq!(by_type::run(&mut log, &[]).unwrap(), "{Key { id: 7 }: 27}");
     assert_eq!(named::run(&mut log, &[]).unwrap(), r#"{Name("7"): 27}"#);
+}
+
+/// Defines builds before and after the migration, whose `$write` stores a set in `$field`. The value 0 stores
+/// two keys that the migration merges, and any other value replaces them by one.
+macro_rules! define_nested_test {
+    ($name:ident, $field:ty, $write:expr) => {
+        mod $name {
+            use super::{Cluster, Log};
+
+            define_build!(before {
+                pub type Keys = crate::migrated_keys::KeySet<crate::migrated_keys::ZonedKey>;
+            } {
+                role Store { durable keys: $field }
+            } |store, value| {
+                let write: fn(&mut $field, Keys) = $write;
+                let zones = 0..if value == 0 { 2 } else { 1 };
+                let keys = zones.map(|zone| crate::migrated_keys::ZonedKey { zone, id: 7 });
+                write(&mut store.keys, crate::migrated_keys::KeySet(keys.collect()));
+            });
+
+            define_build!(after {
+                pub type Keys = crate::migrated_keys::KeySet<crate::migrated_keys::Key>;
+            } {
+                role Store { durable keys: $field }
+            } |_, _| ());
+
+            #[test]
+            fn merged_keys_are_refused_until_a_later_record_replaces_them() {
+                let mut log = Log::new();
+                before::run(&mut log, &[1, 0]).unwrap();
+                let error = after::run(&mut log, &[]).unwrap_err();
+                assert!(error.contains("two keys of a map or set equal"), "{error}");
+                before::run(&mut log, &[1]).unwrap();
+                let fields = after::run(&mut log, &[]).unwrap();
+                assert!(fields.contains("{Key { id: 7 }}"), "{fields}");
+            }
+        }
+    };
+}
+
+#[pavane::data]
+pub struct KeySet<K: Ord>(BTreeSet<K>);
+
+impl<K: Ord> Default for KeySet<K> {
+    fn default() -> Self {
+        Self(BTreeSet::new())
+    }
+}
+
+impl<K: pavane::Data + Ord> pavane::Changeable for KeySet<K> {
+    type Change = Self;
+
+    fn apply_change(&mut self, change: Self) {
+        *self = change;
+    }
+}
+
+define_nested_test!(in_cell, Cell<Keys>, |cell, keys| **cell = keys);
+define_nested_test!(in_logged, Logged<Keys>, Logged::apply_change);
+define_nested_test!(in_table, Table<u8, Keys>, |table, keys| _ = table.insert(0, keys));
+define_nested_test!(in_sequence, Sequence<Keys>, |sequence, keys| {
+    sequence.drop_prefix(sequence.get_range().end);
+    sequence.push(keys);
+});
+define_nested_test!(in_spill_sequence, SpillSequence<Keys>, |sequence, keys| {
+    sequence.truncate(0);
+    sequence.push(keys, "payload".into());
+});
+
+#[test]
+fn convert_stored_refuses_a_map_whose_keys_merge() {
+    let convert_map = |ids: [u8; 2]| {
+        let pairs = (0..)
+            .zip(ids)
+            .map(|(zone, id)| (ZonedKey { zone, id }, zone));
+        pavane::convert_stored::<_, BTreeMap<Key, u8>>(&BTreeMap::from_iter(pairs))
+    };
+    assert_eq!(convert_map([7, 8]).unwrap().len(), 2);
+    assert!(convert_map([7, 7]).is_err());
 }

@@ -396,7 +396,8 @@ impl Participant {
                         VoteOutcome::ConfirmedConflict
                     }
                     Outcome::Conflict | Outcome::Expired => VoteOutcome::Rejected(outcome),
-                    Outcome::Refused(_) => VoteOutcome::Rejected(outcome),
+                    Outcome::WRONG_GROUP => VoteOutcome::WrongGroup,
+                    Outcome::Refused(reason) => VoteOutcome::Full(reason),
                     Outcome::Reused => VoteOutcome::Reused,
                     _ => VoteOutcome::Finished(outcome),
                 };

@@ -1,7 +1,9 @@
 //! How a coordinator splits a commit over several shards, and combines their votes.
 
 use crate::backoff::{compute_max_backoff, compute_start_cut, scale_busy_limit};
-use crate::{Action, Attempt, ClientId, Commit, Coordinator, Failures, Header, Outcome, Part};
+use crate::{
+    Action, Attempt, ClientId, Commit, Coordinator, Failures, Header, Outcome, Part, RefusalReason,
+};
 use pavane::{Watermark, prelude::*};
 use sequencer::{Progress, SessionId, Transaction};
 use shard_store::combine_hashes;
@@ -24,8 +26,12 @@ pub(crate) enum VoteOutcome {
     UnconfirmedConflict,
     /// A shard other than the home has found a conflict.
     Conflict,
+    /// A shard is short of memory or disk. Only the home would know of an earlier outcome.
+    Full(RefusalReason),
     /// The home has recorded a conflict, a shard may have forgotten the request, or it has compared writes.
     Rejected(Outcome),
+    /// A group does not serve its shard, whose owner may have recorded an outcome.
+    WrongGroup,
     /// A version before 0.3.0 recorded a conflict, so no other shard has forgotten a commit.
     LegacyConflict,
     /// The home has recorded a conflict, and that no shard knew of a commit at that time.
@@ -51,6 +57,8 @@ impl VoteOutcome {
         match self {
             Self::Rejected(Outcome::Conflict) if needs_confirmation => None,
             Self::Finished(outcome) | Self::Rejected(outcome) => Some(outcome),
+            Self::Full(reason) => Some(Outcome::Refused(reason)),
+            Self::WrongGroup => Some(Outcome::WRONG_GROUP),
             Self::Reused => Some(Outcome::Reused),
             Self::UnconfirmedConflict => Some(Outcome::Expired),
             Self::LegacyConflict | Self::ConfirmedConflict => Some(Outcome::Conflict),
@@ -366,6 +374,22 @@ impl Coordinator {
             start_cut: retries
                 .start_cut
                 .unwrap_or(compute_start_cut(base_cut, plan.parts.len())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_without_the_outcome_does_not_override_a_home_that_has_moved() {
+        for tally in [
+            VoteOutcome::Full(RefusalReason::DiskFull),
+            VoteOutcome::Rejected(Outcome::Expired),
+        ] {
+            let vote = Vote::new(tally).join(Vote::new(VoteOutcome::WrongGroup));
+            assert_eq!(vote.tally.get_outcome(false), Some(Outcome::WRONG_GROUP));
         }
     }
 }

@@ -26,7 +26,34 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_short_store("deletion-at-full-shard")
             .add_request("gateway", create_commit(1, &[], &[0]))
             .add_client(create_client(create_deletion(2, 0))),
+        // The home has the outcome, and the other shard may be full.
+        keep_outcome(create_short_store("answered-transaction-at-full-shard")).add_client(
+            Client::new()
+                .send("gateway", create_commit(1, &[], &[0]))
+                .send("gateway", create_commit(2, &[0], &[0, 1]))
+                .send("gateway", create_commit(2, &[0], &[0, 1])),
+        ),
     ]
+}
+
+fn keep_outcome(scenario: Scenario) -> Scenario {
+    scenario.add_monitor(
+        "the retry of an answered commit is not refused as full",
+        |answered_ids: &mut Vec<u64>, observation: &Observation| {
+            if let Some((request, _)) = observation.get_response::<commit::Request>() {
+                answered_ids.push(request.request_id);
+            }
+            match observation.get_refusal::<commit::Request>() {
+                Some((request, refusal))
+                    if refusal.kind == RefusalKind::Full
+                        && answered_ids.contains(&request.request_id) =>
+                {
+                    Err(refusal.message.to_string())
+                }
+                _ => Ok(()),
+            }
+        },
+    )
 }
 
 fn create_short_store(name: &str) -> Scenario {

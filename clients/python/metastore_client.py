@@ -40,7 +40,8 @@ if sys.platform != "win32":
     import fcntl
 
 ASSIGNMENT_PROCEDURES = frozenset({"assign_leases", "release_assigned_leases"})
-RETRIABLE_STATUS_CODES = frozenset({408, 429, 500, 503, 504})
+# These depend on the store's state, so another attempt of the same call may still take effect.
+EXPIRED_OR_FULL_STATUS_CODES = frozenset({410, 507})
 MAX_FORK_DELAY_SECONDS = 30.0
 # The least time between two requests for the list of gateways.
 DISCOVERY_INTERVAL_SECONDS = 3.0
@@ -70,7 +71,7 @@ _ResultType = TypeVar("_ResultType")
 
 
 class RequestRefusedError(Exception):
-    """The store refused a request, and a retry would be refused too."""
+    """The store refused a request, and a retry would be refused too. It has no effect."""
 
 
 class OtherClusterError(Exception):
@@ -123,6 +124,20 @@ def _classify_request(name: str, request: Mapping[str, Any]) -> _Duplication:
     has_one_key = bool(keys) and all(key == keys[0] for key in keys)
     is_cheap = has_one_key or name in {"renew_lease", "get_lease"}
     return _Duplication.CHEAP if is_cheap else _Duplication.COSTLY
+
+
+def _is_permanent(status: int | None) -> bool:
+    """Return whether a retry would get `status` too. Any other 5xx may be from a proxy."""
+    if status in {None, http.client.REQUEST_TIMEOUT, http.client.TOO_MANY_REQUESTS}:
+        return False
+    return status in range(400, 500) or status in {501, 507}
+
+
+def _may_take_effect(response: _Response) -> bool:
+    """Return whether a request that was sent may take effect. A proxy's 503 does not tell."""
+    if response.status == http.client.SERVICE_UNAVAILABLE:
+        return not re.search(r'"kind": ?"unavailable"', response.text)
+    return not (response.status in range(400, 500) or _is_permanent(response.status))
 
 
 @dataclass(eq=False)
@@ -283,8 +298,8 @@ class _Balancer:
 
     def record_status(self, call: _Call, gateway: _Gateway, status: int | None, now: float) -> None:
         """Record the end of an attempt. `status` is None if its connection failed."""
-        is_down = status in {None, http.client.NOT_FOUND}
-        is_refused = is_down or status in RETRIABLE_STATUS_CODES
+        is_down = status in {None, http.client.NOT_FOUND, http.client.BAD_GATEWAY}
+        is_refused = is_down or not (status == http.client.OK or _is_permanent(status))
         if is_down:
             gateway.mark_down(now)
         elif is_refused:
@@ -293,7 +308,7 @@ class _Balancer:
             gateway.answer_time, gateway.is_down, gateway.silence_deadline = now, False, math.inf
         if call.probe_latencies.get(gateway, 0) is None:
             call.probe_latencies[gateway] = math.inf if is_refused else now - call.first_time
-        if is_refused and gateway is call.last_gateway and not call.is_refused:
+        if status != http.client.OK and gateway is call.last_gateway and not call.is_refused:
             call.is_refused, call.last_time = True, now
 
     def finish_call(self, call: _Call, gateway: _Gateway, now: float) -> None:
@@ -353,6 +368,8 @@ class _Transfer:
     progress_time: float = -math.inf
     byte_count: int = 0
     is_cancelled: bool = False
+    # Whether a request was sent, and not refused.
+    may_take_effect: bool = False
 
     def record_chunk(self) -> None:
         if self.is_cancelled:
@@ -659,6 +676,12 @@ _OPENSSL_GUARD, _LOOKUP_GUARD = _ForkGuard(), _ForkGuard()
 _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 
+def _is_readable(connection: socket.socket) -> bool:
+    with _Selector() as selector:
+        selector.register(connection, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
 class _TlsConnection(HTTPConnection):
     """Calls OpenSSL inside its fork guard, and waits for the network outside it."""
 
@@ -864,7 +887,8 @@ class MetastoreClient:
     def call_procedure(self, name: str, request: Mapping[str, object]) -> Any:
         """Return the response of procedure `name`. A retry has the same ids, so it applies once.
 
-        Raise TimeoutError if no gateway answers in time; a commit may then still take effect.
+        Raise TimeoutError if there is no result in time, also if only some attempts were refused;
+        a commit may then still take effect.
         """
         deadline = time.monotonic() + self._timeout_seconds
         if name in ASSIGNMENT_PROCEDURES and request.get("generation") is None:
@@ -911,7 +935,7 @@ class MetastoreClient:
         """Return the body of the response. No attempt starts once the caller has been interrupted."""
         process = self._get_process()
         balancer = process.balancer
-        results: queue.SimpleQueue[tuple[_Gateway, _Response]] = queue.SimpleQueue()
+        results: queue.SimpleQueue[tuple[_Gateway, _Transfer, _Response]] = queue.SimpleQueue()
         with process.lock:
             call, targets = balancer.start_call(duplication, time.monotonic())
 
@@ -938,24 +962,31 @@ class MetastoreClient:
                     # The gateway is up, and the request may wait for a stopped shard.
                     status = http.client.GATEWAY_TIMEOUT
                 balancer.record_status(call, gateway, status, now)
-            results.put((gateway, response))
+            results.put((gateway, transfer, response))
 
         # The last failure at each gateway. One that got the request precedes an unreachable one.
         causes: dict[_Gateway, tuple[int, str]] = {}
         # Another kind of node may have the address of a gateway that was moved.
         candidates = set(balancer.gateways)
         foreign_gateways: set[_Gateway] = set()
+        # The attempts that are open or may take effect. A `refusal` is the result once there is none.
+        undecided: set[_Transfer] = set()
+        refusal, has_unknown_outcome = "", False
         while is_waiting():
             while targets:
                 causes.setdefault(targets[-1], (1, "the gateway did not answer"))
                 open_attempts.transfers.add(transfer := _Transfer(targets[-1].get_host()))
+                undecided.add(transfer)
                 _get_workers().start_task(partial(run_attempt, targets.pop(), transfer))
             timeout_seconds = 0.0
             if results.empty():
                 if (remaining := deadline - time.monotonic()) <= 0:
                     break
                 decision: _Gateway | float = POLL_SECONDS
-                if open_attempts.limit_attempts(time.monotonic()):
+                has_unknown_outcome |= any(transfer.is_cancelled for transfer in undecided)
+                if open_attempts.limit_attempts(time.monotonic()) and (
+                    has_unknown_outcome or not refusal
+                ):
                     with process.lock:
                         decision = balancer.decide_attempt(
                             call, time.monotonic(), open_attempts.transfer_hosts
@@ -965,7 +996,7 @@ class MetastoreClient:
                     continue
                 timeout_seconds = min(decision, remaining)
             try:
-                gateway, response = results.get(timeout=timeout_seconds)
+                gateway, transfer, response = results.get(timeout=timeout_seconds)
             except queue.Empty:
                 continue
             status, text = response.status, response.text
@@ -980,6 +1011,10 @@ class MetastoreClient:
                 return text
             cause = f"status {status}: {text.strip()}" if status else f"{gateway.address}: {text}"
             causes[gateway] = 0 if status else 2, cause
+            if transfer.may_take_effect:
+                has_unknown_outcome = True
+            else:
+                undecided.remove(transfer)
             if status == http.client.SERVICE_UNAVAILABLE and "belongs to cluster" in text:
                 if not (others := set(balancer.gateways) - foreign_gateways - {gateway}):
                     raise OtherClusterError(
@@ -992,10 +1027,13 @@ class MetastoreClient:
                 foreign_gateways.add(gateway)
             if status == http.client.NOT_FOUND:
                 candidates.discard(gateway)
-                if candidates:
-                    continue
-            if status and status not in RETRIABLE_STATUS_CODES:
+                refusal = refusal if candidates else cause
+            elif status in EXPIRED_OR_FULL_STATUS_CODES and name != "read_log":
+                refusal = cause
+            elif _is_permanent(status):
                 raise RequestRefusedError(f"`{name}` was refused with {cause}")
+            if refusal and not undecided:
+                raise RequestRefusedError(f"`{name}` was refused with {refusal}")
         cause = "; ".join(text for _, text in sorted(set(causes.values()))[:3])
         raise TimeoutError(f"`{name}` failed for {self._timeout_seconds} s; last, {cause}")
 
@@ -1136,6 +1174,11 @@ class MetastoreClient:
                 connection, is_reused = gateway.idle_connections.pop(), True
             except IndexError:
                 connection, is_reused = self._create_connection(gateway.address), False
+            if is_reused and _is_readable(connection.sock):
+                # The gateway has closed it. A failure after sending would leave the outcome unknown.
+                self._close_connection(connection)
+                continue
+            had_effect = transfer.may_take_effect
             try:
                 for start in range(0, len(request), MIN_TRANSFER_BYTES):
                     if start:
@@ -1146,6 +1189,7 @@ class MetastoreClient:
                         connection.sock.setsockopt(*option, MIN_TRANSFER_BYTES)
                     connection.send(request[start : start + MIN_TRANSFER_BYTES])
                 transfer.finish_request()
+                transfer.may_take_effect = True
                 source: Any = connection if self._tls_context else connection.sock
                 with http.client.HTTPResponse(source) as response:
                     response.begin()
@@ -1169,7 +1213,9 @@ class MetastoreClient:
                 gateway.idle_connections.append(connection)
             if response.will_close or self._processes.get(_get_workers()) is not process:
                 self._close_connection(connection)
-            return _Response(response.status, text, response.getheader("Pavane-Watermark", ""))
+            result = _Response(response.status, text, response.getheader("Pavane-Watermark", ""))
+            transfer.may_take_effect = had_effect or _may_take_effect(result)
+            return result
 
 
 def increment_counter(client: MetastoreClient, key: str) -> int:

@@ -106,6 +106,58 @@ class GatewayFaultTest(unittest.TestCase):
     def test_commit_is_repeated_with_its_ids_after_status_408(self) -> None:
         self.assert_first_response_is_retried(format_response(408))
 
+    def test_commit_is_repeated_after_any_failure_of_a_proxy(self) -> None:
+        for status in (502, 520, 302):
+            self.bodies.clear()
+            self.assert_first_response_is_retried(format_response(status, b"Bad Gateway"))
+
+    def test_refusal_does_not_cover_an_attempt_with_an_unknown_outcome(self) -> None:
+        for failure in (b"", format_response(503, b"<html>"), format_response(504)):
+            for status in (410, 507):
+                responses = [format_response(200), format_response(status), failure]
+
+                def respond(output: BufferedIOBase, responses: list[bytes] = responses) -> None:
+                    output.write(responses.pop())
+                    raise ConnectionAbortedError
+
+                client = self.create_client(self.start_gateway(respond))
+                self.assertEqual(client.commit_writes({"key": "value"}), 7)
+
+    def test_refusal_waits_for_an_open_attempt(self) -> None:
+        for status, expected in ((200, type(None)), (507, RequestRefusedError)):
+            self.bodies.clear()
+            is_refusal_handled = threading.Event()
+
+            def respond(
+                output: BufferedIOBase,
+                status: int = status,
+                event: threading.Event = is_refusal_handled,
+            ) -> None:
+                is_hedge = len(self.bodies) > 1
+                if not is_hedge:
+                    event.wait(TIMEOUT_SECONDS)
+                output.write(format_response(507 if is_hedge else status))
+
+            def record_status(*arguments: Any, event: threading.Event = is_refusal_handled) -> None:
+                original(*arguments)
+                event.set()
+
+            client = self.create_client(*(self.start_gateway(respond) for _ in range(2)))
+            original = metastore_client._Balancer.record_status
+            with (
+                mock.patch.object(metastore_client._Balancer, "record_status", record_status),
+                ThreadPoolExecutor() as executor,
+            ):
+                call = executor.submit(client.commit_writes, {"key": "value"})
+                self.assertIsInstance(call.exception(), expected)
+
+    def test_refusal_after_attempts_without_effect_is_the_result(self) -> None:
+        unavailable = format_response(503, b'{"kind":"unavailable","message":""}')
+        responses = [format_response(507), format_response(429), unavailable]
+        address = self.start_gateway(lambda output: output.write(responses.pop()))
+        with self.assertRaisesRegex(RequestRefusedError, "status 507"):
+            self.create_client(address).commit_writes({"key": "value"})
+
     def test_commit_is_repeated_after_a_truncated_head(self) -> None:
         self.assert_first_response_is_retried(b"HTTP/1.1 200 OK\r\n")
 

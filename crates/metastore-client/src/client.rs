@@ -116,6 +116,7 @@ fn is_local_address(address: SocketAddr) -> bool {
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     /// A retry would fail in the same way: the request is invalid, its data has expired, or its group is full.
+    /// If it was refused, no attempt of the call takes effect.
     #[error(transparent)]
     Permanent(ClientError),
     /// The store lacks a state that this client has seen, and no operator has restored it or accepted
@@ -135,7 +136,7 @@ pub enum StoreError {
     /// Every gateway belongs to another cluster, as after a restore. An earlier attempt may have taken effect.
     #[error("{0}; if the store was restored, create a new client from its cluster.json")]
     OtherCluster(ClientError),
-    /// No gateway answered in time. A commit may or may not take effect.
+    /// No gateway gave a result in time, or a refusal did not cover every attempt. A commit may or may not take effect.
     #[error("no result within {timeout:?}: {last_error}")]
     Timeout {
         /// The time for which the request was retried.
@@ -504,11 +505,13 @@ impl StoreClient {
         }
         let mut errors = BTreeMap::new();
         let (mut other_kinds, mut other_clusters) = (BTreeSet::new(), BTreeSet::new());
+        // A refusal that becomes the result once the other attempts have ended without an effect.
+        let mut refusal = None;
         while Instant::now() < deadline {
-            let allows_attempt = open_attempts
-                .limit_attempts(pool.count_gateways(), |gateway, cell| {
+            let allows_attempt =
+                open_attempts.limit_attempts(pool.count_gateways(), |gateway, cell| {
                     pool.close_connection(gateway, cell)
-                });
+                }) && (refusal.is_none() || open_attempts.has_unknown_outcome);
             let has_slow_host = |gateway: usize| {
                 open_attempts.transfer_gateways.iter().any(|&other| {
                     let endpoints = lock_mutex(&pool.endpoints);
@@ -552,8 +555,14 @@ impl StoreClient {
                 }
                 Err(error) => {
                     other_kinds.extend(is_from_other_kind(&error).then_some(gateway));
-                    if is_permanent(&error) || other_kinds.len() == pool.count_gateways() {
+                    open_attempts.has_unknown_outcome |= may_take_effect(&error);
+                    if let Some(own_refusal) = find_attempt_refusal::<C>(&error) {
+                        refusal = Some(own_refusal.clone());
+                    } else if is_permanent(&error) || other_kinds.len() == pool.count_gateways() {
                         return Err(StoreError::Permanent(error));
+                    }
+                    if let Some(refusal) = refusal.take_if(|_| open_attempts.are_all_refused()) {
+                        return Err(StoreError::Permanent(ClientError::Refused(refusal)));
                     }
                     if is_from_other_cluster(&error) {
                         other_clusters.insert(gateway);
@@ -688,6 +697,27 @@ pub fn is_permanent_refusal(refusal: &Refusal) -> bool {
         refusal.kind,
         RefusalKind::Invalid | RefusalKind::Expired | RefusalKind::Full
     ) && !is_unknown_procedure(refusal)
+}
+
+/// Returns the refusal in `error` if it depends on the store's state, so that another attempt may still take effect.
+fn find_attempt_refusal<C: Call>(error: &ClientError) -> Option<&Refusal> {
+    match error {
+        ClientError::Refused(refusal)
+            if matches!(refusal.kind, RefusalKind::Expired | RefusalKind::Full)
+                && C::NAME != read_log::Request::NAME =>
+        {
+            Some(refusal)
+        }
+        _ => None,
+    }
+}
+
+fn may_take_effect(error: &ClientError) -> bool {
+    match error {
+        ClientError::Refused(refusal) => refusal.kind == RefusalKind::Unknown,
+        ClientError::Connect { .. } => false,
+        ClientError::Disconnected(_) | ClientError::MalformedResponse(_) => true,
+    }
 }
 
 fn is_permanent(error: &ClientError) -> bool {

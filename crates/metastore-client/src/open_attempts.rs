@@ -46,11 +46,18 @@ pub struct OpenAttempts {
     slow_count: usize,
     /// The gateways at which a transfer of this call was seen in progress.
     pub transfer_gateways: BTreeSet<usize>,
+    /// Whether an attempt has ended that may take effect, now or later.
+    pub has_unknown_outcome: bool,
 }
 
 impl OpenAttempts {
     pub fn list_gateways(&self) -> impl Iterator<Item = usize> {
         self.attempts.iter().map(|attempt| attempt.gateway)
+    }
+
+    /// Whether each attempt so far has ended without an effect.
+    pub fn are_all_refused(&self) -> bool {
+        self.attempts.is_empty() && !self.has_unknown_outcome
     }
 
     pub fn add_attempt(&mut self, gateway: usize, client: ClientCell, handle: AbortHandle) {
@@ -100,6 +107,7 @@ impl OpenAttempts {
             attempt.handle.abort();
             close_connection(attempt.gateway, &attempt.client);
             self.slow_count += 1;
+            self.has_unknown_outcome = true;
             false
         });
         self.attempts.len() - stalled_count < 2

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use metastore::{HistoryStatus, read_log, verify_history};
 use pavane::runtime::client::{Client, ClientError};
-use pavane::{Call, Watermark};
+use pavane::{Call, Refusal, RefusalKind, Watermark};
 
 use crate::client::lock_mutex;
 use crate::watermark_file::{WatermarkFile, WatermarkRecord};
@@ -97,10 +97,20 @@ impl Witness {
             return Ok(None);
         }
         let (response, received) = client.exchange_with_watermark::<C>(request).await?;
-        let is_intact =
-            self.raise_watermark(received) || self.verify_history(client, received).await?;
         let is_log_read = C::NAME == read_log::Request::NAME;
-        let is_intact = is_intact && self.verify_log(client, received, is_log_read).await?;
+        let verify_response = async {
+            Ok(
+                (self.raise_watermark(received) || self.verify_history(client, received).await?)
+                    && self.verify_log(client, received, is_log_read).await?,
+            )
+        };
+        let is_intact = verify_response.await.map_err(|error| match error {
+            // The request itself has taken effect.
+            ClientError::Refused(refusal) => {
+                ClientError::Refused(Refusal::new(RefusalKind::Unknown, refusal.message))
+            }
+            error => error,
+        })?;
         self.schedule_save();
         Ok(is_intact.then_some(response))
     }

@@ -1,5 +1,9 @@
 //! A group that approaches the end of its memory or disk.
 
+use std::time::Duration;
+
+use metastore::Write;
+use metastore_client::{Gateways, StoreClient, StoreError};
 use serde_json::{Value, json};
 
 use crate::support::{Cluster, call_gateway, load_topology, post_json, wait_until};
@@ -110,6 +114,38 @@ fn a_group_near_its_memory_limit_refuses_growth_until_keys_are_deleted() {
 #[test]
 fn a_group_near_its_disk_limit_refuses_growth_until_keys_are_deleted() {
     verify_full_group("disk", 32 << 20);
+}
+
+#[tokio::test]
+async fn a_refusal_is_not_the_result_while_a_paused_gateway_has_the_commit() {
+    let limit_bytes = 128 << 20;
+    let mut topology = create_topology(Some(("memory_limit_bytes", limit_bytes)));
+    let mut groups = topology["group"].as_array_mut().unwrap().iter_mut();
+    let gateways = groups.find(|group| group["kind"].as_str() == Some("gateway"));
+    (gateways.unwrap().as_table_mut().unwrap()).insert("count".into(), 2.into());
+    let cluster = Cluster::start_topology(topology);
+    let mut gateways = Gateways::load(cluster.get_directory()).unwrap();
+    let mut writer = Writer {
+        gateway: gateways.addresses.pop().unwrap(),
+        request_id: 0,
+    };
+    writer.fill_group(limit_bytes, "memory");
+    let client = StoreClient::new(gateways).with_timeout(Duration::from_secs(5));
+    // The client prefers the given gateway, and discovers the other.
+    while client.list_gateways().len() < 2 {
+        _ = client.read_keys(vec!["key".into()]).await;
+    }
+    let writes = Vec::from_iter((0..2 * KEYS_PER_COMMIT).map(|index| Write {
+        key: format!("late/{index}").into(),
+        value: Some("v".repeat(VALUE_BYTES).into()),
+    }));
+    cluster.apply_action("pause", &["gateway-0".into()]);
+    let result = client.commit_writes(Vec::new(), writes).await;
+    cluster.apply_action("resume", &["gateway-0".into()]);
+    assert!(
+        !matches!(result, Err(StoreError::Permanent(_))),
+        "gateway-0 can still commit it: {result:?}"
+    );
 }
 
 #[test]

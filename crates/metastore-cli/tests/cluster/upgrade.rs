@@ -29,7 +29,7 @@ fn lacks_content_hashes(release: &str) -> bool {
     ["0.1.0", "0.2.0"].contains(&release)
 }
 
-/// Returns the id that releases 0.4.0 and 0.5.0 computed for a file. It is deliberately not the current code.
+/// Returns the id that releases 0.4.0 to 0.6.0 computed for a file. It is deliberately not the current code.
 fn compute_file_id(path: &Path) -> u64 {
     let metadata = fs::symlink_metadata(path).unwrap();
     let creation_time = metadata.created().unwrap_or(SystemTime::UNIX_EPOCH);
@@ -59,8 +59,12 @@ fn adopt_extracted_files(root: &Path) {
             .flatten()
             .map(|entry| entry.unwrap().path());
         for path in paths.filter(|path| !path.is_symlink()) {
+            let superblock_path = node_path.join("superblock");
             let ids = [
-                compute_file_id(&node_path.join("lineage.json")),
+                compute_file_id(&match superblock_path.exists() {
+                    true => superblock_path,
+                    false => node_path.join("lineage.json"),
+                }),
                 compute_file_id(&path) ^ compute_file_id(&path.with_extension("link")),
             ];
             let mut record = fs::read(&path).unwrap();
@@ -121,7 +125,16 @@ fn restore_machine_backups(cluster: &Cluster, machine_indices: &[usize]) -> Outp
 fn start_stored_cluster(kind: &str, release: &str) -> Cluster {
     let cluster = extract_archive(kind, release);
     let root = cluster.get_directory();
-    if kind == "backup" {
+    if (kind, release) == ("backup", "0.6.0") {
+        let [backup_path, topology_path] = ["backup", "topology.toml"].map(|name| root.join(name));
+        let mut command =
+            cluster.create_pavane_command(&["restore", "--executables", &EXECUTABLE_DIRECTORY]);
+        command
+            .arg(backup_path)
+            .arg("--topology")
+            .arg(topology_path);
+        expect_success(command.output().unwrap());
+    } else if kind == "backup" {
         expect_success(restore_machine_backups(&cluster, &[0, 1, 2]));
     } else {
         adopt_extracted_files(root);
@@ -205,6 +218,11 @@ fn data_of_0_4_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
 #[test]
 fn data_of_0_5_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
     verify_released_data("cluster", "0.5.0");
+}
+
+#[test]
+fn data_of_0_6_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    verify_released_data("cluster", "0.6.0");
 }
 
 #[test]
@@ -306,6 +324,11 @@ fn backup_of_0_4_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
 #[test]
 fn backup_of_0_5_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
     verify_released_data("backup", "0.5.0");
+}
+
+#[test]
+fn backup_of_0_6_0_keeps_its_keys_leases_and_outcomes() {
+    verify_released_data("backup", "0.6.0");
 }
 
 #[test]

@@ -54,7 +54,7 @@ and direct links among that majority, after the member has been silent for the d
 
 The killed and paused machines had storage nodes, whose leases must expire. Whether all expiries were theirs was not checked.
 
-With 600 agents, the first version took 15.6 s to create the cluster, 7.0 s to replace a machine and 17.9 s to restart. [The manual](../docs/performance.md#the-control-plane) has three runs of the last.
+With 600 agents, the first version took 15.6 s to create the cluster, 7.0 s to replace a machine and 17.9 s to restart. `docs/performance.md` at 7954ffc0 has three runs of the last.
 
 Two runs of a throwaway script applied a random change (a replaced machine, a gateway, a setting), and within 2 s killed or paused a machine, its agent or its nodes, most often the controller's leader or the newest machine.
 With 3 and 5 replicas they had 13 and 17 faults, at 500 verified commits a second. Both converged, with no failed commit, no wrong answer and no stale directory.

@@ -9,3 +9,5 @@
 **Fix.** The verdict needs a second decoupled search with unlimited timeouts and abandonments.
 
 **Test.** `failure_behind_a_spent_budget_leaves_decoupled_search_incomplete`.
+
+The code that had this bug is at 7954ffc0, and in no release.

@@ -9,3 +9,5 @@
 **Fix.** `find_cutoffs` adds what the other members can spend. A step that spends a unit and changes nothing is dominated, and still does not count.
 
 **Test.** `budget_that_another_node_exhausts_is_reported_as_a_cutoff`.
+
+The code that had this bug is at 7954ffc0, and in no release.

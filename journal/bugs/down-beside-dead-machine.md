@@ -6,3 +6,5 @@ Found by a model that wrote none of the code, on real processes.
 silent machine, unless `--skip-unreachable` is given. A machine that is not yet suspected gives only a warning, which names `replace`.
 
 Test: `silent_zone_and_dead_agent_move_no_node`.
+
+The code that had this bug is at 7954ffc0, and in no release.

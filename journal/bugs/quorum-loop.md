@@ -1,6 +1,6 @@
 # A durable quorum loop stops with one dead member
 
-It was a documented limit, and a model that wrote none of the code showed it on real processes: the loop stops after
+**Partly fixed.** It was a documented limit, and a model that wrote none of the code showed it on real processes: the loop stops after
 16,383 rounds, and continues when the member returns.
 
 The dead member's messages count toward `unacknowledged_limit`. Three properties conflict: every durable frame runs to its end, so

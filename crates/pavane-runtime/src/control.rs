@@ -1,6 +1,7 @@
 //! The requests with which `pavane cluster` reconfigures running nodes. Each takes one connection, and
 //! needs the node certificate.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -14,6 +15,28 @@ use crate::config::{ClusterDirectory, ClusterId, ConfigError, Grant, Manifest, P
 pub use crate::placement::Placement;
 use crate::tls::{self, CertificateHistory, Certificates};
 use crate::wire::{MAX_HANDSHAKE_BYTES, PREAMBLE, Packet, WireError, decode_packet, encode_packet};
+
+/// A move that a command publishes once all replicas in `record_ids` have stored this.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MoveProposal {
+    /// The index of the moved node.
+    pub node_index: usize,
+    /// Its new generation.
+    pub generation: u64,
+    /// The [`DiskProof::record_id`] of each of those replicas.
+    pub record_ids: BTreeSet<u64>,
+}
+
+/// Shows that a replica has synced a file, and the earlier writes of its log, since [`ControlRequest::ProbeDisk`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskProof {
+    /// Allows [`ControlRequest::StoreProposals`], until the next probe or start of the node.
+    pub token: u64,
+    /// The random id of the file of the proposals. It changes if that file is lost.
+    pub record_id: u64,
+    /// The stored proposals.
+    pub proposals: Vec<MoveProposal>,
+}
 
 /// A request to one node.
 #[derive(Clone, Serialize, Deserialize)]
@@ -58,6 +81,18 @@ pub enum ControlRequest {
         /// The time until the lock expires. Zero releases it.
         ttl: Duration,
     },
+    /// Starts a sync in the node's directory. Repeat it until the response has a [`NodeDescription::disk_proof`].
+    ProbeDisk {
+        /// A random id, which the repetitions share.
+        probe_id: u64,
+    },
+    /// Durably replaces the node's proposals, which have no effect on it.
+    StoreProposals {
+        /// The [`DiskProof::token`] of the node's latest probe.
+        token: u64,
+        /// The new proposals.
+        proposals: Vec<MoveProposal>,
+    },
 }
 
 /// The response to every [`ControlRequest`].
@@ -84,6 +119,8 @@ pub struct NodeDescription {
     /// The replicas of its group that have answered it directly since that holder took the lock.
     #[serde(default)]
     pub linked_replicas: Vec<String>,
+    /// The result of [`ControlRequest::ProbeDisk`], or the cause of its failure.
+    pub disk_proof: Option<Result<DiskProof, String>>,
 }
 
 /// Sends [`ControlRequest`]s.

@@ -28,6 +28,7 @@ mod log_reader;
 mod lost_history;
 mod lost_machines;
 mod maintenance;
+mod move_guards;
 mod moved_nodes;
 mod namespaces;
 mod overload;

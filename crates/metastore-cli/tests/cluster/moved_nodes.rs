@@ -26,7 +26,7 @@ impl Machines {
     }
 
     /// Adds the machines 4 and 5, which host no node.
-    fn add_spare_machines(&self) {
+    pub(crate) fn add_spare_machines(&self) {
         expect_success(self.run_init(&format_topology(&[1, 2, 3, 4, 5])));
         for name in ["m1", "m2", "m3", "m4", "m5"] {
             self.distribute_files(name);

@@ -49,7 +49,7 @@ pub(crate) fn block_on<T>(future: impl Future<Output = T>) -> T {
 }
 
 pub(crate) struct Machines {
-    parent: Cluster,
+    pub(crate) parent: Cluster,
     /// The keys `0..key_count` are acknowledged.
     pub(crate) key_count: AtomicUsize,
 }

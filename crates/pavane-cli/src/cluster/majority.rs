@@ -152,11 +152,12 @@ impl<'a> MaintenanceLocks<'a> {
 }
 
 /// Runs `action` with the maintenance locks of the groups of `nodes`: those of a majority of each, or of
-/// all its answering replicas if they are fewer.
+/// all its answering replicas if they are fewer. It also waits for the lock of `arbiter`, while that answers.
 pub fn run_with_maintenance_locks<T>(
     cluster: &Cluster,
     survey: &ClusterStatus,
     nodes: &[&NodeEntry],
+    arbiter: Option<&NodeEntry>,
     timeout: Duration,
     action: impl FnOnce(&MaintenanceLocks) -> Result<T>,
 ) -> Result<T> {
@@ -170,6 +171,10 @@ pub fn run_with_maintenance_locks<T>(
             let replicas = Vec::from_iter(replicas.copied());
             let required_count = replicas.len().min(get_majority(reports));
             groups.push((replicas, required_count));
+        } else if let Some(node) = arbiter
+            && reports.iter().any(|report| report.name == node.name)
+        {
+            groups.push((vec![node], 0));
         }
     }
     let locks = &MaintenanceLocks {
@@ -207,6 +212,16 @@ pub fn get_majority(replicas: &[NodeReport]) -> usize {
     replicas.len() / 2 + 1
 }
 
+/// Returns why a group must not rely on `replica` after the stop of another one, even if it votes.
+pub fn describe_exclusion(replica: &NodeReport) -> Option<String> {
+    let damage = replica.has_damage().then_some("has damaged entries");
+    let cause = replica.exclusion.as_deref().or(damage)?;
+    Some(format!(
+        "node {} does not count, because it {cause}",
+        replica.name
+    ))
+}
+
 fn list_remaining_voters(
     replicas: &[NodeReport],
     is_stopping: impl Fn(&NodeReport) -> bool,
@@ -216,6 +231,7 @@ fn list_remaining_voters(
         .find(|replica| replica.is_leader == Some(true));
     (replicas.iter())
         .filter(|replica| !is_stopping(replica) && replica.counts_in_quorums())
+        .filter(|replica| describe_exclusion(replica).is_none())
         .filter(|replica| leader.is_none_or(|leader| replica.follows(leader)))
         .collect()
 }
@@ -240,8 +256,8 @@ pub fn verify_majorities(
             replicas[0].group.as_deref().unwrap_or_default(),
             get_majority(replicas),
             String::from_iter(
-                list_problems(replicas)
-                    .iter()
+                (list_problems(replicas).into_iter())
+                    .chain(replicas.iter().filter_map(describe_exclusion))
                     .map(|text| format!("\n  {text}"))
             )
         );
@@ -268,7 +284,7 @@ mod tests {
         let mut survey = ClusterStatus::run(&mut cluster).unwrap();
         let nodes = [&cluster.manifest.nodes[0]];
         let run_action = |survey: &ClusterStatus| {
-            run_with_maintenance_locks(&cluster, survey, &nodes, Duration::ZERO, |locks| {
+            run_with_maintenance_locks(&cluster, survey, &nodes, None, Duration::ZERO, |locks| {
                 locks.renew_locks()
             })
         };

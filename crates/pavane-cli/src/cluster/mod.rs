@@ -12,6 +12,7 @@ mod install;
 mod majority;
 mod owner;
 mod process;
+mod proofs;
 mod rebuilds;
 mod relocation;
 mod resolve;

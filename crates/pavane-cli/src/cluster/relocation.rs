@@ -1,19 +1,22 @@
 //! Moves nodes to other machines, and guards changes of their addresses.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{Manifest, NodeEntry};
-use pavane_runtime::control::{BuildDescription, ControlRequest, Placement};
+use pavane_runtime::control::{BuildDescription, ControlRequest};
 
 use super::builds::Build;
 use super::certificates::is_on_this_machine;
 use super::majority::{
-    MaintenanceLocks, get_majority, run_with_maintenance_locks, verify_majorities,
+    MaintenanceLocks, describe_exclusion, get_majority, run_with_maintenance_locks,
+    verify_majorities,
 };
-use super::rebuilds::wait_for_peers;
-use super::start::{Goal, start_nodes};
+use super::proofs::{ReplicaProofs, probe_replicas};
+use super::rebuilds::{wait_for_peers, wait_for_rebuilds};
+use super::start::{Goal, start_nodes, wait_for_nodes};
 use super::status::{NodeReport, StatusClient, is_same_group};
 use super::survey::ClusterStatus;
 use super::{Cluster, DirectoryArgument, TimeoutArgument, signal};
@@ -157,16 +160,18 @@ pub fn apply_new_addresses(
         previous,
         survey,
         &changed_nodes,
+        None,
         INSTALL_LOCK_TIMEOUT,
         |locks| {
             let nodes = Vec::from_iter(&previous.manifest.nodes);
-            let reports = StatusClient::new(previous)?.query_nodes(&nodes)?;
+            let mut reports = StatusClient::new(previous)?.query_nodes(&nodes)?;
+            let proofs = probe_replicas(previous, &mut reports, &changed_nodes)?;
             verify_new_addresses(&previous.manifest, &reports, manifest, build, survey)?;
             super::certificates::cover_new_hosts(previous, manifest, build)?;
             // A build that cannot run beside the added nodes learns of them when it is replaced.
             if survey.accepts_nodes(added_nodes) {
                 locks.renew_locks()?;
-                return publish_placement(previous, survey, manifest.get_placement());
+                return publish_placement(previous, survey, &proofs, manifest);
             }
             ensure!(
                 changed_nodes.is_empty(),
@@ -179,11 +184,15 @@ pub fn apply_new_addresses(
 
 /// Verifies that a majority of `replicas` answer and have all data that they ever synced, and that `name` is dead.
 fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str) -> Result<()> {
+    let is_alive = |replica: &NodeReport| replica.is_active() || replica.is_linked;
     ensure!(
-        !replicas
-            .iter()
-            .any(|replica| replica.name == name && replica.has_answered()),
-        "node `{name}` answers, and without a voting majority the command only replaces a dead replica"
+        !(replicas.iter()).any(|replica| replica.name == name && is_alive(replica)),
+        "node `{name}` answers this command or another replica, and without a voting majority the command only replaces a dead replica"
+    );
+    // A replica that this command cannot reach may be part of the majority that serves.
+    ensure!(
+        !replicas.iter().any(NodeReport::has_leader),
+        "the group of `{name}` has a leader, and could lose it"
     );
     let names: Vec<_> = replicas
         .iter()
@@ -192,6 +201,7 @@ fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str
     let responses = StatusClient::new(cluster)?
         .send_requests(&cluster.find_nodes(&names)?, &ControlRequest::Describe)?;
     let disk_count = (replicas.iter().zip(responses))
+        .filter(|(replica, _)| replica.has_answered() && describe_exclusion(replica).is_none())
         .filter(|(replica, response)| {
             replica.counts_in_quorums()
                 || response.as_ref().is_ok_and(|node| !node.has_incomplete_log)
@@ -199,7 +209,7 @@ fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str
         .count();
     ensure!(
         disk_count >= get_majority(replicas),
-        "only {disk_count} of the {} replicas in the group of `{name}` run with stored data that is current, and its majority is {}",
+        "only {disk_count} of the {} replicas in the group of `{name}` run with stored data that is current and intact, and its majority is {}",
         replicas.len(),
         get_majority(replicas)
     );
@@ -258,57 +268,106 @@ impl MoveArguments {
         &self,
         select_nodes: impl Fn(&Cluster) -> Result<Vec<&NodeEntry>>,
     ) -> Result<()> {
-        let (mut cluster, timeout) = (self.directory.open_cluster()?, self.timeout.get_duration());
+        let mut cluster = self.directory.open_cluster()?;
         let survey = ClusterStatus::run(&mut cluster)?;
         survey.verify_agreement()?;
         survey.verify_known_moves()?;
-        let nodes = select_nodes(&cluster)?;
+        let mut nodes = select_nodes(&cluster)?;
         if nodes.is_empty() {
             return self.complete_earlier_move(&cluster, &survey);
         }
+        // A repetition must not discard what a replica has copied to its new machine.
+        let is_copying = |node: &mut &NodeEntry| {
+            let is_rejoining =
+                |report: &NodeReport| report.name == node.name && report.is_rejoining_follower();
+            self.to.is_some() && self.is_successor(node) && survey.reports.iter().any(is_rejoining)
+        };
+        let copying_nodes = Vec::from_iter(nodes.extract_if(.., is_copying));
+        if !nodes.is_empty() {
+            self.move_selected_nodes(&cluster, &survey, &nodes)?;
+        }
+        self.wait_for_successors(&cluster, &copying_nodes)
+    }
+
+    fn move_selected_nodes(
+        &self,
+        cluster: &Cluster,
+        survey: &ClusterStatus,
+        nodes: &[&NodeEntry],
+    ) -> Result<()> {
+        let timeout = self.timeout.get_duration();
         // The group of a running node needs a successor for it. A dead node is replaced at once.
-        let mut running_nodes = cluster.list_answering_nodes(&survey);
+        let mut running_nodes = cluster.list_answering_nodes(survey);
         running_nodes.retain(|node| nodes.contains(node));
         let record_move = |locks: &MaintenanceLocks| {
-            wait_for_peers(&cluster, &running_nodes, timeout, locks)?;
-            self.record_move(cluster.clone(), &select_nodes, locks)
+            wait_for_peers(cluster, &running_nodes, timeout, locks)?;
+            self.record_move(cluster.clone(), nodes, locks)
         };
+        // Concurrent moves in different groups could otherwise assign one port twice.
+        let arbiter = cluster.list_answering_nodes(survey).first().copied();
         let (cluster, names, goal) =
-            run_with_maintenance_locks(&cluster, &survey, &nodes, timeout, record_move)?;
+            run_with_maintenance_locks(cluster, survey, nodes, arbiter, timeout, record_move)?;
         self.start_successors(&cluster, &names, goal, timeout)
     }
 
-    /// Starts the nodes that an interrupted `replace` has moved.
+    /// Returns whether an earlier run of this command may have given `node` its address.
+    fn is_successor(&self, node: &NodeEntry) -> bool {
+        node.has_moved() && (self.to.is_none() || node.machine == self.to)
+    }
+
+    /// Starts the nodes that an interrupted `replace` has moved, and waits for those that it has started.
     fn complete_earlier_move(&self, cluster: &Cluster, survey: &ClusterStatus) -> Result<()> {
         print_line("The machine has no node to move")?;
-        let mut names = Vec::new();
-        for (node, report) in cluster.manifest.nodes.iter().zip(&survey.reports) {
-            let is_moved = node.generation > 0 && node.machine == self.to;
-            let is_stopped = !report.has_answered() && cluster.find_process(node)?.is_none();
-            names.extend((is_moved && is_stopped).then(|| node.name.clone()));
+        let (mut stopped_names, mut running_nodes) = (Vec::new(), Vec::new());
+        let pairs = cluster.manifest.nodes.iter().zip(&survey.reports);
+        for (node, report) in pairs.filter(|(node, _)| self.is_successor(node)) {
+            match report.has_answered() || cluster.find_process(node)?.is_some() {
+                true => running_nodes.push(node),
+                false => stopped_names.push(node.name.clone()),
+            }
         }
-        self.start_successors(cluster, &names, Goal::Voting, self.timeout.get_duration())
+        self.start_successors(
+            cluster,
+            &stopped_names,
+            Goal::Voting,
+            self.timeout.get_duration(),
+        )?;
+        self.wait_for_successors(cluster, &running_nodes)
+    }
+
+    /// Waits until `nodes`, which run already, vote and have rebuilt their roles.
+    fn wait_for_successors(&self, cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+        if self.no_start || nodes.is_empty() {
+            return Ok(());
+        }
+        let timeout = self.timeout.get_duration();
+        wait_for_nodes(cluster, nodes, Goal::Voting, timeout, &mut [])?;
+        wait_for_rebuilds(cluster, nodes, timeout, None)
     }
 
     /// Returns the cluster with the new placement, the moved nodes, and the state that they will reach.
     fn record_move(
         &self,
         mut cluster: Cluster,
-        select_nodes: impl Fn(&Cluster) -> Result<Vec<&NodeEntry>>,
+        nodes: &[&NodeEntry],
         locks: &MaintenanceLocks,
     ) -> Result<(Cluster, Vec<String>, Goal)> {
         let _lock = lock_directory(cluster.directory.get_root())?;
-        let survey = ClusterStatus::run(&mut cluster)?;
+        let mut survey = ClusterStatus::run(&mut cluster)?;
         survey.verify_agreement()?;
-        let names: BTreeSet<_> = select_nodes(&cluster)?
-            .into_iter()
-            .map(|node| node.name.clone())
-            .collect();
+        ensure!(
+            (nodes.iter()).all(|node| cluster.manifest.nodes.contains(node)),
+            "another command has moved one of these nodes in the meantime; no node was moved"
+        );
+        let names = BTreeSet::from_iter(nodes.iter().map(|node| node.name.clone()));
+        let proofs = probe_replicas(&cluster, &mut survey.reports, nodes)?;
         let goal = self
             .verify_move(&cluster, &survey, &names)
             .context("no node was moved")?;
-        let is_stopping =
-            |report: &NodeReport| names.contains(&report.name) && report.counts_in_quorums();
+        let is_stopping = |report: &NodeReport| {
+            let may_vote = report.counts_in_quorums() || report.is_linked && !report.has_answered();
+            names.contains(&report.name) && may_vote
+        };
         (locks.verify_links(&survey.reports, is_stopping)).context("no node was moved")?;
         let mut manifest = cluster.manifest.clone();
         let answering_nodes = cluster.list_answering_nodes(&survey);
@@ -326,7 +385,7 @@ impl MoveArguments {
         }
         super::certificates::cover_new_hosts(&cluster, &manifest, &cluster.inspect_build())?;
         locks.renew_locks()?;
-        publish_placement(&cluster, &survey, manifest.get_placement())?;
+        publish_placement(&cluster, &survey, &proofs, &manifest)?;
         cluster.manifest = manifest;
         cluster.save_placement()?;
         Ok((cluster, Vec::from_iter(names), goal))
@@ -363,35 +422,49 @@ impl MoveArguments {
     }
 }
 
-/// Sends `placement` to the running nodes. The first one refuses it if a concurrent command came
-/// earlier. The others would also learn it from their peers, so their failures are ignored.
+/// Stores the moves of `manifest` as proposals, and then sends its placement to the running nodes. The first one
+/// refuses it if a concurrent command came earlier. One that stores it tells its peers, unless it is itself moved.
 fn publish_placement(
     cluster: &Cluster,
     survey: &ClusterStatus,
-    placement: Placement,
+    proofs: &ReplicaProofs,
+    manifest: &Manifest,
 ) -> Result<()> {
-    let nodes = cluster.list_answering_nodes(survey);
+    let mut nodes = cluster.list_answering_nodes(survey);
+    let unmoved_names = BTreeSet::from_iter(
+        (cluster.manifest.nodes.iter().zip(&manifest.nodes))
+            .filter_map(|(old, new)| (old.generation == new.generation).then_some(&old.name)),
+    );
+    nodes.sort_by_key(|node| !unmoved_names.contains(&node.name));
     let Some((first, others)) = nodes.split_first() else {
         return Ok(());
     };
-    let client = StatusClient::new(cluster)?;
-    let create_request = |base| ControlRequest::UpdatePlacement {
-        placement: placement.clone(),
-        base,
+    let unmoved_count = others.partition_point(|node| unmoved_names.contains(&node.name));
+    let (unmoved_nodes, moved_nodes) = others.split_at(unmoved_count);
+    let (client, placement) = (StatusClient::new(cluster)?, manifest.get_placement());
+    let send_placement = |nodes: &[&NodeEntry], base| {
+        let placement = placement.clone();
+        client.send_requests(nodes, &ControlRequest::UpdatePlacement { placement, base })
     };
-    (client
-        .send_requests(
-            &[first],
-            &create_request(Some(cluster.manifest.get_placement())),
-        )?
-        .remove(0))
-    .with_context(|| {
-        format!(
-            "node `{}` did not confirm the new placement; see `pavane cluster status`",
+    proofs.propose_moves(cluster, manifest)?;
+    let response = send_placement(&[first], Some(cluster.manifest.get_placement()))?.remove(0);
+    // After any other error the node may still apply the request, so the move cannot be cancelled.
+    if let Err(error) = &response
+        && error.kind() == ErrorKind::Other
+    {
+        proofs.cancel_moves(cluster);
+        bail!(
+            "node `{}` refused the new placement: {error}; see `pavane cluster status`",
             first.name
-        )
-    })?;
-    client
-        .send_requests(others, &create_request(None))
-        .map(drop)
+        );
+    }
+    if !send_placement(unmoved_nodes, None)?
+        .iter()
+        .any(Result::is_ok)
+    {
+        response.context(
+            "no node has confirmed the new placement, which may still take effect; repeat this command",
+        )?;
+    }
+    send_placement(moved_nodes, None).map(drop)
 }

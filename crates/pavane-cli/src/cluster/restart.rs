@@ -8,6 +8,7 @@ use pavane_runtime::config::NodeEntry;
 
 use super::majority::{MaintenanceLocks, run_with_maintenance_locks, verify_majorities};
 use super::process::is_locked;
+use super::proofs::probe_replicas;
 use super::rebuilds::{wait_for_peers, wait_for_rebuilds};
 use super::start::{Goal, spawn_nodes, wait_for_nodes};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
@@ -72,7 +73,7 @@ pub fn restart_nodes(
     }
     for (index, node) in nodes.iter().enumerate() {
         let action = |locks: &MaintenanceLocks| restart_node(cluster, node, locks, timeout);
-        run_with_maintenance_locks(cluster, survey, &[node], timeout, action).with_context(
+        run_with_maintenance_locks(cluster, survey, &[node], None, timeout, action).with_context(
             || {
                 let node_count = nodes.len();
                 format!(
@@ -105,7 +106,8 @@ fn restart_node(
 ) -> Result<()> {
     let group = cluster.list_group_nodes(&[node]);
     wait_for_peers(cluster, &[node], timeout, locks)?;
-    let reports = StatusClient::new(cluster)?.query_nodes(&group)?;
+    let mut reports = StatusClient::new(cluster)?.query_nodes(&group)?;
+    probe_replicas(cluster, &mut reports, &[node])?;
     verify_restart(&reports, node)?;
     locks.verify_links(&reports, |report| is_stopping_voter(report, node))?;
     locks.renew_locks()?;

@@ -79,6 +79,12 @@ pub struct NodeReport {
     /// Whether the first start in this directory has failed, and the bootstrap is pending.
     #[serde(skip)]
     is_unstarted: bool,
+    /// The reason for which a probe has found that it must not count toward a majority.
+    #[serde(skip)]
+    pub exclusion: Option<String>,
+    /// Whether a probe has found that it answers another replica.
+    #[serde(skip)]
+    pub is_linked: bool,
 }
 
 impl NodeReport {
@@ -111,6 +117,8 @@ impl NodeReport {
             is_absent: false,
             is_startable: false,
             is_unstarted: false,
+            exclusion: None,
+            is_linked: false,
         }
     }
 
@@ -187,6 +195,29 @@ impl NodeReport {
     pub fn follows(&self, leader: &Self) -> bool {
         (self.problem.is_none() || self.problem == leader.problem || self.is_rebuilding_follower())
             && (self.term.is_none() || self.term == leader.term)
+    }
+
+    /// Whether it leads or hears from a leader, which this command may be unable to reach.
+    pub fn has_leader(&self) -> bool {
+        self.is_leader == Some(true)
+            || self.is_leader.is_some() && self.state == NodeState::Serving
+            || self.is_rebuilding_follower()
+            || self.is_rejoining_follower()
+    }
+
+    /// Whether it copies the log from its leader, and does not vote yet.
+    pub fn is_rejoining_follower(&self) -> bool {
+        (self.problem.as_ref()).is_some_and(|text| text.starts_with("rejoining:"))
+    }
+
+    /// Whether its log has entries without a readable payload.
+    pub fn has_damage(&self) -> bool {
+        self.gauges.get("log_damaged_entries") > Some(&0)
+    }
+
+    /// Whether it has damage, and no attempt at a repair has failed yet.
+    pub fn is_repairing(&self) -> bool {
+        self.has_damage() && !(self.problem.as_ref()).is_some_and(|text| text.contains("damaged"))
     }
 
     /// Returns the last applied entry of a replica that rebuilds its role.
@@ -378,7 +409,11 @@ fn describe_group_problem(replicas: &[NodeReport]) -> Option<String> {
         "group {group} has no leader: {voting_count} of {} vote",
         format_count(replicas.len(), "replica")
     );
-    let advice = match 2 * voting_count <= replicas.len() && 2 * absent_names.len() < replicas.len()
+    // An absent replica may lead, or have the last intact copy of an entry.
+    let needs_absent_replica = |replica: &NodeReport| replica.has_leader() || replica.has_damage();
+    let advice = match 2 * voting_count <= replicas.len()
+        && 2 * absent_names.len() < replicas.len()
+        && !replicas.iter().any(needs_absent_replica)
     {
         true => ". If a machine is lost for good, run `pavane cluster replace MACHINE`",
         false => "",

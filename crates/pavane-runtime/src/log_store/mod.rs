@@ -192,6 +192,11 @@ impl Storage {
         self.last_duration.max(elapsed.unwrap_or_default())
     }
 
+    /// Returns the start of the write in progress.
+    pub fn get_job_start(&self) -> Option<Instant> {
+        self.job_start
+    }
+
     pub fn is_writing(&self) -> bool {
         self.job_start.is_some() || !self.deferred_jobs.is_empty()
     }

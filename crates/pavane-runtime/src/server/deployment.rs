@@ -3,6 +3,8 @@
 //! A node sends its placement ahead of all messages on each connection, and again when it changes. So a
 //! receiver knows every member that a message names.
 
+mod maintenance;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
 use crate::control::{BuildDescription, ControlRequest, NodeDescription};
 use crate::placement::{PeerDeployment, Placement, PlacementRecord};
 use crate::tls::Certificates;
+use maintenance::DiskProber;
 
 pub(super) struct Deployment {
     pub system: System,
@@ -29,6 +32,7 @@ pub(super) struct Deployment {
     pub failure: Option<ConfigError>,
     /// The last holder of the maintenance lock, and the uptime at which its lock expires.
     maintenance_lock: (u64, Duration),
+    disk_prober: DiskProber,
     /// The uptime until which [`ControlRequest::PauseRequests`] applies.
     pub request_pause_deadline: Option<Duration>,
 }
@@ -99,6 +103,7 @@ impl Deployment {
             build,
             confirmed_node_count: None,
             certificates,
+            disk_prober: DiskProber::new(&directory.get_node_directory(name), manifest.cluster_id),
             manifest,
             failure: None,
             maintenance_lock: Default::default(),
@@ -260,6 +265,7 @@ impl Server {
     pub(super) fn handle_control_request(&mut self, json: &[u8]) -> Result<Vec<u8>, String> {
         let mut storage_conflicts = Vec::new();
         let mut prepared_keys = None;
+        let mut disk_proof = None;
         match serde_json::from_slice(json)
             .map_err(|error| format!("malformed control request: {error}"))?
         {
@@ -288,6 +294,17 @@ impl Server {
                     self.deployment.maintenance_lock = (holder_id, self.now.saturating_add(ttl));
                 }
             }
+            ControlRequest::ProbeDisk { probe_id } => {
+                let write_start = self.storage.get_job_start();
+                disk_proof = self
+                    .deployment
+                    .disk_prober
+                    .poll_probe(probe_id, write_start);
+            }
+            ControlRequest::StoreProposals { token, proposals } => self
+                .deployment
+                .disk_prober
+                .store_proposals(token, proposals)?,
             ControlRequest::PrepareKeys(id) => prepared_keys = Some(self.prepare_keys(id)?),
             ControlRequest::CheckCertificates(update) => drop(self.verify_certificates(&update)?),
             ControlRequest::PauseRequests { ttl } => {
@@ -309,6 +326,7 @@ impl Server {
             certificate_history: (self.deployment.certificates.as_ref())
                 .map(Certificates::get_history),
             prepared_keys,
+            disk_proof,
             maintenance_holder_id: self.get_maintenance_holder_id(),
             linked_replicas: (self.peers.list_linked_replicas())
                 .map(|index| self.deployment.manifest.nodes[index].name.clone())

@@ -14,6 +14,9 @@ use crate::wire::WireVersions;
 /// A frame counts as stuck after this long without a step.
 const STUCK_SECONDS: u64 = 2;
 
+/// A write to the log counts as stalled after this long.
+const STALLED_WRITE_SECONDS: u64 = 10;
+
 const LOST_DATA_PROBLEM: &str = "its stored data is lost: the data directory is empty or an outdated copy, and no replica has a copy. \
     Put the current directory back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
 
@@ -42,8 +45,17 @@ impl Server {
             .or(self.node.get_problem())
     }
 
+    /// The roles of a replica report no stalled write, since it keeps appending in memory.
+    fn describe_problem(&self) -> Option<String> {
+        self.get_problem().map(str::to_owned).or_else(|| {
+            let seconds = self.storage.get_job_start()?.elapsed().as_secs();
+            (seconds >= STALLED_WRITE_SECONDS)
+                .then(|| format!("a write to its disk has not completed for {seconds} s"))
+        })
+    }
+
     pub(super) fn is_serving(&self) -> bool {
-        self.get_problem().is_none() && self.node.get_voting() != Some(false)
+        self.describe_problem().is_none() && self.node.get_voting() != Some(false)
     }
 
     fn list_nodes(&self, kind: &str) -> NodeList {
@@ -88,7 +100,7 @@ impl Server {
                 true => self.node.get_voting(),
                 false => self.node.get_port().map(|_| false),
             },
-            problem: self.get_problem().map(str::to_owned),
+            problem: self.describe_problem(),
             procedures: self
                 .node
                 .list_client_requests()

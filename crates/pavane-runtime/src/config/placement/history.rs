@@ -25,6 +25,11 @@ impl NodeEntry {
             + hash % GENERATION_STRIDE;
     }
 
+    /// Returns whether a move has given the node its address, or an earlier one.
+    pub fn has_moved(&self) -> bool {
+        self.generation >= MOVE_INCREMENT * GENERATION_STRIDE
+    }
+
     /// Records that the node starts without the data of `previous`, which outdates all its directories.
     ///
     /// The generation includes the time, so it exceeds that of the same move in a history that a restore has

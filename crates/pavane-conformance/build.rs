@@ -7,7 +7,10 @@ mod source;
 #[path = "src/extension/mod.rs"]
 mod extension;
 
-use source::{FAULTY_SEEDS, FIRST_ENDING_SEED, PlantedBug, REGRESSION_SEEDS, TESTED_ENDING_SEEDS};
+use source::{
+    FAULTY_SEEDS, FIRST_ENDING_SEED, PlantedBug, REGRESSION_SEEDS, REPAIRED_SEEDS,
+    TESTED_ENDING_SEEDS,
+};
 use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
@@ -43,6 +46,10 @@ fn main() -> std::io::Result<()> {
         .take(PROGRAM_COUNT)
         .chain(REGRESSION_SEEDS);
     std::fs::write(directory.join("Random.rs"), emit_programs(seeds))?;
+    std::fs::write(
+        directory.join("Repaired.rs"),
+        emit_programs(REPAIRED_SEEDS.into_iter()),
+    )?;
     std::fs::write(
         directory.join("Endings.rs"),
         emit_programs(list_ending_seeds()),

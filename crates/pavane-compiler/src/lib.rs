@@ -81,11 +81,9 @@ pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilatio
         check::find_key_types(&mut procedures, &mut diagnostics);
         project::find_inner_timeouts(&mut procedures);
         project::find_external_callees(&mut procedures);
-        let mut projections = Vec::from_iter(
-            procedures
-                .into_iter()
-                .filter_map(|procedure| project::project_procedure(procedure, &mut diagnostics)),
-        );
+        let mut projections = Vec::from_iter(procedures.iter().filter_map(|procedure| {
+            project::project_procedure(&procedures, procedure, &mut diagnostics)
+        }));
         if diagnostics.get_error_count() > 0 {
             projections.clear();
         }

@@ -11,7 +11,7 @@ use pavane::checker::system::SystemMachine;
 use pavane::{Call, NodeKind, System};
 use pavane_semantics::behaviour::Execution;
 use pavane_semantics::program::{NODE_COUNT, Program};
-use pavane_semantics::{Completion, allows_execution, list_behaviours};
+use pavane_semantics::{Completion, allows_execution, list_behaviours, list_step_predecessors};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashSet};
 
@@ -268,12 +268,14 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    /// Requires each of several concurrent requests to get a result that its own `return` has logged.
+    /// Requires each of several concurrent requests to get a result that its own `return` has logged,
+    /// and to run no code inside a step of another.
     fn compare_concurrent_requests(&self, completion: Completion) -> Result<(), String> {
         let Subject {
             system, kind, seed, ..
         } = self.subject;
         let request = self.source.split("procedure ").next().unwrap_or_default();
+        let predecessors = list_step_predecessors(&self.program);
         for schedule in 0..CONCURRENT_SCHEDULE_COUNT {
             let plan = Plan {
                 seed: seed * CONCURRENT_SCHEDULE_COUNT + schedule,
@@ -282,6 +284,19 @@ impl Comparison<'_> {
                 ..Plan::default()
             };
             let mut cluster = Cluster::run_plan(system, std::slice::from_ref(kind), &plan);
+            for member in 0..MEMBER_COUNT {
+                let records = Vec::from_iter(cluster.get_peer(member).records.iter_from(0));
+                for pair in records.windows(2) {
+                    let (previous, record) = (pair[0], pair[1]);
+                    if let Some(&tag) = predecessors.get(&record.tag)
+                        && (previous.frame, previous.tag) != (record.frame, tag)
+                    {
+                        return Err(format!(
+                            "concurrent schedule {schedule}: {previous:?} splits the step from tag {tag} to {record:?}"
+                        ));
+                    }
+                }
+            }
             let mut results = cluster.get_peer(0).list_entries();
             results.retain(|(tag, _)| {
                 request.contains(&format!("return n0.(self.log(context, {tag},"))

@@ -41,6 +41,17 @@ mod endings {
     }
 }
 
+mod repaired {
+    include!(concat!(env!("OUT_DIR"), "/Repaired.rs"));
+
+    #[test]
+    fn steps_around_inserted_receives_stay_atomic() {
+        let mut reports = super::list_reports(list_subjects());
+        reports.retain(|report| report.get_failure().is_some() || report.execution_count == 0);
+        assert!(reports.is_empty(), "{reports:#?}");
+    }
+}
+
 mod dropped_label {
     include!(concat!(env!("OUT_DIR"), "/DroppedLabel.rs"));
 
@@ -71,5 +82,21 @@ mod wrong_resume_point {
     fn bug_is_detected_without_values() {
         let reports = super::list_reports(list_subjects());
         assert!(reports.iter().any(|report| report.trace_failure.is_some()));
+    }
+}
+
+mod split_step {
+    include!(concat!(env!("OUT_DIR"), "/SplitStep.rs"));
+
+    #[test]
+    fn bug_is_detected_by_concurrent_requests() {
+        for report in super::list_reports(list_subjects()) {
+            let failure = report.failure.unwrap_or_default();
+            assert!(
+                failure.contains("splits the step"),
+                "{}: {failure}",
+                report.seed
+            );
+        }
     }
 }

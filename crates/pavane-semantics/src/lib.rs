@@ -11,6 +11,8 @@ mod gather;
 mod interpreter;
 pub mod program;
 mod search;
+mod steps;
 pub mod trace;
 
 pub use search::{Behaviours, Completion, SearchLimit, allows_execution, list_behaviours};
+pub use steps::list_step_predecessors;

@@ -336,6 +336,7 @@ impl<'a> ProcedureEmitter<'a> {
         }
         let callee = matches!(procedure.header.trigger, Trigger::Call).then(|| self.emit_callee());
         let (info_static, assertions) = (&self.info_static, self.emit_timeout_assertions());
+        let atomicity_assertions = self.emit_atomicity_assertions();
         code! {
             static #info_static: pavane_core::ProcedureInfo = pavane_core::ProcedureInfo {
                 protocol: #protocol,
@@ -362,6 +363,7 @@ impl<'a> ProcedureEmitter<'a> {
             #(#parts)*
             #callee
             #assertions
+            #atomicity_assertions
         }
     }
 
@@ -386,6 +388,26 @@ impl<'a> ProcedureEmitter<'a> {
                 let location = Ident::new("call", procedure[procedure[action].site].span);
                 code!(@location => const _: () = ::core::assert!(#flags == 0, #message);)
             });
+        assertions.collect()
+    }
+
+    /// Refuses each call of another choreography that waits for a label or binding inside the caller's step.
+    fn emit_atomicity_assertions(&self) -> TokenStream {
+        let procedure = &self.projection.procedure;
+        let assertions = (self.projection.external_calls.iter()).filter_map(|(&action, flag)| {
+            let ActionKind::Call(Call { path, index, .. }) = &procedure[action].kind else {
+                return None;
+            };
+            let name = procedure[action].name;
+            let message = format!(
+                "{} must wait for a label or binding inside this procedure, which would split the atomic step around the call; write `yield {};` before and after the call, if other steps may run in between",
+                procedure.describe_name(name),
+                procedure[name].ident,
+            );
+            let constant = Ident::new(&format!("SPLIT_FLAGS_{index}"), super::locate_at(path));
+            let location = Ident::new("call", procedure[procedure[action].site].span);
+            Some(code!(@location => const _: () = ::core::assert!(#path::#constant & #flag == 0, #message);))
+        });
         assertions.collect()
     }
 
@@ -429,8 +451,11 @@ impl<'a> ProcedureEmitter<'a> {
             // A path that names this procedure would make the constant cyclic.
             callees.retain(|_, (path, _)| !is_own_path(path, &procedure.header.name));
             let (flags_constant, flags) = (create_ident(&format!("TIMEOUT_FLAGS_{index}")), emit_timeout_flags(own_flags, &callees));
+            let split_constant = create_ident(&format!("SPLIT_FLAGS_{index}"));
+            let split_flags = self.projection.split_flags.get(&name).unwrap_or(&0);
             code! {
                 pub const #flags_constant: u8 = #flags;
+                pub const #split_constant: u8 = #split_flags;
                 pub const #role_constant: pavane_core::RoleId = <#role as pavane_core::Role>::INFO.id;
 
                 pub fn #function(

@@ -13,7 +13,7 @@ use super::sparse_loop::find_sparse_loops;
 use super::view::{END, View};
 use crate::diagnostic::Diagnostics;
 use crate::program::{Action, ActionKind, BodyId, Message, MessageKind, NameId, Procedure, SiteId};
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 /// The rounds that add one binding each, which keeps their number minimal. Later rounds add all
 /// that are missing, because a round analyses the whole body.
@@ -37,6 +37,7 @@ pub(super) fn insert_messages(
     procedure: &mut Procedure,
     body: BodyId,
     inner_parts: &[Part],
+    delegating_names: &BTreeSet<NameId>,
     budget: &mut Budget,
     diagnostics: &mut Diagnostics,
 ) -> Option<Graph> {
@@ -45,7 +46,15 @@ pub(super) fn insert_messages(
     if !procedure.has_attribute(LEGACY_ATTRIBUTE) {
         let (action_count, message_count) = (procedure.actions.len(), procedure.messages.len());
         let mut errors = Diagnostics::default();
-        if let Some(graph) = run_rounds(procedure, body, inner_parts, true, budget, &mut errors) {
+        if let Some(graph) = run_rounds(
+            procedure,
+            body,
+            inner_parts,
+            delegating_names,
+            true,
+            budget,
+            &mut errors,
+        ) {
             if !graph.sparse_loops.is_empty() {
                 let dataflow = Dataflow {
                     procedure,
@@ -62,13 +71,22 @@ pub(super) fn insert_messages(
         procedure.actions.truncate(action_count);
         procedure.messages.truncate(message_count);
     }
-    run_rounds(procedure, body, inner_parts, false, budget, diagnostics)
+    run_rounds(
+        procedure,
+        body,
+        inner_parts,
+        delegating_names,
+        false,
+        budget,
+        diagnostics,
+    )
 }
 
 fn run_rounds(
     procedure: &mut Procedure,
     body: BodyId,
     inner_parts: &[Part],
+    delegating_names: &BTreeSet<NameId>,
     allows_sparse_loops: bool,
     budget: &mut Budget,
     diagnostics: &mut Diagnostics,
@@ -86,7 +104,7 @@ fn run_rounds(
         let mut additions = Vec::from_iter(
             names
                 .clone()
-                .flat_map(|name| list_activations(procedure, &graph, name)),
+                .flat_map(|name| list_activations(procedure, &graph, name, delegating_names)),
         );
         additions.retain(|activation| inserted.insert((activation.anchor, activation.receiver)));
         let error_count = diagnostics.get_error_count();
@@ -225,7 +243,12 @@ fn report_unreachable_name(
 }
 
 /// Lists a message before each first action of `name` that cannot start its part by itself.
-fn list_activations(procedure: &Procedure, graph: &Graph, name: NameId) -> Vec<Insertion> {
+fn list_activations(
+    procedure: &Procedure,
+    graph: &Graph,
+    name: NameId,
+    delegating_names: &BTreeSet<NameId>,
+) -> Vec<Insertion> {
     let Some(binder) = graph.scopes[&name].binder else {
         return Vec::new();
     };
@@ -277,15 +300,22 @@ fn list_activations(procedure: &Procedure, graph: &Graph, name: NameId) -> Vec<I
                 _ => None,
             }
         });
-        let actors = statement
-            .chain(earlier.skip(1))
-            .filter_map(|other| graph.get_action(other));
-        let sender = actors.map(|action| procedure[action].name).find(|&actor| {
-            actor != name
-                && holders.is_known_before(first, actor)
+        let get_sender = |other| {
+            let actor = procedure[graph.get_action(other)?].name;
+            let can_send = actor != name
                 && graph.scopes[&actor].nodes.contains(&first)
-                && procedure.get_fanout(actor, name).is_some()
-        });
+                && procedure.get_fanout(actor, name).is_some();
+            can_send.then_some(actor)
+        };
+        let mut earlier_senders = earlier.skip(1).filter_map(get_sender);
+        let mut senders = statement
+            .filter_map(get_sender)
+            .chain(earlier_senders.clone());
+        let mut sender = senders.find(|&actor| holders.is_known_before(first, actor));
+        if delegating_names.contains(&sender.unwrap_or(binder)) {
+            // A later round brings the binding to the name that acted last.
+            sender = earlier_senders.next().or(sender);
+        }
         // A timeout must start even if the names that it is written for have failed.
         let has_timeout = can_time_out && has_initial_timeout(&view, node);
         let activation = Insertion {

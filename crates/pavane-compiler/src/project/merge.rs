@@ -7,9 +7,57 @@ use crate::program::{
 };
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
-/// Merges the identical statements of all bodies. A `return` with a value and a `refuse` move only
-/// with `can_move_results`.
-pub(super) fn merge_identical_statements(procedure: &mut Procedure, can_move_results: bool) {
+/// Which statements must stay in their arms.
+#[derive(Default)]
+pub(super) struct MergeOptions {
+    /// Whether a `return` with a value and a `refuse` can move.
+    pub can_move_results: bool,
+    /// Each branch, with an action of its first arm whose statement does not move before it.
+    pub pinned_actions: BTreeSet<(ActionId, ActionId)>,
+}
+
+/// What [`merge_identical_statements`] has moved.
+#[derive(Default)]
+pub(super) struct Moves {
+    /// The action of a first arm that replaces each action of another arm.
+    replacements: HashMap<ActionId, ActionId>,
+    /// The actions that moved before each branch, in order.
+    actions_by_branch: HashMap<ActionId, Vec<ActionId>>,
+    /// The last branch that each action moved before, with its index in `actions_by_branch`.
+    last_moves: HashMap<ActionId, (ActionId, usize)>,
+}
+
+impl Moves {
+    /// Returns the action that stands for `action` after merging.
+    pub fn resolve_action(&self, mut action: ActionId) -> ActionId {
+        while let Some(&replacement) = self.replacements.get(&action) {
+            action = replacement;
+        }
+        action
+    }
+
+    pub fn has_moved(&self, action: ActionId) -> bool {
+        self.last_moves.contains_key(&self.resolve_action(action))
+    }
+
+    /// Returns the last branch that `action` moved before, and the actions that did so up to `action`.
+    pub fn list_actions_up_to(&self, action: ActionId) -> Option<(ActionId, &[ActionId])> {
+        let &(branch, index) = self.last_moves.get(&action)?;
+        Some((branch, &self.actions_by_branch[&branch][..=index]))
+    }
+
+    fn add_move(&mut self, branch: ActionId, action: ActionId) {
+        let actions = self.actions_by_branch.entry(branch).or_default();
+        self.last_moves.insert(action, (branch, actions.len()));
+        actions.push(action);
+    }
+}
+
+/// Merges the identical statements of all bodies.
+pub(super) fn merge_identical_statements(
+    procedure: &mut Procedure,
+    options: &MergeOptions,
+) -> Moves {
     let mut peers = HashMap::<_, Vec<_>>::new();
     for (index, action) in procedure.actions.iter().enumerate() {
         if let Some(address) = get_address(&action.kind) {
@@ -19,7 +67,8 @@ pub(super) fn merge_identical_statements(procedure: &mut Procedure, can_move_res
     let mut merger = Merger {
         procedure,
         peers,
-        can_move_results,
+        options,
+        moves: Moves::default(),
         started_names: BTreeSet::new(),
     };
     for index in 0..merger.procedure.bodies.len() {
@@ -32,6 +81,7 @@ pub(super) fn merge_identical_statements(procedure: &mut Procedure, can_move_res
         merger.merge_block(&mut statements);
         merger.procedure.bodies[index].statements = statements;
     }
+    merger.moves
 }
 
 /// What the actions of several names must agree on.
@@ -72,7 +122,8 @@ struct Merger<'a> {
     procedure: &'a mut Procedure,
     /// The actions that have each address.
     peers: HashMap<Address, Vec<ActionId>>,
-    can_move_results: bool,
+    options: &'a MergeOptions,
+    moves: Moves,
     /// Names that have acted on every path to the current statement.
     started_names: BTreeSet<NameId>,
 }
@@ -105,7 +156,7 @@ impl Merger<'_> {
                 // What moves out of the arms precedes the decider's activation.
                 self.started_names = outer_names;
                 if matches!(self.procedure[*action].kind, ActionKind::Branch { .. }) {
-                    self.merge_arms(self.procedure[*action].name, arms, moved);
+                    self.merge_arms(*action, arms, moved);
                 }
             }
             Statement::Region {
@@ -122,10 +173,11 @@ impl Merger<'_> {
 
     fn merge_arms(
         &mut self,
-        decider: NameId,
+        branch: ActionId,
         arms: &mut [Vec<Statement>],
         moved: &mut Vec<Statement>,
     ) {
+        let decider = self.procedure[branch].name;
         let mut queues: Vec<_> = arms
             .iter()
             .map(|arm| self.list_leading_statements(arm))
@@ -135,6 +187,10 @@ impl Merger<'_> {
             let Some(copies) = self.find_copies(decider, index, arms, &queues) else {
                 continue;
             };
+            let is_pinned = |&action| self.options.pinned_actions.contains(&(branch, action));
+            if copies[0].1.iter().any(is_pinned) {
+                continue;
+            }
             self.mark_started(&arms[0][index]);
             for (arm_index, (index, actions)) in copies.iter().enumerate() {
                 merged_indices.insert((arm_index, *index));
@@ -143,7 +199,9 @@ impl Merger<'_> {
                         .entry(self.procedure[other].name)
                         .or_default();
                     queue.pop_front_if(|front| front == index);
-                    if other != first {
+                    if other == first {
+                        self.moves.add_move(branch, first);
+                    } else {
                         self.merge_action(other, first);
                     }
                 }
@@ -208,7 +266,7 @@ impl Merger<'_> {
         match &self.procedure[action].kind {
             // These belong to the name or the region exit of one arm.
             ActionKind::Bind { .. } | ActionKind::Leave(_) | ActionKind::Arm { .. } => false,
-            kind if kind.sets_result() && !self.can_move_results => false,
+            kind if kind.sets_result() && !self.options.can_move_results => false,
             // Nothing may follow these but the projection's own messages.
             ActionKind::Local(Effect::Return | Effect::Refuse | Effect::Defer, _) => {
                 matches!(arm.get(index + 1), Some(Statement::Jump(_)))
@@ -220,6 +278,7 @@ impl Merger<'_> {
     }
 
     fn merge_action(&mut self, other: ActionId, first: ActionId) {
+        self.moves.replacements.insert(other, first);
         let procedure = &mut *self.procedure;
         let mut sites = std::mem::take(&mut procedure[other].merged_sites);
         sites.push(procedure[other].site);
@@ -279,7 +338,7 @@ impl Merger<'_> {
 }
 
 /// Lists the jumps in `statement` that leave it.
-fn list_exits(statement: &Statement) -> Vec<Jump> {
+pub(super) fn list_exits(statement: &Statement) -> Vec<Jump> {
     let mut jumps = Vec::from_iter(
         statement
             .list_blocks()
@@ -298,7 +357,7 @@ fn list_exits(statement: &Statement) -> Vec<Jump> {
 }
 
 /// Returns whether `statement` has a loop that no jump leaves, so that some path never completes it.
-fn contains_endless_loop(statement: &Statement) -> bool {
+pub(super) fn contains_endless_loop(statement: &Statement) -> bool {
     matches!(statement, Statement::Loop { id, body } if body.iter().flat_map(list_exits).all(|jump| jump == Jump::Continue(*id)))
         || statement
             .list_blocks()

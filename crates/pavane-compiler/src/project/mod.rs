@@ -5,6 +5,7 @@
 //! | `merge`, `signature` | Moves statements that are identical in all arms before their branch |
 //! | `graph`, `view` | The control-flow graph, and how one name sees it |
 //! | `choice`, `label` | Which name needs a label in which arm; adds the projection's own messages |
+//! | `steps`, `atomicity`, `repair` | Verifies that those messages split no step, and changes the projection if they do |
 //! | `sparse_loop` | Which names count only the parts of a loop in which they act |
 //! | `knowledge` | Which bindings and loop indices travel with which messages |
 //! | `machine`, `liveness` | Each name's states and steps, and the values that they hold |
@@ -13,6 +14,7 @@
 //! | `flow` | The structured code of each step |
 //! | `budget` | The limit on the work of these passes |
 
+mod atomicity;
 mod budget;
 mod choice;
 mod early_timeout;
@@ -27,8 +29,10 @@ mod lint;
 mod liveness;
 mod machine;
 mod merge;
+mod repair;
 mod signature;
 mod sparse_loop;
+mod steps;
 mod timeout_paths;
 mod view;
 
@@ -43,11 +47,13 @@ pub(crate) use knowledge::Fact;
 pub(crate) use liveness::{list_cleanups, list_published, list_results};
 pub(crate) use machine::{Alternative, Local, State, Update, Vertex, VertexKind, Wake};
 
-use crate::diagnostic::Diagnostics;
+use crate::diagnostic::{Diagnostic, Diagnostics};
 use crate::program::{ActionId, BodyId, MAX_PART_COUNT, MessageId, MessageKind, NameId, Procedure};
+use atomicity::{Verification, Verifier};
 use budget::Budget;
 use knowledge::Holders;
 use liveness::Dataflow;
+use repair::Repairs;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use view::View;
 
@@ -68,6 +74,10 @@ pub(crate) struct Projection {
     pub fingerprint: u64,
     /// The procedure before any pass changed it, for `pavane check --conformance`.
     pub outline: serde_json::Value,
+    /// For each participant, the flags of the accesses around a call that its part would split.
+    pub split_flags: BTreeMap<NameId, u8>,
+    /// The flag of the accesses around each call of another choreography that has any.
+    pub external_calls: BTreeMap<ActionId, u8>,
 }
 
 /// The projection of one body to one name.
@@ -133,19 +143,21 @@ impl State {
     }
 }
 
-/// Projects a procedure that was checked without errors. Returns `None` after reporting any.
+/// Projects one of `procedures`, which were checked without errors. Returns `None` after reporting any.
 pub(crate) fn project_procedure(
-    procedure: Procedure,
+    procedures: &[Procedure],
+    procedure: &Procedure,
     diagnostics: &mut Diagnostics,
 ) -> Option<Projection> {
-    let (original, earlier_diagnostics) = (procedure.clone(), diagnostics.clone());
-    let projection = run_passes(procedure, true, diagnostics)?;
+    check_size(procedure, diagnostics)?;
+    let earlier_diagnostics = diagnostics.clone();
+    let projection = project_with_repairs(procedures, procedure, true, diagnostics)?;
     if !blocks_after_result(&projection) {
         return Some(projection);
     }
     // The initiator must learn the arm after all, to send a message that the projection added.
     *diagnostics = earlier_diagnostics;
-    run_passes(original, false, diagnostics)
+    project_with_repairs(procedures, procedure, false, diagnostics)
 }
 
 /// Returns whether a step can set the result and then block, because the result moved before a branch.
@@ -167,11 +179,8 @@ fn blocks_after_result(projection: &Projection) -> bool {
     false
 }
 
-fn run_passes(
-    mut procedure: Procedure,
-    can_move_results: bool,
-    diagnostics: &mut Diagnostics,
-) -> Option<Projection> {
+/// Returns `None` after reporting that `procedure` has too many parts or actions.
+fn check_size(procedure: &Procedure, diagnostics: &mut Diagnostics) -> Option<()> {
     let inner_part_count: usize = procedure.bodies[1..]
         .iter()
         .map(|body| body.participants.len())
@@ -188,8 +197,78 @@ fn run_passes(
         error.set_hint("split it into several procedures");
         return None;
     }
-    let outline = crate::describe::describe_outline(&procedure);
-    merge::merge_identical_statements(&mut procedure, can_move_results);
+    Some(())
+}
+
+/// Why [`run_passes`] has no result.
+enum Failure {
+    /// It has reported errors.
+    Reported,
+    /// Inserted receives split steps. It has added repairs for them if `has_new_repairs`.
+    Split {
+        errors: Vec<Diagnostic>,
+        has_new_repairs: bool,
+    },
+}
+
+/// Projects `source` again after each repair, until no inserted receive splits a step.
+fn project_with_repairs(
+    procedures: &[Procedure],
+    source: &Procedure,
+    can_move_results: bool,
+    diagnostics: &mut Diagnostics,
+) -> Option<Projection> {
+    let verifier = Verifier::new(procedures, source, can_move_results);
+    let (mut repairs, mut budget) = (Repairs::default(), Budget::default());
+    repairs.merge_options.can_move_results = can_move_results;
+    let mut split_errors = Vec::new();
+    loop {
+        let mut new_diagnostics = diagnostics.clone();
+        match run_passes(
+            source,
+            &verifier,
+            &mut repairs,
+            &mut budget,
+            &mut new_diagnostics,
+        ) {
+            Err(Failure::Split {
+                errors,
+                has_new_repairs,
+            }) => {
+                split_errors = errors;
+                if !has_new_repairs {
+                    break;
+                }
+            }
+            // The delegate may have no way to learn the binding. The cause of that error is the split.
+            Err(Failure::Reported)
+                if !repairs.delegating_names.is_empty() && !budget.is_exhausted() =>
+            {
+                break;
+            }
+            result => {
+                *diagnostics = new_diagnostics;
+                return result.ok();
+            }
+        }
+    }
+    for error in split_errors {
+        diagnostics.add_error(error.span, error.message).hint = error.hint;
+    }
+    None
+}
+
+fn run_passes(
+    source: &Procedure,
+    verifier: &Verifier,
+    repairs: &mut Repairs,
+    budget: &mut Budget,
+    diagnostics: &mut Diagnostics,
+) -> Result<Projection, Failure> {
+    let outline = crate::describe::describe_outline(source);
+    let mut procedure = source.clone();
+    let moves = merge::merge_identical_statements(&mut procedure, &repairs.merge_options);
+    repairs.hoist_statements(&mut procedure);
     let error_count = diagnostics.get_error_count();
     let mut projection = Projection {
         procedure,
@@ -200,18 +279,33 @@ fn run_passes(
         layout_hash: 0,
         fingerprint: 0,
         outline,
+        split_flags: BTreeMap::new(),
+        external_calls: BTreeMap::new(),
     };
-    let mut budget = Budget::default();
     // A `par` needs the values that are live at the entry of its blocks, which have greater ids.
     for body in (0..projection.procedure.bodies.len()).rev().map(BodyId) {
         if let Some(graph) = label::insert_messages(
             &mut projection.procedure,
             body,
             &projection.parts,
-            &mut budget,
+            &repairs.delegating_names,
+            budget,
             diagnostics,
         ) {
-            project_body(&mut projection, body, &graph, &mut budget, diagnostics);
+            let procedure = &projection.procedure;
+            let Verification {
+                splits,
+                split_flags,
+            } = verifier.verify_body(procedure, &moves, body, &graph);
+            if !splits.is_empty() {
+                let errors = (splits.iter()).map(|split| repair::describe_split(procedure, split));
+                return Err(Failure::Split {
+                    errors: errors.collect(),
+                    has_new_repairs: repairs.add_repairs(procedure, &moves, &splits),
+                });
+            }
+            projection.split_flags.extend(split_flags);
+            project_body(&mut projection, body, &graph, budget, diagnostics);
             projection.graphs.insert(body, graph);
         }
         if budget.is_exhausted() {
@@ -222,17 +316,18 @@ fn run_passes(
             diagnostics.add_error(name.span(), message).set_hint(
                 "split it into several procedures; each statement takes steps for every name in scope, live variable and enclosing loop or region",
             );
-            return None;
+            return Err(Failure::Reported);
         }
         // After an error, a block may need a loop index of its own at its entry, which no `par` has.
         if diagnostics.get_error_count() > error_count {
-            return None;
+            return Err(Failure::Reported);
         }
     }
     projection.parts.sort_by_key(|part| (part.body, part.name));
+    projection.external_calls = verifier.list_external_calls();
     projection.layout_hash = fingerprint::hash_layout(&projection);
     projection.fingerprint = fingerprint::compute_fingerprint(&projection);
-    Some(projection)
+    Ok(projection)
 }
 
 /// Returns `None` if `budget` is exhausted.

@@ -1,5 +1,6 @@
 //! Tests of the compiler by itself. The tests of the `pavane` crate run the code that it emits.
 
+mod atomicity;
 mod diagnostics;
 mod fuzz;
 mod limits;

@@ -7,7 +7,7 @@ mod features;
 #[cfg(test)]
 mod tests;
 
-use crate::source::{FIRST_ENDING_SEED, generate_program, print_program};
+use crate::source::{FIRST_ENDING_SEED, generate_program, print_program, resolve_splits};
 use pavane_compiler::{Options, compile_choreography, diagnostic::Severity};
 use pavane_semantics::program::NODE_COUNT;
 use rand::{Rng, SeedableRng};
@@ -94,7 +94,7 @@ pub fn print_extended_program(seed: u64) -> String {
             _ => lines.push(line.into()),
         }
     }
-    lines.join("\n") + "\n"
+    resolve_splits(lines.join("\n") + "\n")
 }
 
 /// Returns the `return` statement on `line` as a `refuse` that evaluates the same expression.

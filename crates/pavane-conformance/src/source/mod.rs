@@ -4,11 +4,11 @@ mod generate;
 mod planted_bug;
 mod print;
 
-pub use generate::generate_program;
+pub use generate::{generate_program, resolve_splits};
 pub use planted_bug::PlantedBug;
 pub use print::print_program;
 
-use pavane_compiler::diagnostic::Severity;
+use pavane_compiler::diagnostic::{Diagnostic, Severity};
 use pavane_compiler::{Compilation, Options, compile_choreography};
 use pavane_semantics::list_behaviours;
 
@@ -21,8 +21,11 @@ pub const REGRESSION_SEEDS: [u64; 17] = [
     14048, 14206,
 ];
 
+/// Programs in which an inserted receive splits a step unless the compiler repairs the projection.
+pub const REPAIRED_SEEDS: [u64; 10] = [23, 87, 131, 231, 251, 287, 355, 393, 562, 728];
+
 /// A search for programs with a site for each bug would slow down every build.
-pub const FAULTY_SEEDS: [&[u64]; 3] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17]];
+pub const FAULTY_SEEDS: [&[u64]; 4] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17], &[1, 2, 3]];
 
 /// From this seed on, a program has only bindings and local code before one of the endings that its seed selects in
 /// turn: a result that all arms share, early timeouts in arms, or an early timeout in a loop.
@@ -32,14 +35,14 @@ pub const FIRST_ENDING_SEED: u64 = 600_000_000;
 pub const TESTED_ENDING_SEEDS: std::ops::Range<u64> = FIRST_ENDING_SEED..FIRST_ENDING_SEED + 30;
 
 /// Returns the compiler's output for `source`, or its first error.
-fn compile_source(source: &str) -> Result<Compilation, String> {
+fn compile_source(source: &str) -> Result<Compilation, Diagnostic> {
     let tokens = source
         .parse()
         .expect("a printed program consists of Rust tokens");
     let compilation = compile_choreography(tokens, Options::default());
     let mut diagnostics = compilation.diagnostics.iter();
     match diagnostics.find(|diagnostic| diagnostic.severity == Severity::Error) {
-        Some(error) => Err(error.message.clone()),
+        Some(error) => Err(error.clone()),
         None => Ok(compilation),
     }
 }
@@ -51,7 +54,9 @@ pub fn list_seeds(first_seed: u64) -> impl Iterator<Item = u64> {
 
 /// Returns the error with which the compiler refuses the program of `seed`.
 pub fn find_refusal(seed: u64) -> Option<String> {
-    compile_source(&print_program(&generate_program(seed))).err()
+    compile_source(&print_program(&generate_program(seed)))
+        .err()
+        .map(|error| error.message)
 }
 
 /// Returns the `choreography!` block of `seed`.

@@ -2,7 +2,8 @@
 //! the compiler itself contains none.
 
 use super::{compile_source, generate_program, print_program};
-use pavane_semantics::program::{Block, Statement, Target};
+use pavane_semantics::list_step_predecessors;
+use pavane_semantics::program::{Block, Expression, Program, Statement, Target};
 use quote::ToTokens;
 use syn::visit_mut::{self, VisitMut};
 use syn::{Expr, ExprAssign, File, parse_quote};
@@ -16,17 +17,27 @@ pub enum PlantedBug {
     WrongMerge,
     /// A frame saves another of its states than the one that it blocks in.
     WrongResumePoint,
+    /// The initiator blocks between two actions of one step.
+    SplitStep,
 }
 
 impl PlantedBug {
     /// All kinds.
-    pub const ALL: [Self; 3] = [Self::DroppedLabel, Self::WrongMerge, Self::WrongResumePoint];
+    pub const ALL: [Self; 4] = [
+        Self::DroppedLabel,
+        Self::WrongMerge,
+        Self::WrongResumePoint,
+        Self::SplitStep,
+    ];
 
     /// Returns the faulty Rust items for the program of `seed`, or `None` if it has no site for this bug.
     pub fn emit_items(self, seed: u64) -> Option<String> {
         let mut program = generate_program(seed);
         if self == Self::WrongMerge && !merge_different_actions(&mut program.procedures[0].body) {
             return None;
+        }
+        if self == Self::SplitStep {
+            split_first_step(&mut program)?;
         }
         let compilation = compile_source(&print_program(&program)).ok()?;
         let mut file: File = syn::parse2(compilation.items).expect("the compiler emits items");
@@ -39,7 +50,7 @@ impl PlantedBug {
                 remover.removed.is_some()
                     && procedures.all(|procedure| procedure["activation_count"] == 0)
             }
-            Self::WrongMerge => true,
+            Self::WrongMerge | Self::SplitStep => true,
             Self::WrongResumePoint => {
                 let mut replacer = StateReplacer::default();
                 replacer.visit_file_mut(&mut file);
@@ -48,6 +59,25 @@ impl PlantedBug {
         };
         is_planted.then(|| file.into_token_stream().to_string())
     }
+}
+
+/// Inserts a `sleep` before the first statement of the request that continues a step of the initiator.
+fn split_first_step(program: &mut Program) -> Option<()> {
+    let predecessors = list_step_predecessors(program);
+    let body = &mut program.procedures[0].body;
+    let index = body.iter().position(|statement| match statement {
+        Statement::Local { name: 0, value, .. }
+        | Statement::Branch {
+            decider: 0, value, ..
+        }
+        | Statement::Return(Some(value)) => {
+            matches!(value, Expression::Logged { tag, .. } if predecessors.contains_key(tag))
+        }
+        _ => false,
+    })?;
+    let (name, is_sleep) = (0, true);
+    body.insert(index, Statement::Pause { name, is_sleep });
+    Some(())
 }
 
 /// Copies an action of a name other than the decider over a different one in the next arm. The

@@ -1,9 +1,22 @@
 //! Prints a program as the contents of a `choreography!` block.
 
 use pavane_semantics::program::*;
+use std::ops::RangeInclusive;
 
 /// Returns the source of `program`. Its local code calls [`crate::peer`].
 pub fn print_program(program: &Program) -> String {
+    run_printer(program).text
+}
+
+/// Returns the address of the innermost statement of `program` that covers `line` of its source,
+/// counted from 1, or null.
+pub(super) fn find_statement(program: &Program, line: usize) -> *const Statement {
+    let mut statements = run_printer(program).statements.into_iter();
+    let found = statements.find(|(lines, _)| lines.contains(&line));
+    found.map_or(std::ptr::null(), |(_, statement)| statement)
+}
+
+fn run_printer(program: &Program) -> Printer {
     let mut printer = Printer::default();
     printer.add_line("protocol Random;");
     printer.add_line("use role pavane_conformance::peer::Peer;");
@@ -30,7 +43,7 @@ pub fn print_program(program: &Program) -> String {
             &procedure.body,
         );
     }
-    printer.text
+    printer
 }
 
 fn print_role(is_group: bool) -> &'static str {
@@ -108,19 +121,25 @@ fn print_threshold(threshold: &Threshold, variable: usize) -> String {
 struct Printer {
     text: String,
     indentation: usize,
+    line_count: usize,
+    /// The lines and the address of each statement, inner statements first.
+    statements: Vec<(RangeInclusive<usize>, *const Statement)>,
 }
 
 impl Printer {
     fn add_line(&mut self, line: &str) {
         self.text += &format!("{}{line}\n", "    ".repeat(self.indentation));
+        self.line_count += 1;
     }
 
     fn add_block(&mut self, head: &str, block: &[Statement]) {
         self.add_line(&format!("{head} {{"));
         self.indentation += 1;
-        block
-            .iter()
-            .for_each(|statement| self.add_statement(statement));
+        for statement in block {
+            let first_line = self.line_count + 1;
+            self.add_statement(statement);
+            (self.statements).push((first_line..=self.line_count, statement));
+        }
         self.indentation -= 1;
         self.add_line("}");
     }

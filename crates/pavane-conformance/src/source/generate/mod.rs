@@ -3,9 +3,12 @@
 mod communication;
 mod control;
 mod ending;
+mod refusal;
 mod template;
 
-use super::{FAULTY_SEEDS, FIRST_ENDING_SEED, REGRESSION_SEEDS, compile_source, print_program};
+pub use refusal::resolve_splits;
+
+use super::{FAULTY_SEEDS, FIRST_ENDING_SEED, REGRESSION_SEEDS};
 use pavane_semantics::program::*;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -86,9 +89,7 @@ pub fn generate_program(seed: u64) -> Program {
         awaits_labels: awaits_labels && !has_ending,
         procedures: generator.procedures,
     };
-    // The compiler refuses a timeout that cannot cover the label before it.
-    program.awaits_labels =
-        program.awaits_labels || compile_source(&print_program(&program)).is_err();
+    refusal::resolve_errors(&mut program);
     program
 }
 

@@ -1,0 +1,332 @@
+//! Verifies that no receive which the projection inserted follows a critical position of a step.
+//!
+//! Whether a position near the start or the end of a `procedure` is critical depends on its callers.
+//! Those of its own choreography count here. For the others, which a macro cannot see, it exports
+//! the [`OuterAccesses`] that it would split as flags, and each such call asserts that its flag is clear.
+
+use super::graph::{Graph, Insertions};
+use super::merge::{MergeOptions, Moves, merge_identical_statements};
+use super::steps::{OuterAccesses, Position, Steps, list_continuations};
+use super::view::View;
+use crate::ast::Trigger;
+use crate::program::{ActionId, ActionKind, BodyId, Call, NameId, Procedure};
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::rc::Rc;
+
+/// An inserted receive that directly follows a critical position.
+pub(super) struct Split {
+    pub body: BodyId,
+    pub name: NameId,
+    pub position: Position,
+    pub receive: ActionId,
+    /// All critical positions of the name.
+    pub critical_positions: Rc<BTreeSet<Position>>,
+}
+
+/// The result of [`Verifier::verify_body`].
+#[derive(Default)]
+pub(super) struct Verification {
+    pub splits: Vec<Split>,
+    /// The flags of the callers' accesses that the part of each participant would split.
+    pub split_flags: BTreeMap<NameId, u8>,
+}
+
+/// Finds the splits in the projections of one procedure.
+pub(super) struct Verifier<'a> {
+    /// All procedures of the choreography.
+    procedures: &'a [Procedure],
+    source: &'a Procedure,
+    can_move_results: bool,
+    /// `source` with every identical statement merged. A name does not wait for a choice that its
+    /// next action does not depend on, so the steps of this form must be atomic too.
+    merged: OnceCell<(Procedure, Moves)>,
+    /// The graphs of both forms of each body.
+    graphs: Vec<OnceCell<[Graph; 2]>>,
+    /// The accesses around the calls of `source`, by the index of the participant.
+    caller_accesses: OnceCell<BTreeMap<usize, OuterAccesses>>,
+    /// The accesses around the part of each name in each `par` block.
+    block_accesses: OnceCell<BTreeMap<(BodyId, NameId), OuterAccesses>>,
+}
+
+impl<'a> Verifier<'a> {
+    pub fn new(procedures: &'a [Procedure], source: &'a Procedure, can_move_results: bool) -> Self {
+        Self {
+            procedures,
+            source,
+            can_move_results,
+            merged: OnceCell::new(),
+            graphs: source.bodies.iter().map(|_| OnceCell::new()).collect(),
+            caller_accesses: OnceCell::new(),
+            block_accesses: OnceCell::new(),
+        }
+    }
+
+    /// Verifies `graph`, the graph of `body` after `moves` and with the inserted messages.
+    pub fn verify_body(
+        &self,
+        procedure: &Procedure,
+        moves: &Moves,
+        body: BodyId,
+        graph: &Graph,
+    ) -> Verification {
+        let inserted_receives = (graph.receive_nodes.values().flatten())
+            .filter_map(|&node| graph.get_action(node))
+            .filter(|&action| procedure.is_inserted(action));
+        let names = BTreeSet::from_iter(inserted_receives.map(|action| procedure[action].name));
+        let mut verification = Verification::default();
+        for name in names {
+            let receives = list_inserted_receives(&View::new(procedure, graph, name));
+            if receives.is_empty() {
+                continue;
+            }
+            let forms = self.list_steps(body, name);
+            let list_splits = |outer| {
+                let positions = Rc::new(self.list_critical_positions(moves, &forms, outer));
+                let splitting = receives
+                    .iter()
+                    .filter(|(position, _)| positions.contains(position));
+                Vec::from_iter(splitting.map(|&(position, receive)| Split {
+                    body,
+                    name,
+                    position,
+                    receive,
+                    critical_positions: positions.clone(),
+                }))
+            };
+            // The callers are analyzed only if they make a difference.
+            if list_splits(self.get_possible_accesses(body, name)).is_empty() {
+                continue;
+            }
+            (verification.splits).extend(list_splits(self.find_outer_accesses(body, name)));
+            if body == Procedure::ROOT_BODY {
+                let cases = OuterAccesses::CASES.into_iter();
+                let cases = cases.filter(|&case| !list_splits(case).is_empty());
+                (verification.split_flags).insert(name, cases.map(OuterAccesses::get_flag).sum());
+            }
+        }
+        verification
+    }
+
+    /// Returns the flag of the accesses around each call of another choreography that has any.
+    pub fn list_external_calls(&self) -> BTreeMap<ActionId, u8> {
+        let is_external =
+            |call: &Call| !(self.procedures.iter()).any(|callee| is_call_of(call, callee));
+        let calls = self
+            .list_call_accesses(|kind| matches!(kind, ActionKind::Call(call) if is_external(call)));
+        let flags = calls
+            .into_iter()
+            .map(|(action, accesses)| (action, accesses.get_flag()));
+        flags.filter(|&(_, flag)| flag != 0).collect()
+    }
+
+    fn get_merged(&self) -> &(Procedure, Moves) {
+        self.merged.get_or_init(|| {
+            let mut procedure = self.source.clone();
+            let options = MergeOptions {
+                can_move_results: self.can_move_results,
+                ..MergeOptions::default()
+            };
+            let moves = merge_identical_statements(&mut procedure, &options);
+            (procedure, moves)
+        })
+    }
+
+    fn get_graphs(&self, body: BodyId) -> &[Graph; 2] {
+        self.graphs[body.0].get_or_init(|| {
+            [self.source, &self.get_merged().0]
+                .map(|procedure| Graph::build(procedure, body, &Insertions::new()))
+        })
+    }
+
+    /// Returns the steps of `name` in the source, and in its merged form unless that has replaced the name.
+    fn list_steps(&self, body: BodyId, name: NameId) -> (Steps<'_>, Option<Steps<'_>>) {
+        let [source_graph, merged_graph] = self.get_graphs(body);
+        let merged_steps = (merged_graph.scopes.contains_key(&name))
+            .then(|| Steps::new(&View::new(&self.get_merged().0, merged_graph, name)));
+        (
+            Steps::new(&View::new(self.source, source_graph, name)),
+            merged_steps,
+        )
+    }
+
+    fn has_caller(&self, body: BodyId, name: NameId) -> bool {
+        (body != Procedure::ROOT_BODY || matches!(self.source.header.trigger, Trigger::Call))
+            && self.source[body].participants.contains(&name)
+    }
+
+    /// Returns the accesses around the part of `name` in `body`, for any caller.
+    fn get_possible_accesses(&self, body: BodyId, name: NameId) -> OuterAccesses {
+        if self.has_caller(body, name) {
+            return OuterAccesses::BOTH;
+        }
+        let header = &self.source.header;
+        let has_condition = header.guard.is_some()
+            || matches!(header.trigger, Trigger::Start | Trigger::Timer { .. });
+        OuterAccesses::new(has_condition, false)
+    }
+
+    /// Like [`Self::get_possible_accesses`], for the callers in this choreography.
+    fn find_outer_accesses(&self, body: BodyId, name: NameId) -> OuterAccesses {
+        if !self.has_caller(body, name) {
+            return self.get_possible_accesses(body, name);
+        }
+        let accesses = if body == Procedure::ROOT_BODY {
+            let mut participants = self.source[body].participants.iter();
+            let index = participants.position(|&participant| participant == name);
+            let accesses = (self.caller_accesses).get_or_init(|| self.list_caller_accesses());
+            index.and_then(|index| accesses.get(&index))
+        } else {
+            let accesses = (self.block_accesses).get_or_init(|| self.list_block_accesses());
+            accesses.get(&(body, name))
+        };
+        accesses.copied().unwrap_or_default()
+    }
+
+    fn list_caller_accesses(&self) -> BTreeMap<usize, OuterAccesses> {
+        let mut accesses_by_index = BTreeMap::<_, OuterAccesses>::new();
+        for caller in self.procedures {
+            let calls = Verifier::new(self.procedures, caller, true).list_call_accesses(
+                |kind| matches!(kind, ActionKind::Call(call) if is_call_of(call, self.source)),
+            );
+            for (action, accesses) in calls {
+                if let ActionKind::Call(call) = &caller[action].kind {
+                    let entry = accesses_by_index.entry(call.index).or_default();
+                    *entry = entry.join(accesses);
+                }
+            }
+        }
+        accesses_by_index
+    }
+
+    fn list_block_accesses(&self) -> BTreeMap<(BodyId, NameId), OuterAccesses> {
+        let (source, mut accesses_by_part) = (self.source, BTreeMap::new());
+        for (action, accesses) in self.list_call_accesses(|kind| matches!(kind, ActionKind::Par(_)))
+        {
+            let (name, ActionKind::Par(bodies)) = (source[action].name, &source[action].kind)
+            else {
+                continue;
+            };
+            let mut bodies = bodies.clone();
+            bodies.retain(|&body| source[body].participants.contains(&name));
+            for (index, &body) in bodies.iter().enumerate() {
+                // A block starts in the step in which the previous one blocks or ends.
+                let siblings = OuterAccesses::new(index > 0, index + 1 < bodies.len());
+                accesses_by_part.insert((body, name), accesses.join(siblings));
+            }
+        }
+        accesses_by_part
+    }
+
+    /// Returns the accesses around each call or `par` of `source` whose kind `is_selected`.
+    fn list_call_accesses(
+        &self,
+        is_selected: impl Fn(&ActionKind) -> bool,
+    ) -> BTreeMap<ActionId, OuterAccesses> {
+        let (source, mut result) = (self.source, BTreeMap::new());
+        if !source
+            .actions
+            .iter()
+            .any(|action| is_selected(&action.kind))
+        {
+            return result;
+        }
+        for body in (0..source.bodies.len()).map(BodyId) {
+            let mut actions_by_name = BTreeMap::<_, Vec<_>>::new();
+            for &action in self.get_graphs(body)[0].action_nodes.keys() {
+                if is_selected(&source[action].kind) {
+                    actions_by_name
+                        .entry(source[action].name)
+                        .or_default()
+                        .push(action);
+                }
+            }
+            for (name, actions) in actions_by_name {
+                let (source_steps, merged_steps) = self.list_steps(body, name);
+                let [source_calls, merged_calls] =
+                    [Some(source_steps), merged_steps].map(|steps| {
+                        let outer = self.get_possible_accesses(body, name);
+                        steps
+                            .map(|steps| steps.list_call_accesses(outer))
+                            .unwrap_or_default()
+                    });
+                for action in actions {
+                    let position = Position::Action(action);
+                    let merged_position = resolve_position(&self.get_merged().1, position);
+                    let both = (source_calls.get(&position).into_iter())
+                        .chain(merged_calls.get(&merged_position));
+                    result.insert(
+                        action,
+                        both.copied()
+                            .fold(OuterAccesses::default(), OuterAccesses::join),
+                    );
+                }
+            }
+        }
+        result
+    }
+
+    /// Returns the critical positions of both forms, by the ids that their actions have after `moves`.
+    fn list_critical_positions(
+        &self,
+        moves: &Moves,
+        (source_steps, merged_steps): &(Steps, Option<Steps>),
+        outer: OuterAccesses,
+    ) -> BTreeSet<Position> {
+        let mut positions = source_steps.list_critical_positions(outer);
+        let mut holders = source_steps.list_positions_with_temporaries();
+        holders.retain(
+            |position| matches!(position, Position::Action(action) if moves.has_moved(*action)),
+        );
+        positions.extend(holders);
+        if let Some(merged_steps) = merged_steps {
+            let merged_positions = merged_steps.list_critical_positions(outer);
+            positions.extend(source_steps.edges.keys().filter(|&&position| {
+                merged_positions.contains(&resolve_position(&self.get_merged().1, position))
+            }));
+        }
+        // `blocks_after_result` handles a result that has moved.
+        positions.retain(
+            |position| !matches!(position, Position::Action(action) if self.source[*action].kind.sets_result()),
+        );
+        let positions = positions.into_iter();
+        BTreeSet::from_iter(positions.map(|position| resolve_position(moves, position)))
+    }
+}
+
+fn is_call_of(call: &Call, callee: &Procedure) -> bool {
+    call.path.is_ident(&callee.header.name)
+}
+
+fn resolve_position(moves: &Moves, position: Position) -> Position {
+    match position {
+        Position::Action(action) => Position::Action(moves.resolve_action(action)),
+        _ => position,
+    }
+}
+
+/// Lists the positions after which the name can reach an inserted receive before its next source action.
+fn list_inserted_receives(view: &View) -> Vec<(Position, ActionId)> {
+    let procedure = view.procedure;
+    let mut receives = HashMap::new();
+    let find_receive = |receives: &HashMap<usize, ActionId>, nodes: &[usize]| {
+        nodes.iter().find_map(|node| receives.get(node).copied())
+    };
+    // The end of a loop is visited before its start.
+    loop {
+        let previous_count = receives.len();
+        for (&node, entry) in view.nodes.iter().rev() {
+            let receive = match view.get_own_action(node) {
+                Some(action) if !procedure.is_inserted(action) => None,
+                Some(action) if procedure[action].kind.can_block() => Some(action),
+                _ => find_receive(&receives, &entry.successors),
+            };
+            receives.extend(receive.map(|receive| (node, receive)));
+        }
+        if receives.len() == previous_count {
+            let pairs = list_continuations(view)
+                .filter_map(|(position, nodes)| Some((position, find_receive(&receives, nodes)?)));
+            return pairs.collect();
+        }
+    }
+}

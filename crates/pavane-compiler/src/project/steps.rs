@@ -1,0 +1,263 @@
+//! The steps that the source gives one name.
+//!
+//! A name goes from one action to the next without blocking, unless a choice of another name decides
+//! which action that is. A position on such a path is *critical* if another step could observe an
+//! interruption there: the name accesses the state of its role both before and after it.
+
+use super::graph::NodeKind;
+use super::view::{END, View};
+use crate::local_code::analyze_code;
+use crate::program::{ActionId, ActionKind, Effect, Procedure, RegionKind, VariableId};
+use crate::source_text::format_tokens;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+/// A position in the part of one name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub(super) enum Position {
+    Entry,
+    Action(ActionId),
+    Exit,
+}
+
+/// The accesses to state in the steps that start and end a part. A call and its return belong to
+/// steps of the caller.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct OuterAccesses {
+    pub has_earlier: bool,
+    pub has_later: bool,
+}
+
+impl OuterAccesses {
+    pub const BOTH: Self = Self::new(true, true);
+    /// The values with an access.
+    pub const CASES: [Self; 3] = [Self::new(true, false), Self::new(false, true), Self::BOTH];
+
+    pub const fn new(has_earlier: bool, has_later: bool) -> Self {
+        Self {
+            has_earlier,
+            has_later,
+        }
+    }
+
+    pub fn join(self, other: Self) -> Self {
+        Self::new(
+            self.has_earlier | other.has_earlier,
+            self.has_later | other.has_later,
+        )
+    }
+
+    /// Returns the bit of the value in a set of [`Self::CASES`], or 0.
+    pub fn get_flag(self) -> u8 {
+        let index = Self::CASES.iter().position(|&case| case == self);
+        index.map_or(0, |index| 1 << index)
+    }
+}
+
+/// Lists the entry and the source actions of the name, each with the nodes that it continues at.
+pub(super) fn list_continuations<'a>(
+    view: &'a View,
+) -> impl Iterator<Item = (Position, &'a [usize])> {
+    view.nodes.iter().filter_map(|(&node, entry)| {
+        let successors = &entry.successors[..];
+        match view.get_own_action(node) {
+            None => (node == 0).then_some((Position::Entry, successors)),
+            Some(action) if view.procedure.is_inserted(action) => None,
+            // An interruption starts a step of its own.
+            Some(action) if matches!(view.procedure[action].kind, ActionKind::Enter(_)) => {
+                Some((Position::Action(action), &successors[..1]))
+            }
+            Some(action) => Some((Position::Action(action), successors)),
+        }
+    })
+}
+
+/// The paths that one name takes without a label, in a graph without inserted messages.
+pub(super) struct Steps<'a> {
+    procedure: &'a Procedure,
+    /// The positions that follow each position, unless they depend on a choice of another name.
+    pub edges: BTreeMap<Position, Vec<Position>>,
+    /// The actions inside a `within` or `scope` of the name.
+    interruptible_actions: BTreeSet<ActionId>,
+    /// The arms that follow a failed condition of a `scope`.
+    scope_failures: BTreeSet<ActionId>,
+}
+
+impl<'a> Steps<'a> {
+    pub fn new(view: &View<'a>) -> Self {
+        let (procedure, graph) = (view.procedure, view.graph);
+        // The only action, end of a loop or `END` that can come next at each node.
+        let mut next_nodes = HashMap::from([(END, Some(END))]);
+        for (&node, entry) in view.nodes.iter().rev() {
+            let next_node = if view.get_own_action(node).is_some()
+                || matches!(graph.nodes[node].kind, NodeKind::LoopEnd(_))
+            {
+                Some(node)
+            } else {
+                let mut options = (entry.successors.iter()).map(|successor| next_nodes[successor]);
+                let first = options.next().unwrap_or(Some(END));
+                first.filter(|_| options.all(|option| option == first))
+            };
+            next_nodes.insert(node, next_node);
+        }
+        let get_position = |successor: &usize| {
+            let mut node = next_nodes[successor]?;
+            if let Some(NodeKind::LoopEnd(id)) = graph.nodes.get(node).map(|entry| entry.kind) {
+                node = next_nodes[&graph.loops[&id].start]?;
+            }
+            match node {
+                END => Some(Position::Exit),
+                _ => view.get_own_action(node).map(Position::Action),
+            }
+        };
+        let edges = list_continuations(view)
+            .map(|(position, nodes)| (position, nodes.iter().filter_map(get_position).collect()));
+        let (mut interruptible_actions, mut scope_failures) = (BTreeSet::new(), BTreeSet::new());
+        let mut region_end = 0;
+        for (&node, entry) in &view.nodes {
+            let Some(action) = view.get_own_action(node) else {
+                continue;
+            };
+            interruptible_actions.extend((node < region_end).then_some(action));
+            if let ActionKind::Enter(region) = procedure[action].kind {
+                region_end = region_end.max(entry.successors[1]);
+                let is_scope = matches!(procedure[region].kind, RegionKind::Scope { .. });
+                scope_failures.extend(is_scope.then_some(procedure[region].exits[0]));
+            }
+        }
+        Self {
+            procedure,
+            edges: edges.collect(),
+            interruptible_actions,
+            scope_failures,
+        }
+    }
+
+    /// Lists the accesses to the role's state, and again with the actions that an interruption would skip.
+    fn list_accesses(&self, outer: OuterAccesses) -> [Vec<Position>; 2] {
+        let mut accesses = self.select_actions(|action| {
+            self.scope_failures.contains(&action) || accesses_state(self.procedure, action)
+        });
+        accesses.extend(outer.has_earlier.then_some(Position::Entry));
+        let mut later_accesses = accesses.clone();
+        later_accesses.extend(self.select_actions(|action| {
+            self.interruptible_actions.contains(&action)
+                && !matches!(self.procedure[action].kind, ActionKind::Arm { .. })
+        }));
+        later_accesses.extend(outer.has_later.then_some(Position::Exit));
+        [accesses, later_accesses]
+    }
+
+    /// Lists the positions between two accesses of one step, of which `outer` are around the part.
+    pub fn list_critical_positions(&self, outer: OuterAccesses) -> BTreeSet<Position> {
+        let [accesses, later_accesses] = self.list_accesses(outer);
+        self.list_positions_between(accesses, later_accesses)
+    }
+
+    /// Returns the accesses around each call and `par`, of which `outer` are around the part.
+    pub fn list_call_accesses(&self, outer: OuterAccesses) -> BTreeMap<Position, OuterAccesses> {
+        let [accesses, later_accesses] = self.list_accesses(outer);
+        let calls = self.select_actions(|action| {
+            matches!(
+                self.procedure[action].kind,
+                ActionKind::Call(_) | ActionKind::Par(_)
+            )
+        });
+        let earlier = self.list_positions_between(accesses, calls.clone());
+        let preceded =
+            BTreeSet::from_iter(earlier.iter().flat_map(|position| &self.edges[position]));
+        let followed = self.list_positions_between(calls.clone(), later_accesses);
+        BTreeMap::from_iter(calls.into_iter().map(|call| {
+            let accesses = OuterAccesses {
+                has_earlier: preceded.contains(&call),
+                has_later: followed.contains(&call),
+            };
+            (call, accesses)
+        }))
+    }
+
+    /// Lists the positions between a declaration and a use of variables that a frame cannot store.
+    pub fn list_positions_with_temporaries(&self) -> BTreeSet<Position> {
+        let procedure = self.procedure;
+        let is_temporary = |&variable: &VariableId| {
+            let ty = procedure[variable].ty.as_ref();
+            ty.is_none_or(|ty| format_tokens(ty).contains(['&', '\'']))
+        };
+        let declarations = self.select_actions(|action| {
+            let variable = procedure[action].kind.get_declared_variable();
+            variable.as_ref().is_some_and(is_temporary)
+        });
+        let uses = self.select_actions(|action| {
+            let mut codes = procedure[action].kind.list_code().into_iter();
+            codes.any(|code| code.variables.iter().any(is_temporary))
+        });
+        self.list_positions_between(declarations, uses)
+    }
+
+    fn select_actions(&self, predicate: impl Fn(ActionId) -> bool) -> Vec<Position> {
+        let mut positions = Vec::from_iter(self.edges.keys().copied());
+        positions
+            .retain(|position| matches!(position, Position::Action(action) if predicate(*action)));
+        positions
+    }
+
+    /// Lists the positions that a step passes from one of `sources`, inclusive, to one of `targets`.
+    fn list_positions_between(
+        &self,
+        mut sources: Vec<Position>,
+        mut targets: Vec<Position>,
+    ) -> BTreeSet<Position> {
+        let (mut visited, mut predecessors) = (BTreeSet::new(), HashMap::<_, Vec<_>>::new());
+        while let Some(position) = sources.pop() {
+            if !visited.insert(position) {
+                continue;
+            }
+            for &next in self.edges.get(&position).into_iter().flatten() {
+                if !matches!(next, Position::Action(action) if ends_step(&self.procedure[action].kind))
+                {
+                    predecessors.entry(next).or_default().push(position);
+                    sources.push(next);
+                }
+            }
+        }
+        let mut positions = BTreeSet::new();
+        while let Some(position) = targets.pop() {
+            let previous = predecessors.remove(&position).unwrap_or_default();
+            positions.extend(&previous);
+            targets.extend(previous);
+        }
+        positions
+    }
+}
+
+/// Returns whether the action ends a step even if the name could continue at once.
+fn ends_step(kind: &ActionKind) -> bool {
+    matches!(
+        kind,
+        ActionKind::Receive { .. } | ActionKind::Sleep(_) | ActionKind::Yield
+    )
+}
+
+/// Returns whether `action` can read or change something that other frames can observe or change.
+fn accesses_state(procedure: &Procedure, action: ActionId) -> bool {
+    let kind = &procedure[action].kind;
+    let receivers: &[&str] = match kind {
+        ActionKind::Local(Effect::Run | Effect::Emit | Effect::Defer, _)
+        | ActionKind::Wait { .. }
+        | ActionKind::Call(_)
+        | ActionKind::Spawn { .. }
+        | ActionKind::Par(_) => return true,
+        &ActionKind::Enter(region) => {
+            return matches!(procedure[region].kind, RegionKind::Scope { .. });
+        }
+        // A binding reads the topology from `context`.
+        ActionKind::Bind { .. } => &["self"],
+        _ => &["self", "context"],
+    };
+    let mut codes = kind.list_code();
+    // A duration is only a lower bound.
+    codes.truncate(codes.len() - usize::from(kind.get_timeout().is_some()));
+    codes.into_iter().any(|code| {
+        let identifiers = analyze_code(&code.expression, None).identifiers;
+        (identifiers.iter()).any(|(ident, _)| receivers.iter().any(|receiver| ident == receiver))
+    })
+}

@@ -1,0 +1,230 @@
+//! No receive that the projection inserts lies between two accesses of one step to the role's state.
+
+use crate::compile_source;
+use pavane_compiler::Compilation;
+
+const REQUEST_HEADER: &str = "on request run() at a: A { let b: B = a.(member);";
+const PROCEDURE_HEADER: &str = "procedure run() at a: A with b: B {";
+/// [`PROCEDURE_HEADER`], with a caller that accesses the state before or after its call.
+const CALLER_HEADERS: [&str; 2] = [
+    "on request start() at a: A { let b: B = a.(member); a.{ read(); } call run() at a with b; }
+     procedure run() at a: A with b: B {",
+    "on request start() at a: A { let b: B = a.(member); call run() at a with b; a.{ write(); } }
+     procedure run() at a: A with b: B {",
+];
+
+fn compile_body(header: &str, body: &str) -> Compilation {
+    compile_source(&format!(
+        "protocol P; role A {{}} role B {{}} role C[] {{}} {header} {body} }}"
+    ))
+}
+
+/// Returns the text of each state of `a`, with the steps that start from it.
+fn list_states(header: &str, body: &str) -> Vec<String> {
+    let compilation = compile_body(header, body);
+    let diagnostics = &compilation.diagnostics;
+    assert!(diagnostics.is_empty(), "{body}: {diagnostics:?}");
+    let program = compilation.projection["roles"][0]["program"].as_str();
+    let states = program.unwrap().split("\n  state ").skip(1);
+    states.map(str::to_owned).collect()
+}
+
+/// Requires each step of `a` that has `first` to reach `second` before it can end.
+#[track_caller]
+fn assert_atomic(header: &str, body: &str, first: &str, second: &str) {
+    let states = list_states(header, body);
+    let suffixes = states.iter().flat_map(|state| state.split(first).skip(1));
+    let suffixes = Vec::from_iter(suffixes);
+    assert!(!suffixes.is_empty(), "{body}: {states:#?}");
+    for suffix in suffixes {
+        let step = suffix.split("end step in Receive").next().unwrap();
+        assert!(step.contains(second), "{body}: {states:#?}");
+    }
+}
+
+#[track_caller]
+fn assert_refused(header: &str, body: &str) {
+    let diagnostics = compile_body(header, body).diagnostics;
+    let texts = Vec::from_iter(diagnostics.iter().map(ToString::to_string));
+    assert!(
+        matches!(&texts[..], [text] if text.contains("would split the atomic step") && text.contains("`yield a;`")),
+        "{body}: {texts:?}"
+    );
+}
+
+#[test]
+fn an_identical_statement_stays_with_the_rest_of_its_step() {
+    for (first, text) in [
+        ("let x: u32 = a.(self.read());", "self.read()"),
+        (
+            "let x: u32 = a.(self.read()); a.(1) -> b._: u32;",
+            "self.read()",
+        ),
+        ("let x = a.(parse());", "parse()"),
+        ("let x: &str = a.(trim());", "trim()"),
+    ] {
+        let arms = format!(
+            "if b.(c) {{ {first} a.(write(x, self.p)) -> b._: u32; a.{{ finish(1); }} }}
+             else {{ {first} a.(write(x, self.q)) -> b._: u32; a.{{ finish(2); }} }}"
+        );
+        let nested = format!("if b.(d) {{ {arms} }} else {{ {arms} }}");
+        for header in [REQUEST_HEADER, PROCEDURE_HEADER] {
+            assert_atomic(header, &arms, text, "finish");
+            assert_atomic(header, &nested, text, "finish");
+        }
+    }
+}
+
+#[test]
+fn a_step_continues_after_the_arm_that_ends_with_an_identical_statement() {
+    let body =
+        "if b.(c) { a.{ read(); } a.{ write(1); } return; } else { a.{ read(); } } a.{ write(2); }";
+    assert_atomic(REQUEST_HEADER, body, "read()", "write(");
+}
+
+#[test]
+fn an_identical_wait_or_call_stays_behind_the_label() {
+    for first in ["wait a.(self.is_free);", "call other::check() at a;"] {
+        let body = format!(
+            "a.(1) -> b._: u32; if b.(c) {{ {first} a.{{ take(1); }} }} else {{ {first} a.{{ take(2); }} }}"
+        );
+        let states = list_states(REQUEST_HEADER, &body);
+        assert!(states[1].starts_with("Receive"), "{states:#?}");
+        assert_eq!(states.concat().matches("on label").count(), 2);
+    }
+}
+
+#[test]
+fn the_same_question_mark_statement_can_begin_both_arms() {
+    let first = "let x: u32 = a.(parse())?;";
+    let body = format!(
+        "a.{{ self.count += 1; }}
+         if b.(c) {{ {first} a.{{ keep(x); }} }} else {{ {first} a.{{ keep(x + 1); }} }}"
+    );
+    assert_atomic(REQUEST_HEADER, &body, "parse()", "is_err");
+}
+
+#[test]
+fn an_identical_statement_still_moves_if_no_other_step_can_observe_the_label() {
+    for first in ["a.(1) -> b._: u32;", "a.{ read(); } yield a;"] {
+        let body = format!(
+            "if b.(c) {{ {first} a.{{ write(1); }} }} else {{ {first} a.{{ write(2); }} }}"
+        );
+        let states = list_states(REQUEST_HEADER, &body);
+        assert!(
+            states[0].contains("send _#") || states[0].contains("read()"),
+            "{states:#?}"
+        );
+    }
+}
+
+#[test]
+fn a_binding_is_received_after_the_step() {
+    for rest in [
+        "a.{ write(x); }",
+        "b.{ log(); } a.(1) -> b._: u32; let y: u32 = a.(x + 1); a.{ write(y); }",
+        "if a.(x > 0) { a.{ write(x); } }",
+    ] {
+        let body = format!(
+            "let x: u32 = a.(self.read()); let c: C = b.(member); {rest} a.(x) -> c._: u32;"
+        );
+        assert_atomic(REQUEST_HEADER, &body, "self.read()", "write(");
+    }
+}
+
+#[test]
+fn a_label_that_only_an_activation_needs_splits_no_step() {
+    for rest in [
+        "a.{ write(x); }",
+        "a.(check(x))?; a.{ write(x); }",
+        "a.{ write(x); } refuse a.(self.describe());",
+    ] {
+        let body = format!(
+            "let c: C = a.(member); let x: u32 = a.(self.read()); if b.(y) {{ c.{{ audit(); }} }} {rest}"
+        );
+        assert_atomic(REQUEST_HEADER, &body, "self.read()", "write(");
+    }
+}
+
+#[test]
+fn a_split_without_a_repair_is_an_error_until_a_yield_ends_the_step() {
+    for (header, template) in [
+        // The step uses the binding.
+        (
+            REQUEST_HEADER,
+            "a.{ read(); } YIELD let c: C = b.(member); a.(1) -> c._: u32; a.{ write(); }",
+        ),
+        // The identical statement can be atomic with the one before or the one after it, but not with both.
+        (
+            REQUEST_HEADER,
+            "a.{ read(); } YIELD if b.(c) { a.{ write(); } a.{ count(); } } else { a.{ write(); } }",
+        ),
+        // The next iteration continues the step.
+        (
+            REQUEST_HEADER,
+            "loop { YIELD let c: C = b.(member); a.(self.next) -> c._: u32; }",
+        ),
+        // So does the caller, before the call and after the return.
+        (
+            CALLER_HEADERS[0],
+            "YIELD let c: C = b.(member); a.(self.read()) -> c._: u32; c.(1) -> a._: u32;",
+        ),
+        (
+            CALLER_HEADERS[1],
+            "yield a; a.{ read(); } YIELD let c: C = b.(member); a.(1) -> c._: u32;",
+        ),
+        // And the statements around a `par`.
+        (
+            REQUEST_HEADER,
+            "a.{ read(); } par { YIELD let c: C = b.(member); a.(self.read()) -> c._: u32; } and { b.{ log(); } }",
+        ),
+        // A guard belongs to the first step.
+        (
+            "on condition run at a: A when (self.has_item) { let b: B = a.(member);",
+            "YIELD let c: C = b.(member); a.(self.take_item()) -> c._: u32;",
+        ),
+        // An interruption would skip the send.
+        (
+            REQUEST_HEADER,
+            "within a.(DELAY) { let d: B = a.(member); a.{ debit(); } YIELD let c: C = d.(member); a.(1) -> c._: u32; yield a; }",
+        ),
+    ] {
+        assert_refused(header, &template.replace("YIELD", ""));
+        list_states(header, &template.replace("YIELD", "yield a;"));
+    }
+}
+
+#[test]
+fn a_procedure_exports_which_steps_of_other_callers_it_would_split() {
+    let binding = "let c: C = b.(member);";
+    for (body, expected_flags) in [
+        (
+            format!("{binding} a.(self.read()) -> c._: u32; yield a;"),
+            0b101,
+        ),
+        (
+            format!("yield a; a.{{ read(); }} {binding} a.(1) -> c._: u32;"),
+            0b110,
+        ),
+        (format!("{binding} a.(1) -> c._: u32;"), 0b100),
+        (format!("yield a; {binding} a.(1) -> c._: u32;"), 0),
+    ] {
+        let items = compile_body(PROCEDURE_HEADER, &body).items.to_string();
+        let expected = format!("SPLIT_FLAGS_0 : u8 = {expected_flags}u8");
+        assert!(items.contains(&expected), "{body}");
+    }
+    let call = "call other::run() at a;";
+    for (body, expected_flag) in [
+        (format!("a.{{ read(); }} {call}"), Some("1u8")),
+        (format!("{call} a.{{ write(); }}"), Some("2u8")),
+        (
+            format!("a.{{ read(); }} {call} a.{{ write(); }}"),
+            Some("4u8"),
+        ),
+        (format!("a.{{ read(); }} yield a; {call}"), None),
+    ] {
+        let items = compile_body(REQUEST_HEADER, &body).items.to_string();
+        let suffix = items.split_once("run :: SPLIT_FLAGS_0 & ");
+        assert_eq!(suffix.map(|(_, text)| &text[..3]), expected_flag, "{body}");
+    }
+}

@@ -1,0 +1,37 @@
+# A receive that the projection inserts splits an atomic step
+
+**Found by** a model that wrote none of the code, running generated protocols with concurrent requests on real nodes.
+
+**How it showed.** Without any fault or warning, 400 confirmed deposits of 1 raised a durable balance by 67, and 5 of 16 clients passed one `wait` for a single vault.
+The source had no blocking statement between the read and the write. The same cause refused `let x: T = a.(e)?;` at the start of both arms of another name's branch, with an error about `__result`.
+
+**Cause.** Each pass kept every name's program order, and none knew of steps. Three of them put a receive between two actions of one step:
+
+| Pass | Receive |
+|---|---|
+| `merge_arms` moved an identical first statement out of the arms | The label, between that statement and the rest of its arm |
+| `create_binding` | The binding, directly after another name's `let` |
+| `list_activations` let the binder start a name in a foreign arm | The label that the binder needed only for that |
+
+The reference semantics has one instance, for which a split makes no difference.
+
+**Fix.** `project/atomicity.rs` computes, from the source, the positions between two accesses to state that a name passes without a choice. After `insert_messages` it requires that no
+inserted receive follows one. `project/repair.rs` tries three repairs, and the projection is verified again after each; what remains is an error.
+[The projection](../../docs/internals/projection.md#atomic-steps) lists both.
+
+| Option | Result |
+|---|---|
+| Receive a binding before its first use | Rejected: that use can be inside the step. A receive far from its send would also count as evidence of an arm, which it is not |
+| Move the rest of the step up instead | Chosen. It is a change of the source that keeps each name's order, so the later passes need no new case |
+| Count every action as an access | Rejected: a send after the last write may wait, as it would in the network. It would refuse the deposit that writes and then notifies a name that was bound elsewhere |
+| Assume that every caller of a `procedure` accesses state around the call | Rejected: it refused seven programs of the language's own tests, whose callers do not. Callers in the same block are analyzed. For others, the procedure exports flags, as it does for timeouts |
+| Always undo a merge that splits a step | Not enough. In `read; if b.(c) { write; count } else { write }`, 0.6.0 ran `read` and `write` in one step, and undoing the merge would silently separate them. Both forms' steps are verified, so this is an error |
+
+**Which programs were affected.** No shipped protocol or example: old and new compiler give equal fingerprints and no error for every `choreography!` block under `protocols/`, `examples/` and `crates/` that
+is not the body of a macro. Stored frames therefore still open. Of about 1,000 random programs, in which nearly every expression reads `self`, 45 get another projection and 69 are refused. All of those compile
+with the `yield` that the error proposes, which the generator now inserts.
+
+**Tests.** `crates/pavane-compiler/tests/compiler/atomicity.rs`. In `pavane-conformance`, `list_step_predecessors` derives from each random program, without the compiler, which logged expressions are adjacent in a step, and three concurrent
+requests on production nodes must keep them adjacent. Without the fix, that check failed for 18 of 40 programs whose projection the fix changes. The quick test has ten of them, and a planted split.
+
+**Cost.** A repaired procedure has another fingerprint, so its durable instances must be drained before an upgrade. A statement that stays in its arms runs one message later, and a delegated activation can add a binding.

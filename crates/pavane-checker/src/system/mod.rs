@@ -10,6 +10,7 @@ mod encoding;
 mod failover;
 mod failures;
 mod faults;
+mod gathers;
 mod host_calls;
 mod join_laws;
 mod old_disks;
@@ -549,14 +550,12 @@ impl Machine for SystemMachine {
         let id = Envelope::decode_message(reply)
             .into_message()
             .map(|message| message.header.frame);
-        self.read_node(index, state, |_, node| {
-            let mut bytes = Vec::new();
-            let frames = node.list_frames().filter(|status| Some(status.id) == id);
-            frames
-                .filter_map(|status| status.frame)
-                .for_each(|frame| frame.encode(&mut bytes));
-            xxh3_128(&bytes)
-        })
+        let hash_frame = |id| {
+            self.read_node(index, state, |_, node| {
+                gathers::hash_gathering_frame(node, id)
+            })
+        };
+        id.and_then(hash_frame).unwrap_or_else(|| xxh3_128(state))
     }
 
     fn store_replies(&self, index: usize, state: &[u8], replies: &[&[u8]]) -> Option<Vec<u8>> {

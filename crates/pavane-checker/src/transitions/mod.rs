@@ -376,6 +376,10 @@ impl Transitions {
             if let (Some(verifier), Some(Err(asymmetry))) = (verifier, symmetry) {
                 verifier.report_asymmetry(&*self.machine, &call, asymmetry);
             }
+            // The engines delay a reply only if storing it is all that its delivery can do.
+            if outcomes.len() > 1 {
+                (outcomes.iter_mut()).for_each(|outcome| outcome.is_partial = false);
+            }
             // A request that no procedure has started was not accepted.
             if let Cause::Message(message) = cause
                 && outcomes.iter().any(|outcome| !outcome.sites.is_empty())

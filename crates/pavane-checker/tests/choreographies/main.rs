@@ -5,6 +5,7 @@ mod faults;
 mod local_code;
 mod properties;
 mod responders;
+mod scoped_gathers;
 mod shapes;
 mod support;
 mod symmetry;

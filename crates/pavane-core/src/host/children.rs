@@ -2,13 +2,21 @@
 
 use super::entry::Handle;
 use super::{RoleExecutor, StepContext};
-use crate::Wake;
+use crate::{FrameId, Wake};
 use std::collections::BTreeSet;
 
 /// A keyed instance drops its former callers once they are this fraction of all, for a constant cost for each.
 const UNLINKED_DIVISOR: usize = 16;
 
 impl RoleExecutor {
+    /// Returns whether a `scope` of the frame `id`, which is at no `wait`, or of one of its callers has failed.
+    pub fn has_failed_scope(&mut self, step_context: &mut StepContext, id: FrameId) -> bool {
+        self.entries.find_slot(id).is_some_and(|slot| {
+            self.find_failed_scope(step_context, slot).is_some()
+                || self.evaluate_condition(step_context, slot).is_ready()
+        })
+    }
+
     /// If `wake` interrupts the frame at `slot`, abandons its descendants, innermost first, so that
     /// their cleanups precede its own. Returns the wake that selects the same interruption, even
     /// if a cleanup makes the condition of the scope hold again.

@@ -182,7 +182,7 @@ impl RoleExecutor {
 
     /// Returns the outermost caller of the frame at `slot` whose `scope` has failed. That caller
     /// steps instead and cancels the frame, so that no step of a call runs outside its scope.
-    fn find_failed_scope(
+    pub(super) fn find_failed_scope(
         &mut self,
         step_context: &mut StepContext,
         mut slot: usize,

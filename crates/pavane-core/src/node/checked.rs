@@ -23,6 +23,14 @@ impl Node {
         actions
     }
 
+    /// Returns whether the next message for `frame` would interrupt a `scope` around it.
+    pub fn has_failed_scope(&mut self, frame: FrameId) -> bool {
+        (0..self.count_active_hosts()).any(|host_index| {
+            let (host, mut step_context) = self.get_host(host_index);
+            host.has_failed_scope(&mut step_context, frame)
+        })
+    }
+
     /// Lists the starts of a sweep of the collector. Only a node with channels can run them.
     pub fn list_collections(&self) -> impl Iterator<Item = Action> {
         let hosts = self

@@ -110,6 +110,7 @@ fn read_response(mut stream: TcpStream) -> Value {
 
 /// A crate from `pavane new`. Each test uses a name of its own.
 struct Project {
+    package_name: String,
     directory: PathBuf,
     parent: TempDir,
 }
@@ -125,6 +126,7 @@ impl Project {
             0,
         );
         Self {
+            package_name: name.to_owned(),
             directory: parent.path().join(name),
             parent,
         }
@@ -177,6 +179,28 @@ impl Drop for Project {
     fn drop(&mut self) {
         // Fails harmlessly if the test started no cluster.
         let _ = create_command(&self.directory, "cluster down --data-dir data").output();
+        remove_executables(&self.package_name);
+    }
+}
+
+/// Deletes the executables of a package from the shared target directory. Each takes about 30 MB.
+fn remove_executables(package_name: &str) {
+    let target_directory = get_target_directory();
+    let _ = fs::remove_dir_all(target_directory.join("pavane").join(package_name));
+    let prefix = format!("pavane_harness_{}_", package_name.replace('-', "_"));
+    let directories =
+        ["release", "release/deps"].map(|name| fs::read_dir(target_directory.join(name)));
+    for entry in directories.into_iter().flatten().flatten().flatten() {
+        let file_name = entry.file_name().to_string_lossy().replace('-', "_");
+        // The name of another package may begin with `package_name`.
+        let is_own = file_name.strip_prefix(&prefix).is_some_and(|program| {
+            ["check", "describe", "node_"]
+                .iter()
+                .any(|kind| program.starts_with(kind))
+        });
+        if is_own {
+            let _ = fs::remove_file(entry.path());
+        }
     }
 }
 

@@ -42,7 +42,7 @@ pub async fn malformed_bytes_are_rejected_with_their_cause() {
         "x".repeat(8 << 20)
     );
     for (input, expected) in [
-        (other_version, "this node speaks wire version 6"),
+        (other_version, "this node speaks wire version 7"),
         ([&hello[..6], &[255; 4]].concat(), "exceeds the limit"),
         (
             [&hello[..], &[255; 4]].concat(),
@@ -284,7 +284,7 @@ pub async fn client_certificate_cannot_act_as_a_peer() {
         Some((1_u32, 0_u32)),
     ));
     stream
-        .write_all(&[&b"\xF0PVN\x06\x06"[..], &pavane::encode(&hello)].concat())
+        .write_all(&[&b"\xF0PVN\x07\x07"[..], &pavane::encode(&hello)].concat())
         .await
         .unwrap();
     wait_until(async || {

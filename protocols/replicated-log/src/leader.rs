@@ -5,6 +5,7 @@ use crate::messages::{
     Append, Ballot, Entry, EntryId, Epoch, Generations, LeaderMessage, Term, VoteRequest,
 };
 use crate::quorum::RoundQuorum;
+use crate::replica::{AdmissionRequest, Admissions, Joiner, JoinerId};
 use crate::window::Window;
 use pavane::prelude::*;
 
@@ -29,6 +30,10 @@ pub struct LeaderState {
     epoch: Epoch,
     /// Those of the elected replica, and of each replica that has asked for admission.
     generations: Generations,
+    /// Those of the elected replica, and those that this leader has begun.
+    admissions: Admissions,
+    /// The process of each admission that this leader has begun.
+    joiner_ids: MemberMap<JoinerId>,
     /// The end of the leader's log.
     last: EntryId,
     /// The last entry that this leader has committed.
@@ -55,6 +60,20 @@ impl LeaderState {
             term: self.term,
             batch_count: self.window.count_taken_batches(),
         }
+    }
+
+    fn is_retry(&self, joiner: &Joiner) -> bool {
+        self.joiner_ids.get(joiner.member) == Some(&joiner.id)
+    }
+
+    /// A process that receives no rounds supersedes no other one, and two processes never share an admission.
+    /// Until the first commit, a recovery may be about to admit `joiner`.
+    fn can_admit(&self, joiner: &Joiner) -> bool {
+        let admission = self.admissions.get_entry(joiner.member);
+        let is_successor = joiner.previous_admission >= admission && admission <= self.last;
+        joiner.term == self.term
+            && self.committed.is_some()
+            && (self.is_retry(joiner) || is_successor)
     }
 
     /// Adds a batch to the window, and returns its append.
@@ -153,6 +172,7 @@ impl Leader {
         let VoteRequest {
             ballot,
             generations,
+            admissions,
         } = election;
         self.end_term(context);
         self.restart_quorum_timers(context);
@@ -160,6 +180,7 @@ impl Leader {
             term: ballot.term,
             epoch: ballot.epoch,
             generations,
+            admissions,
             last: ballot.last,
             ..LeaderState::default()
         });
@@ -207,6 +228,7 @@ impl Leader {
                 epoch: state.epoch,
             },
             generations: state.generations,
+            admissions: state.admissions,
         }
     }
 
@@ -278,11 +300,24 @@ impl Leader {
         self.add_status(append, context)
     }
 
+    pub(crate) fn can_admit(&self, (_, joiner): &AdmissionRequest) -> bool {
+        (self.state.as_ref())
+            .is_some_and(|state| joiner.as_ref().is_none_or(|joiner| state.can_admit(joiner)))
+    }
+
     /// Makes the next batch an entry even if it is empty, and returns its position. Its rounds carry
-    /// `generations`, so the joiner's earlier process does not acknowledge it.
-    pub(crate) fn request_entry(&mut self, generations: Generations) -> EntryId {
+    /// `generations` and the admission, so the joiner's earlier process does not acknowledge it.
+    pub(crate) fn request_entry(&mut self, (generations, joiner): AdmissionRequest) -> EntryId {
         let state = self.get_state();
         state.generations = generations.join(state.generations.clone());
+        if let Some(joiner) = joiner {
+            if state.is_retry(&joiner) {
+                return state.admissions.get_entry(joiner.member);
+            }
+            let admission = Admissions::new(joiner.member, state.last.get_next(state.term));
+            state.admissions = admission.join(state.admissions.clone());
+            state.joiner_ids.insert(joiner.member, joiner.id);
+        }
         state.needs_entry = true;
         state.last.get_next(state.term)
     }
@@ -295,7 +330,8 @@ impl Leader {
     ) -> LeaderMessage {
         let retention = self.create_retention(quorum, context);
         let state = self.get_state();
-        (append, state.generations.clone(), state.epoch, retention)
+        let processes = (state.generations.clone(), state.admissions.clone());
+        (append, processes, state.epoch, retention)
     }
 
     pub(crate) fn begin_round(&mut self, context: &Context) -> Round {

@@ -1,5 +1,6 @@
 //! The values that the roles exchange.
 
+use crate::replica::Admissions;
 use pavane::prelude::*;
 use std::collections::BTreeMap;
 
@@ -68,12 +69,16 @@ impl Join for Generations {
     }
 }
 
+/// What excludes the earlier processes of each member. It accompanies every entry.
+pub type KnownProcesses = (Generations, Admissions);
+
 /// Raft's `RequestVote`.
 #[pavane::data]
 pub struct VoteRequest {
     pub ballot: Ballot,
     /// What the candidate knows.
     pub generations: Generations,
+    pub admissions: Admissions,
 }
 
 /// A candidacy.
@@ -202,7 +207,7 @@ impl Join for DiskReport {
 }
 
 /// An [`Append`], with what its receivers must know of its leader.
-pub type LeaderMessage = (Append, Generations, Epoch, Option<Retention>);
+pub type LeaderMessage = (Append, KnownProcesses, Epoch, Option<Retention>);
 
 /// Tells the witnesses of a group which entries they must store.
 #[pavane::data]

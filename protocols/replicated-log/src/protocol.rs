@@ -9,10 +9,11 @@ use crate::hold::Hold;
 use crate::leader::{LeaderState, Round};
 use crate::messages::{
     Append, Ballot, Chunk, DiskReport, Elected, EntriesAdopted, EntryId, Epoch, EpochStarts,
-    Generations, LeaderMessage, Pull, RecoveryProposal, Term, TermEnds, VoteRequest,
+    Generations, KnownProcesses, LeaderMessage, Pull, RecoveryProposal, Term, TermEnds,
+    VoteRequest,
 };
 use crate::quorum::{FullReplicaProgress, RoundQuorum};
-use crate::replica::{AdmissionReport, Admissions, Adoption, AdoptionReply};
+use crate::replica::{AdmissionRequest, Admissions, Adoption, AdoptionReply, RejoinHistory};
 use crate::replica::{
     Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, Pin, PullBackoff, Rebuild, Restore,
     VotingStatus,
@@ -78,8 +79,10 @@ choreography! {
         epoch: Epoch,
         /// Lets the next process vote without a rejoin.
         durable voter_record: Cell<Option<VoterRecord>>,
-        /// Exposes the `voter_record` of a disk whose member has voted with another disk since.
+        /// Exposes a process or `voter_record` whose member has been admitted again since.
         durable admissions: Cell<Admissions>,
+        /// Tells the admissions that this process has requested from those of another one.
+        rejoin_history: RejoinHistory,
         /// [`Recovery::continuity_id`] of this node.
         continuity_id: Option<RecoveryId>,
         /// Present while `resume` is due.
@@ -499,8 +502,8 @@ choreography! {
     procedure pull_chunk(term: Term) at follower: Replica {
         let sources: [Replica] = follower.(context.list_group());
         follower.(self.begin_pull(context)) -> sources.pull: Pull when (self.can_serve_pull(&pull));
-        sources.((Max(self.read_chunk(&pull, context)), (*self.generations).clone()))
-            -> follower.chunk: join (Max<Chunk>, Generations) until count(1) or timeout (self.get_pull_timeout(context));
+        sources.((Max(self.read_chunk(&pull, context)), self.get_known_processes()))
+            -> follower.chunk: join (Max<Chunk>, KnownProcesses) until count(1) or timeout (self.get_pull_timeout(context));
         follower.{ self.end_pull(term, chunk.into_value(), context); }
     }
 
@@ -551,34 +554,19 @@ choreography! {
 
     /// Admits a restarted replica once it holds an entry that was created after its restart and
     /// committed without it. That entry makes a majority refuse every candidate that the replica
-    /// may have voted for before. The address of the reply contains the replica's boot nonce.
+    /// may have voted for before, or that an earlier process of its member votes for. The address of the
+    /// reply contains the replica's boot nonce.
     on condition rejoin at joiner: Replica when (self.can_request_admission())
         limit (32) interval (self.heartbeat_interval)
     {
         let leaders: [Leader] = joiner.(context.list_group());
-        joiner.((*self.generations).clone()) -> leaders.generations: Generations when (self.state.is_some());
-        let entry: EntryId = leaders.(self.request_entry(generations));
+        joiner.(self.create_admission_request(context)) -> leaders.request: AdmissionRequest when (self.can_admit(&request));
+        let entry: EntryId = leaders.(self.request_entry(request));
         wait leaders.(self.has_committed(entry) || self.get_term() != entry.term);
         leaders.(self.has_committed(entry).then_some(Min(entry)))? -> joiner.admission: join Min<EntryId>
             until count(1) or timeout (self.quorum_timeout);
         if let Some(Min(entry)) = joiner.(admission.into_value()) {
-            if joiner.(self.must_register_admission()) {
-                let admitting_entry: EntryId = joiner.(entry);
-                call register_joiner(admitting_entry) at joiner;
-            } else {
-                joiner.{ self.admit(entry, context); }
-            }
-        }
-    }
-
-    /// Admits a joiner once a majority of the others would refuse the `resume` of its member's earlier disks.
-    procedure register_joiner(entry: EntryId) at joiner: Replica {
-        let peers: [Replica] = joiner.(context.list_group().exclude(joiner));
-        joiner.(self.propose_admission(entry, context)) -> peers.admissions: Admissions;
-        peers.(self.register_admission(admissions, context))? -> joiner.reports: join AdmissionReport
-            until count(context.get_group_size() / 2 + 1) or timeout (self.quorum_timeout);
-        if joiner.(self.end_registration(entry, reports.into_value(), context)) {
-            joiner.{ self.admit(entry, context); }
+            joiner.{ self.end_rejoin(entry, context); }
         }
     }
 

@@ -28,7 +28,7 @@ pub enum RoundQuorum {
 #[derive(Default)]
 pub struct FullReplicaProgress {
     /// The last committed entry of this term that is stable.
-    stable: EntryId,
+    pub(crate) stable: EntryId,
     /// The end of the log that is not stable, and was sent to no witness.
     withheld_entries: VecDeque<Entry>,
     prompt_probe_count: u8,

@@ -1,25 +1,45 @@
-//! Which disk of each member has voted last (journal/restart-proof.md).
+//! Which process of each member may vote (journal/bugs/superseded-process-votes.md).
 //!
-//! A restart proof covers one machine, and the member may have run on another since. A disk therefore votes only after a
-//! majority of the other replicas has stored the entry that admitted it, and it resumes only if they know no later one.
+//! A member may get another machine without a move, while its former process keeps running or its former disk keeps a
+//! restart proof. So each rejoin and recovery is an *admission*, which ends the votes of the member's earlier processes.
+//!
+//! Admissions travel like generations, with every ballot and every entry. A majority of the other members has stored an
+//! admission before its process votes: with the entry that admits it, or with their votes in `recover`. They refuse each
+//! earlier leader, and each candidate that lacks it. So a quorum that includes an earlier process has told it of the admission.
 
 use crate::Replica;
-use crate::messages::{EntryId, VoteRequest};
+use crate::messages::{EntryId, Generations, Term, VoteRequest};
 use crate::replica::VotingStatus;
 use pavane::prelude::*;
 
-/// The latest known entry with which a rejoin or a recovery has admitted each member.
+/// The latest known admission of each member: the entry of a rejoin, or index 0 in the term of a recovery.
+/// A replica votes only while its own entry is the one that admitted it.
 #[pavane::data]
 #[derive(Default)]
 pub struct Admissions(MemberMap<EntryId>);
 
 impl Admissions {
-    fn new(member: Member, entry: EntryId) -> Self {
+    pub(crate) fn new(member: Member, entry: EntryId) -> Self {
         Self(MemberMap::from_iter([(member, entry)]))
     }
 
     pub(crate) fn get_entry(&self, member: Member) -> EntryId {
         self.0.get(member).copied().unwrap_or_default()
+    }
+
+    /// Returns the admissions that are later than those of `other`.
+    fn subtract_admissions(&self, other: &Self) -> Self {
+        let mut later = self.clone();
+        (later.0).retain(|member, entry| *entry > other.get_entry(member));
+        later
+    }
+
+    /// Whether no admission of `other` is later than that of this map.
+    fn includes_admissions(&self, other: &Self) -> bool {
+        (other
+            .0
+            .select_members(|member, entry| *entry > self.get_entry(member)))
+        .is_empty()
     }
 }
 
@@ -31,67 +51,114 @@ impl Join for Admissions {
     }
 }
 
-/// What some replicas have stored about admissions.
+/// Equal in the requests of one process until it is admitted, so that a retry does not supersede it.
+pub type JoinerId = (RecoveryId, u32);
+
+/// The process that asks for an admission.
 #[pavane::data]
-pub struct AdmissionReport {
-    known: Admissions,
-    /// Each responder's entry for itself.
-    responders: Admissions,
+pub struct Joiner {
+    pub member: Member,
+    pub id: JoinerId,
+    /// Only the leader of this term answers.
+    pub term: Term,
+    /// The latest admission of `member` that the process knows.
+    pub previous_admission: EntryId,
 }
 
-impl Join for AdmissionReport {
-    fn join(self, other: Self) -> Self {
-        Self {
-            known: self.known.join(other.known),
-            responders: self.responders.join(other.responders),
-        }
-    }
+/// What `rejoin` sends to the leader.
+pub type AdmissionRequest = (Generations, Option<Joiner>);
+
+/// The requests of this process for an admission.
+#[pavane::data]
+#[derive(Default)]
+pub struct RejoinHistory {
+    /// The latest term in which a request may still cause an admission, or 0.
+    pending_term: Term,
+    admission_count: u32,
 }
 
 impl Replica {
-    /// Only a scenario or simulation without restart proofs has no `continuity_id`.
-    pub(crate) fn must_register_admission(&self) -> bool {
-        self.continuity_id.is_some() && self.voting_status == VotingStatus::Joining
+    /// Only a single replica, and a scenario or simulation without restart proofs, has no `continuity_id`.
+    fn tracks_admissions(&self) -> bool {
+        self.continuity_id.is_some()
     }
 
-    pub(crate) fn propose_admission(&self, entry: EntryId, context: &Context) -> Admissions {
-        Admissions::new(context.get_member(), entry).join((*self.admissions).clone())
-    }
-
-    /// Returns whether it has stored all of `admissions`. It omits those after `term`, so that any recovery
-    /// with this disk supersedes the stored ones. Only a voting replica knows that its own disk is the latest.
-    pub(super) fn store_admissions(
-        &mut self,
-        mut admissions: Admissions,
-        context: &Context,
-    ) -> bool {
-        let entry_count = admissions.0.len();
-        admissions.0.retain(|_, entry| entry.term <= *self.term);
-        let is_complete = admissions.0.len() == entry_count;
-        if !self.is_voting() {
-            admissions.0.remove(context.get_member());
-        }
-        self.admissions
-            .set(admissions.join((*self.admissions).clone()));
-        is_complete
-    }
-
-    fn create_admission_report(&self, context: &Context) -> AdmissionReport {
+    pub(crate) fn create_admission_request(&mut self, context: &Context) -> AdmissionRequest {
         let member = context.get_member();
-        AdmissionReport {
-            known: (*self.admissions).clone(),
-            responders: Admissions::new(member, self.admissions.get_entry(member)),
-        }
+        let joiner = self.tracks_admissions().then(|| {
+            self.rejoin_history.pending_term = *self.term;
+            Joiner {
+                member,
+                id: (self.boot_id, self.rejoin_history.admission_count),
+                term: *self.term,
+                previous_admission: self.admissions.get_entry(member),
+            }
+        });
+        ((*self.generations).clone(), joiner)
     }
 
-    /// Answers a joiner, unless this replica has not reached the term of its admission.
-    pub(crate) fn register_admission(
+    /// Handles the reply to a request, whose leader has committed `entry` as the admission of this process.
+    pub(crate) fn end_rejoin(&mut self, entry: EntryId, context: &mut Context) {
+        if self.tracks_admissions() && self.can_be_admitted(entry, context) {
+            self.learn_admissions(&Admissions::new(context.get_member(), entry), context);
+            let history = &mut self.rejoin_history;
+            history.admission_count += 1;
+            if entry.term == history.pending_term {
+                history.pending_term = 0;
+            }
+        }
+        self.admit(entry, context);
+    }
+
+    /// Whether this replica is joining, and knows no admission of its member after `entry`.
+    pub(super) fn can_be_admitted(&self, entry: EntryId, context: &Context) -> bool {
+        self.voting_status == VotingStatus::Joining
+            && self.admissions.get_entry(context.get_member()) <= entry
+    }
+
+    /// Stores the `admissions` of a message, and returns false if one of them has ended the votes of this process.
+    /// It omits those after `term`, so that any recovery with this disk supersedes the stored ones.
+    pub(super) fn learn_admissions(
         &mut self,
-        admissions: Admissions,
-        context: &Context,
-    ) -> Option<AdmissionReport> {
-        (self.is_voting() && self.store_admissions(admissions, context))
-            .then(|| self.create_admission_report(context))
+        admissions: &Admissions,
+        context: &mut Context,
+    ) -> bool {
+        if self.admissions.includes_admissions(admissions) {
+            return true;
+        }
+        let entry = admissions.get_entry(context.get_member());
+        let is_revoked = entry > self.admissions.get_entry(context.get_member())
+            && self.revoke_admission(entry, context);
+        let mut storable = admissions.clone();
+        storable.0.retain(|_, entry| entry.term <= *self.term);
+        self.admissions
+            .set(storable.join((*self.admissions).clone()));
+        !is_revoked
+    }
+
+    /// Stores the admissions of `request`, and returns whether this process may answer it. Otherwise it is
+    /// superseded, or the sender could count the answer of a superseded process.
+    pub(super) fn verify_admissions(
+        &mut self,
+        request: &VoteRequest,
+        context: &mut Context,
+    ) -> bool {
+        self.learn_admissions(&request.admissions, context)
+            && self.voting_status != VotingStatus::Superseded
+            && request.admissions.includes_admissions(&self.admissions)
+    }
+
+    /// Handles the later admission `entry` of this member, and returns whether this process was admitted.
+    fn revoke_admission(&mut self, entry: EntryId, context: &mut Context) -> bool {
+        let was_admitted = self.is_admitted();
+        // A failed recovery and a late request of this process have admitted no other one.
+        if was_admitted && entry.index > 0 && entry.term > self.rejoin_history.pending_term {
+            // If it rejoined, two running processes would supersede each other without end.
+            self.voting_status = VotingStatus::Superseded;
+            self.has_lost_log.set(true);
+        }
+        self.require_rejoin(context);
+        was_admitted
     }
 
     /// Answers the `resume` of `member` with the admissions that are later than those in its request, unless this disk may
@@ -100,74 +167,34 @@ impl Replica {
         &mut self,
         member: Member,
         admissions: Admissions,
-        context: &Context,
+        context: &mut Context,
     ) -> Option<(Max<EntryId>, Admissions)> {
-        if !self.is_voting() && !self.is_resuming() {
-            return None;
+        if self.is_voting() || self.is_resuming() {
+            self.learn_admissions(&admissions, context);
         }
-        self.store_admissions(admissions.clone(), context);
-        (!self.is_superseded(&admissions, context)).then(|| {
-            let mut later = (*self.admissions).clone();
-            (later.0).retain(|member, entry| *entry > admissions.get_entry(member));
+        (self.is_voting() || self.is_resuming()).then(|| {
             let commit = self.stored_commits.get(member).copied().unwrap_or_default();
-            (Max(commit), later)
+            (
+                Max(commit),
+                self.admissions.subtract_admissions(&admissions),
+            )
         })
     }
 
-    /// Whether `admissions` has another disk of this member that was admitted after this one.
-    pub(super) fn is_superseded(&self, admissions: &Admissions, context: &Context) -> bool {
-        let member = context.get_member();
-        admissions.get_entry(member) > self.admissions.get_entry(member)
-    }
-
-    /// Stores what `report` knows. Returns `None` if a responder's disk is superseded, and otherwise whether it has stored all.
-    fn accept_admission_report(
-        &mut self,
-        report: AdmissionReport,
-        context: &Context,
-    ) -> Option<bool> {
-        let known = report.known.join((*self.admissions).clone());
-        let superseded_members =
-            (report.responders.0).select_members(|member, entry| *entry < known.get_entry(member));
-        let is_complete = self.store_admissions(known, context);
-        superseded_members.is_empty().then_some(is_complete)
-    }
-
-    /// Returns whether a majority has stored the admission `entry` of this replica.
-    pub(crate) fn end_registration(
-        &mut self,
-        entry: EntryId,
-        report: Option<AdmissionReport>,
-        context: &Context,
-    ) -> bool {
-        let is_registered =
-            report.and_then(|report| self.accept_admission_report(report, context)) == Some(true);
-        if is_registered {
-            self.supersede_admissions(Admissions::new(context.get_member(), entry));
-        }
-        is_registered
-    }
-
-    /// Like `grant_vote`. The votes precede the admissions of a recovery, so each registers those of all members.
+    /// Like `grant_vote`. The votes precede the admissions of a recovery, so each stores those of all members.
+    /// This replica then waits for its own, since another process of its member may have been admitted after the pre-vote.
     pub(crate) fn grant_recovery_vote(
         &mut self,
         request: VoteRequest,
         candidate: Member,
         context: &mut Context,
     ) -> Option<()> {
-        let entry = request.ballot.last.get_next(request.ballot.term);
+        let term = request.ballot.term;
         self.grant_vote(request, candidate, context)?;
-        if self.continuity_id.is_some() {
-            self.supersede_admissions(Admissions(context.list_group().map_members(|_| entry)));
+        if self.tracks_admissions() {
+            let entries = (context.list_group()).map_members(|_| EntryId { term, index: 0 });
+            self.learn_admissions(&Admissions(entries), context);
         }
         Some(())
-    }
-
-    /// The new entry of this replica would hide an outdated proof, so it no longer resumes.
-    fn supersede_admissions(&mut self, admissions: Admissions) {
-        self.admissions
-            .set(admissions.join((*self.admissions).clone()));
-        self.resumption = None;
-        self.update_voter_record();
     }
 }

@@ -5,9 +5,8 @@
 //! append of the leader that created the last of them: the candidate's term is at least that leader's, and its own
 //! log ends earlier, so it has acknowledged nothing to a later one.
 
-use super::VotingStatus;
 use crate::Replica;
-use crate::messages::{Chunk, EntryId, Epoch, Generations, Pull};
+use crate::messages::{Chunk, EntryId, Epoch, KnownProcesses, Pull};
 use pavane::prelude::*;
 
 /// The entries that a candidate needs from a witness.
@@ -21,7 +20,7 @@ pub struct Adoption {
 }
 
 /// A chunk, with what a holder of its entries must know.
-pub type AdoptionReply = (Chunk, Generations, Epoch);
+pub type AdoptionReply = (Chunk, KnownProcesses, Epoch);
 
 // The candidate.
 impl Replica {
@@ -60,21 +59,19 @@ impl Replica {
         let reply =
             (replies.list_members().get_single()).and_then(|witness| replies.remove(witness));
         self.update_backoff(reply.as_ref().map(|reply| &reply.0), context);
-        let Some((chunk, generations, epoch)) = reply else {
+        let Some((chunk, processes, epoch)) = reply else {
             return false;
         };
         // A later leader may have committed, after the pre-vote, an old entry that the witness lacks (Raft's Figure 8).
-        if !self.learn_generations(&generations, context)
+        if !self.learn_processes(&processes, context)
             || chunk.append.previous.index < self.commit_index
         {
             return false;
         }
         if adoption.is_recovery {
             // A restarted witness does not know the epoch of its entries, so neither does this replica.
-            (self.voting_status, self.epoch) = (VotingStatus::Joining, Epoch::default());
-            self.resumption = None;
-            self.update_voter_record();
-            self.report_status(context);
+            self.epoch = Epoch::default();
+            self.require_rejoin(context);
         } else {
             self.observe_epoch(epoch);
         }
@@ -113,7 +110,7 @@ impl Replica {
         if self.can_continue_log(&pull) {
             return Some((
                 self.read_chunk(&pull, context),
-                (*self.generations).clone(),
+                self.get_known_processes(),
                 self.epoch,
             ));
         }

@@ -3,7 +3,7 @@
 use super::VotingStatus;
 use crate::Replica;
 use crate::messages::{
-    Append, Chunk, Entry, EntryId, Generations, Pull, Term, TermEnds, get_entry_bytes,
+    Append, Chunk, Entry, EntryId, KnownProcesses, Pull, Term, TermEnds, get_entry_bytes,
 };
 use pavane::prelude::*;
 use std::collections::VecDeque;
@@ -386,15 +386,15 @@ impl Replica {
     pub(crate) fn end_pull(
         &mut self,
         term: Term,
-        reply: Option<(Max<Chunk>, Generations)>,
+        reply: Option<(Max<Chunk>, KnownProcesses)>,
         context: &mut Context,
     ) {
         if term != *self.term {
             return;
         }
         self.update_backoff(reply.as_ref().map(|(Max(chunk), _)| chunk), context);
-        let (chunk, generations) = reply.unzip();
-        let is_current = self.learn_generations(&generations.unwrap_or_default(), context);
+        let (chunk, processes) = reply.unzip();
+        let is_current = self.learn_processes(&processes.unwrap_or_default(), context);
         let series = &mut self.backlog.series;
         if is_current && chunk.is_some_and(|Max(chunk)| series.add_chunk(chunk, context)) {
             return;

@@ -200,7 +200,7 @@ impl Replica {
         request: VoteRequest,
         context: &mut Context,
     ) -> Option<Max<EntryId>> {
-        let mut ballot = self.accept_vote_request(request, context)?;
+        let mut ballot = self.accept_vote_request(&request, context)?;
         if ballot.last.index > 0 {
             self.observe_bootstrap(context);
         }
@@ -212,6 +212,9 @@ impl Replica {
             if self.has_leader() {
                 self.suspect_leader(context);
             }
+        }
+        if !self.verify_admissions(&request, context) {
+            return None;
         }
         let mut witness_end = EntryId::default();
         if self.is_witness && self.get_last() > ballot.last {
@@ -274,7 +277,10 @@ impl Replica {
         candidate: Member,
         context: &mut Context,
     ) -> Option<()> {
-        let ballot = self.accept_vote_request(request, context)?;
+        let ballot = self.accept_vote_request(&request, context)?;
+        if !self.verify_admissions(&request, context) {
+            return None;
+        }
         if candidate == context.get_member() {
             self.record_restored_vote();
             return Some(());

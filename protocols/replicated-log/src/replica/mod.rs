@@ -23,7 +23,7 @@ mod resumption;
 mod summary;
 mod witness;
 
-pub use admission::{AdmissionReport, Admissions};
+pub use admission::{AdmissionRequest, Admissions, Joiner, JoinerId, RejoinHistory};
 pub use adoption::{Adoption, AdoptionReply};
 pub use backup::{BackupChunk, Pin};
 pub use catch_up::{Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PullBackoff};

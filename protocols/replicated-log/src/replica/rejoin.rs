@@ -18,6 +18,8 @@ pub enum VotingStatus {
     Voting,
     /// They never count again, because a later process has taken over this member.
     Replaced,
+    /// They do not until the next start, because another process of this member was admitted after this one.
+    Superseded,
     /// They do not, and the log is kept, because it has committed entries that the leader lacks.
     Diverged,
 }
@@ -28,13 +30,34 @@ impl Replica {
         self.voting_status == VotingStatus::Voting
     }
 
+    /// Whether this replica counts in quorums, or only waits for the entry that admits it.
+    pub(crate) fn is_admitted(&self) -> bool {
+        matches!(
+            self.voting_status,
+            VotingStatus::Admitted(_) | VotingStatus::Voting
+        )
+    }
+
+    /// Ends the votes and the resumption of this replica, until a rejoin or a recovery admits it.
+    pub(super) fn require_rejoin(&mut self, context: &mut Context) {
+        if self.is_admitted() {
+            self.voting_status = VotingStatus::Joining;
+        }
+        self.resumption = None;
+        self.update_voter_record();
+        self.report_status(context);
+    }
+
     /// An admission costs the leader an entry, and is of no use before the log has reached its term.
+    /// It would supersede a replica that resumes meanwhile.
     pub(crate) fn can_request_admission(&self) -> bool {
-        self.voting_status == VotingStatus::Joining && self.has_current_entry()
+        self.voting_status == VotingStatus::Joining
+            && self.has_current_entry()
+            && !self.is_resuming()
     }
 
     pub(crate) fn admit(&mut self, entry: EntryId, context: &mut Context) {
-        if self.voting_status == VotingStatus::Joining {
+        if self.can_be_admitted(entry, context) {
             self.voting_status = VotingStatus::Admitted(entry);
             self.complete_admission(context);
         }
@@ -66,6 +89,10 @@ impl Replica {
             _ if self.voting_status == VotingStatus::Replaced => {
                 Some("a later process has replaced it")
             }
+            _ if self.voting_status == VotingStatus::Superseded => Some(
+                "superseded: another process has rejoined as this replica. Stop the one that should not run. \
+                 If that is the other one, restart this node",
+            ),
             _ if self.voting_status == VotingStatus::Diverged => Some(
                 "it has committed entries that its group's leader lacks and would overwrite. Stop the group \
                  and put all current data directories back, or run `pavane cluster restore` or \

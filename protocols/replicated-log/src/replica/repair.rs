@@ -374,8 +374,8 @@ impl Replica {
         query: EntryQuery,
         context: &mut Context,
     ) -> Option<EntryReport> {
-        let ballot = self.accept_vote_request(query.request, context)?;
-        if self.has_leader() {
+        let ballot = self.accept_vote_request(&query.request, context)?;
+        if self.has_leader() || !self.verify_admissions(&query.request, context) {
             return None;
         }
         self.observe_bootstrap(context);

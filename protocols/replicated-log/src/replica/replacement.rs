@@ -6,7 +6,7 @@
 //! of such a replica, and gets no vote from it.
 
 use crate::Replica;
-use crate::messages::{Ballot, Generations, VoteRequest};
+use crate::messages::{Ballot, Generations, KnownProcesses, VoteRequest};
 use crate::replica::VotingStatus;
 use pavane::prelude::*;
 
@@ -48,17 +48,36 @@ impl Replica {
         is_current
     }
 
+    pub(crate) fn get_known_processes(&self) -> KnownProcesses {
+        ((*self.generations).clone(), (*self.admissions).clone())
+    }
+
+    /// Stores the `processes` of a chunk, and returns whether this process may store its entries.
+    pub(super) fn learn_processes(
+        &mut self,
+        (generations, admissions): &KnownProcesses,
+        context: &mut Context,
+    ) -> bool {
+        let is_current = self.learn_generations(generations, context);
+        if is_current {
+            self.learn_admissions(admissions, context);
+        }
+        is_current
+    }
+
     pub(crate) fn create_vote_request(&self, ballot: Ballot) -> VoteRequest {
+        let (generations, admissions) = self.get_known_processes();
         VoteRequest {
             ballot,
-            generations: (*self.generations).clone(),
+            generations,
+            admissions,
         }
     }
 
     /// Returns the ballot, unless its candidate could count the vote of a replaced process.
     pub(super) fn accept_vote_request(
         &mut self,
-        request: VoteRequest,
+        request: &VoteRequest,
         context: &mut Context,
     ) -> Option<Ballot> {
         let is_current = self.learn_generations(&request.generations, context);

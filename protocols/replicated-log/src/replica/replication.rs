@@ -24,7 +24,7 @@ impl Replica {
     /// Handles a message of a leader, and replies if this replica counts toward its majority.
     pub(crate) fn accept_append(
         &mut self,
-        (mut append, generations, epoch, retention): LeaderMessage,
+        (mut append, (generations, admissions), epoch, retention): LeaderMessage,
         leader: Member,
         context: &mut Context,
     ) -> Option<()> {
@@ -39,6 +39,7 @@ impl Replica {
         }
         self.observe_bootstrap(context);
         self.observe_term(append.term);
+        self.learn_admissions(&admissions, context);
         self.observe_epoch(epoch);
         self.observe_leader(leader, append.is_stalled, context);
         self.store_summary(&append);

@@ -82,6 +82,9 @@ impl Replica {
         reports: Option<(Max<EntryId>, Admissions)>,
         context: &mut Context,
     ) {
+        if let Some((_, later_admissions)) = reports.as_ref().filter(|_| self.is_resuming()) {
+            self.learn_admissions(later_admissions, context);
+        }
         let Some(mut state) = self.resumption.take() else {
             return;
         };
@@ -91,10 +94,9 @@ impl Replica {
             return;
         };
         let last = state.last;
-        if announced_commit <= last && !self.is_superseded(&later_admissions, context) {
+        if announced_commit <= last {
             if later_admissions != Admissions::default() {
                 // One of them may supersede a responder, which then does not answer the next attempt.
-                self.store_admissions(later_admissions.clone(), context);
                 state.admissions = state.admissions.join(later_admissions);
                 self.resumption = Some(state);
                 return;

@@ -13,6 +13,7 @@ use pavane::prelude::*;
 
 impl Replica {
     /// Replies if this full replica has stored the entry that `probe` names. A witness takes it as a heartbeat.
+    /// A process that has an entry knows the admissions and generations up to it, so a superseded one is not voting.
     pub(crate) fn accept_probe(
         &mut self,
         probe: LeaderMessage,

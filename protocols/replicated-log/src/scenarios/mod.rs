@@ -19,6 +19,7 @@ mod quick;
 mod rebuilds;
 mod resumption;
 mod stored_history;
+mod superseded;
 mod timeouts;
 mod transfer;
 mod witnesses;
@@ -59,6 +60,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         rebuilds::list_scenarios(),
         resumption::list_scenarios(),
         stored_history::list_scenarios(),
+        superseded::list_scenarios(),
         timeouts::list_scenarios(),
         transfer::list_scenarios(),
         witnesses::list_scenarios(),

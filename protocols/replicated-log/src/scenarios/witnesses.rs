@@ -21,7 +21,7 @@ fn get_coverage(node: &NodeView) -> Option<(bool, EntryId)> {
     }
 }
 
-fn add_witnesses(scenario: Scenario, size: usize) -> Scenario {
+pub fn add_witnesses(scenario: Scenario, size: usize) -> Scenario {
     scenario
         .add_node_invariant("no log diverges", |node| !has_diverged(node))
         .set_witnesses(KIND, (size - 1) / 2)

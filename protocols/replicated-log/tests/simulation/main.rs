@@ -17,6 +17,7 @@ mod rebuilds;
 mod recovery;
 mod resumption;
 mod slow_catch_up;
+mod superseded;
 mod transfer;
 mod uncommitted_backups;
 mod witnesses;

@@ -3,11 +3,11 @@
 use crate::{Cluster, SECOND, assert_value, faults::retry_write, write_value};
 use pavane::RecoveryId;
 
-fn set_continuity_id(cluster: &mut Cluster, index: usize, boot_count: u32) {
+pub fn set_continuity_id(cluster: &mut Cluster, index: usize, boot_count: u32) {
     cluster.machines[index].recovery.continuity_id = Some(RecoveryId::hash_parts(&boot_count));
 }
 
-fn start_proven_group(size: usize, seed: u64) -> Cluster {
+pub fn start_proven_group(size: usize, seed: u64) -> Cluster {
     let mut cluster = Cluster::start(size, seed, &[]);
     for index in 0..size {
         set_continuity_id(&mut cluster, index, 0);

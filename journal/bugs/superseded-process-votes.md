@@ -1,0 +1,40 @@
+# A replica's former process voted beside its successor
+
+**Found by** models that wrote none of the code, testing machines and containers on real processes.
+
+**How it showed.** A machine froze or was cut off. An empty one got its host name or address, and rejoined. When the former process returned,
+it still voted and acknowledged. Two leaders confirmed one compare-and-set, a lagging replica was elected without 100 commits, and a witness
+dropped entries that only the former process had.
+
+**Cause.** Both processes had one generation. The map of admissions told their disks apart, but only `resume` consulted it, so a process that never restarted was never checked.
+A voting replica even took a later admission of its member for its own.
+
+**Fix.** Admissions now travel like generations, with ballots, appends and chunks.
+
+- The leader records the admission when the joiner asks. The former process therefore does not acknowledge the admitting entry, and a majority of the other members stores the admission with that entry.
+- A voter refuses a candidate that lacks an admission which it knows. So does the responder to a query about a damaged entry.
+- A process that learns of a later admission of its member stops voting. After another process's rejoin it stays out until it is restarted.
+- A vote in a recovery ends the voter's own admission until that recovery admits it. Otherwise a former process that paused after the pre-vote would give itself the latest admission.
+- A probe needs no field: a process that has the probed entry knows every admission up to it.
+
+The separate round that registered an admission is gone, since the entry now does that.
+
+| Rejected | Reason |
+|---|---|
+| Keep the registration, and check admissions in votes | The former process can acknowledge entries between the admitting one and the registration, and the successor votes without them |
+| Replies carry their sender's admission | A leader that missed the admission still counts them, and the checker could no longer count equal replies |
+| A superseded process rejoins | Two running processes would supersede each other without end |
+| It exits | A supervisor would start it again, with the same result |
+| Each request is a new admission | On a slow link a joiner's own retry superseded it. The leader now recognizes a retry |
+
+A failed recovery leaves admissions that admitted nobody, so a replica that learns of one only rejoins. They have index 0, which no rejoin has.
+A resuming replica asks for no admission, and a leader begins none before its first commit: either would supersede a process that is admitted in another way meanwhile.
+
+**Wrong guess.** The first scenario for acknowledgements waited until the successor voted. Its budgets then left no round for the former process to acknowledge, and the mutation survived.
+The invariant now takes an admitted process at the entry with which it will vote.
+
+**Tests.** The scenarios `superseded-*` keep the former process running, and catch a mutation for votes, acknowledgements, probes, chunks and recoveries.
+`tests/simulation/superseded.rs` of the log runs groups of three and five. Scenarios without a `continuity_id` still omit admissions.
+
+**Cost.** About 20 bytes for each member in each append and ballot; the time was not measured. A rejoin has one round fewer. A recovery that fails between its votes leaves its voters
+non-voting, so the group then needs all replicas. A candidate that missed an admission needs one more attempt. The wire version is 7.

@@ -3,9 +3,9 @@
 //! The files of an old disk are those of a lagging follower. Only another replica can know that this one
 //! had stored more. Each therefore announces its last commit, and the others store that.
 
-use super::CatchUp;
+use super::{CatchUp, RestoreStage};
 use crate::Replica;
-use crate::messages::{EntryId, RecoveryProposal};
+use crate::messages::EntryId;
 use pavane::prelude::*;
 
 /// The time between the announcements of a replica that receives entries. Each costs the others a write.
@@ -43,8 +43,25 @@ impl Replica {
         }
     }
 
-    /// Whether the log lacks an entry that this member has announced to the candidate.
-    pub(super) fn is_outdated(&self, proposal: &RecoveryProposal, context: &Context) -> bool {
-        proposal.stored_commits.get(context.get_member()) > Some(&self.get_last())
+    /// Whether the log lacks an entry that this member has announced to the replica with `stored_commits`.
+    pub(super) fn is_outdated(
+        &self,
+        stored_commits: &MemberMap<EntryId>,
+        context: &Context,
+    ) -> bool {
+        stored_commits.get(context.get_member()) > Some(&self.get_last())
+    }
+
+    /// Records the log as lost if it is outdated, and no backup.
+    pub(super) fn detect_outdated_disk(
+        &mut self,
+        stored_commits: &MemberMap<EntryId>,
+        context: &mut Context,
+    ) {
+        if self.is_outdated(stored_commits, context)
+            && self.get_restore_stage() != RestoreStage::Restored
+        {
+            self.record_lost_log(context);
+        }
     }
 }

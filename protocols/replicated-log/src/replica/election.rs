@@ -1,6 +1,6 @@
 //! Terms, votes and the timers that start elections.
 
-use super::{Backlog, CatchUp, PullBackoff, RestoreStage};
+use super::{Backlog, CatchUp, PullBackoff};
 use crate::Replica;
 use crate::messages::{Ballot, DiskReport, EntryId, RecoveryProposal, Term, VoteRequest};
 use pavane::prelude::*;
@@ -239,11 +239,7 @@ impl Replica {
             && !(self.is_awaiting_bootstrap(context) && proposal.request.ballot.term > 1)
             && proposal.request.ballot.last <= self.get_last();
         let Max(witness_end) = self.grant_pre_vote(proposal.request.clone(), context)?;
-        if self.is_outdated(&proposal, context)
-            && self.get_restore_stage() != RestoreStage::Restored
-        {
-            self.record_lost_log(context);
-        }
+        self.detect_outdated_disk(&proposal.stored_commits, context);
         self.pull_from_candidate(&proposal);
         Some(self.create_disk_report(&proposal, is_preferred, witness_end, context))
     }

@@ -94,7 +94,8 @@ impl Replica {
         DiskReport {
             incomplete_replicas: select_self(is_incomplete && !is_covered && !self.accepts_loss),
             lagging_replicas: select_self(is_complete_backup && lacks_commit),
-            has_older_backup: is_complete_backup && self.is_outdated(proposal, context),
+            has_older_backup: is_complete_backup
+                && self.is_outdated(&proposal.stored_commits, context),
             shorter_backups: select_self(
                 is_complete_backup && self.get_last() < proposal.request.ballot.last,
             ),

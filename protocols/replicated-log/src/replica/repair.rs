@@ -57,13 +57,17 @@ pub enum RepairReply {
 pub struct EntryQuery {
     pub entry: EntryId,
     request: VoteRequest,
+    /// The last commit that each other replica has announced to the sender.
+    stored_commits: MemberMap<EntryId>,
 }
 
 /// The replies of some replicas to an [`EntryQuery`].
 #[pavane::data]
 pub struct EntryReport {
-    /// The replicas that lack the entry, although they have lost nothing.
-    lacking_replicas: MemberMap<()>,
+    /// The replicas that lack the entry and know of no loss, and whether each is voting. Any other disk may be old.
+    lacking_replicas: MemberMap<bool>,
+    /// Whether a replica has stored the announcement of a commit that does not precede the entry.
+    has_announcement: bool,
     /// Whether a replica has the entry, and knows of no damage to it.
     has_intact_copy: bool,
 }
@@ -76,7 +80,8 @@ pub struct EntryDiscarded {
 
 impl Join for EntryReport {
     fn join(mut self, other: Self) -> Self {
-        (self.lacking_replicas).merge(&other.lacking_replicas, |(), ()| {});
+        (self.lacking_replicas).merge(&other.lacking_replicas, |own, other| *own |= other);
+        self.has_announcement |= other.has_announcement;
         self.has_intact_copy |= other.has_intact_copy;
         self
     }
@@ -364,6 +369,7 @@ impl Replica {
         (self.damage.unanswered_entry.is_some() && !self.has_leader()).then(|| EntryQuery {
             entry,
             request: self.create_vote_request(self.create_ballot()),
+            stored_commits: (*self.stored_commits).clone(),
         })
     }
 
@@ -381,13 +387,16 @@ impl Replica {
         self.observe_bootstrap(context);
         self.observe_term(ballot.last.term + 1);
         let has_entry = self.matches_leader(query.entry);
+        self.detect_outdated_disk(&query.stored_commits, context);
         let is_lacking = !has_entry && !self.is_log_incomplete(context);
         let is_dropped = *self.lacks_checkpoint && !self.contains_entry(query.entry);
         Some(EntryReport {
             lacking_replicas: is_lacking
-                .then(|| (context.get_member(), ()))
+                .then(|| (context.get_member(), self.is_voting()))
                 .into_iter()
                 .collect(),
+            has_announcement: self.stored_commits.list_sorted_values().last()
+                >= Some(&&query.entry),
             has_intact_copy: has_entry
                 && !self.damage.entries.contains(&query.entry)
                 && !is_dropped,
@@ -412,22 +421,30 @@ impl Replica {
         }
         // An old disk lacks an entry without knowing of its loss.
         let is_known_commit = entry.index <= self.commit_index.max(self.find_proven_commit().index)
-            || self.stored_commits.list_sorted_values().last() >= Some(&&entry);
+            || report.has_announcement;
         let is_uncommitted =
             2 * report.lacking_replicas.len() >= context.get_group_size() && !is_known_commit;
         if !is_uncommitted && !self.accepts_loss {
             return false;
         }
         let reason = if is_uncommitted {
-            "was never committed"
+            "half of the replicas lack it"
         } else {
-            "has no intact copy"
+            "it has no intact copy"
         };
         context.log_notice(format!(
             "discarding the log from index {} to {}, because the first of these entries is damaged and {reason}",
             entry.index, last.index
         ));
         self.truncate_log(entry.index);
+        // A campaign of this replica may still collect votes for the log that it had.
+        self.observe_term(*self.term + 1);
+        // The entry may be committed after all. Too few replicas then vote for an ordinary election, and
+        // a recovery begins an epoch, in which the replicated role compares its history with those of others.
+        let proven_count = report.lacking_replicas.count_values(|&is_voting| is_voting);
+        if 2 * proven_count < context.get_group_size() {
+            self.require_rejoin(context);
+        }
         true
     }
 }

@@ -81,10 +81,21 @@ fn create_damaged_applied_entry() -> Scenario {
         })
 }
 
+/// One holder of the write is damaged, and the other returns to an old disk. Only a recovery, which the
+/// replicated role can observe, may then elect a leader without it.
+#[rustfmt::skip]
+fn create_damaged_and_rolled_back() -> Scenario {
+    let bounds = Bounds { writes: 1, elections: 1, use_pre_vote: false, restarts: 1, disks: &[Disk::Old], ..NONE };
+    allow_damage(create_lost_majority("damaged-and-rolled-back", 3, bounds), 1)
+        .limit_timeouts(1)
+        .expect_event("a replica discards the write", |event: &EntryDiscarded| event.entry.index == 2)
+}
+
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_damaged_majority(),
+        create_damaged_and_rolled_back(),
         create_damaged_tail("damaged-tail", NONE),
         create_damaged_applied_entry(),
         create_damaged_tail("damaged-and-emptied", Bounds { restarts: 1, disks: &[Disk::Empty], ..NONE })

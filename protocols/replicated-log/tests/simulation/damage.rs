@@ -4,6 +4,7 @@ use crate::cluster::Cluster;
 use crate::recovery::{
     COMPACTION, copy_disks, create_acceptance, restart_group, wait_for_service, write_values,
 };
+use crate::resumption::{set_continuity_id, start_proven_group};
 use crate::{SECOND, assert_value, start_group, write_value};
 use pavane::Recovery;
 use pavane_simulation::TICK;
@@ -76,6 +77,43 @@ fn longest_log_discards_a_damaged_entry_that_was_never_committed() {
     cluster.cut_links.clear();
     wait_for_service(&mut cluster);
     assert_value(&mut cluster, 1, "committed");
+}
+
+/// Damages a commit on the leader, and returns its only other holder to the disk from before `earlier_count`
+/// further commits. The other two replicas restart with proofs.
+fn damage_commit_and_roll_back(seed: u64, earlier_count: u32) -> Cluster {
+    let mut cluster = start_proven_group(3, seed);
+    let leader = cluster.find_leader().unwrap().1;
+    let [rolled_back, lagging] = [1, 2].map(|step| (leader + step) % 3);
+    write_values(&mut cluster, 1, "a");
+    let old_disk = cluster.machines[rolled_back].copy_disk();
+    write_values(&mut cluster, earlier_count, "b");
+    cluster.kill_node(lagging);
+    write_value(&mut cluster, 1, &create_value(1));
+    (0..3).for_each(|index| cluster.kill_node(index));
+    damage_value(&mut cluster, leader, 1);
+    cluster.machines[rolled_back].replace_disk(old_disk);
+    set_continuity_id(&mut cluster, rolled_back, 1);
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster
+}
+
+#[test]
+fn entry_that_an_unproven_disk_lacks_is_discarded_only_into_a_new_epoch() {
+    for seed in 0..8 {
+        let mut cluster = damage_commit_and_roll_back(seed, 0);
+        wait_for_service(&mut cluster);
+        let leader = cluster.find_leader().unwrap().1;
+        let replica = cluster.get_replica(leader);
+        assert_eq!(replica.epoch.term, *replica.term, "seed {seed}");
+    }
+}
+
+#[test]
+fn disk_that_lacks_its_announced_commit_denies_no_entry() {
+    let mut cluster = damage_commit_and_roll_back(0, 1);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.find_leader(), None);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::replica::{
     VotingStatus,
 };
 use crate::replica::{Damage, EntryDiscarded, EntryQuery, EntryReport, RepairReply, RepairRequest};
-use crate::replica::{OperatorRecord, Quorum, Resumption, VoterRecord};
+use crate::replica::{DivergedCommit, OperatorRecord, Quorum, Resumption, VoterRecord};
 use pavane::{ScenarioFlag, prelude::*};
 use std::collections::BTreeMap;
 
@@ -67,6 +67,8 @@ choreography! {
         durable epoch_starts: Cell<EpochStarts>,
         /// The end of `log` before the appends that this replica has stored since it last was voting.
         durable acknowledged_end: Cell<Option<EntryId>>,
+        /// A commit of another replica that `log` contradicts, and the `operator_time_ms` at which that became known.
+        durable lost_commit: Cell<Option<(DivergedCommit, u64)>>,
         /// The last commit that each other member has announced.
         durable stored_commits: Cell<MemberMap<EntryId>>,
         /// The index of this process's last announcement.
@@ -575,6 +577,15 @@ choreography! {
         let peers: [Replica] = replica.(context.list_group().exclude(replica));
         replica.(self.begin_announcement()) -> peers.commit: EntryId when (self.can_record_announcement());
         peers.{ self.record_announcement(replica, commit); }
+    }
+
+    /// Stops the replicas whose commits contradict that of a diverged one. Only the operator can select a history.
+    on timer report_divergence at replica: Replica every (self.heartbeat_interval)
+        when (self.voting_status == VotingStatus::Diverged)
+    {
+        let peers: [Replica] = replica.(context.list_group().exclude(replica));
+        replica.(self.get_diverged_commit()) -> peers.commit: DivergedCommit when (self.is_voting());
+        peers.{ self.compare_diverged_commit(commit, context); }
     }
 
     /// Elects a leader when no majority is voting: at bootstrap, or after a majority restarted.

@@ -4,7 +4,6 @@
 
 use crate::Replica;
 use crate::messages::{Append, Chunk, EntryId, Epoch, Term, TermEnds};
-use crate::replica::VotingStatus;
 use pavane::prelude::*;
 
 /// Bounds `dropped_term_ends`. A log that ends before all of them is not compared.
@@ -57,6 +56,20 @@ impl Replica {
         (index.and_then(|index| self.get_position(index))).unwrap_or(self.get_base())
     }
 
+    /// Returns the last entry that the disk or this process knows to be committed.
+    pub(super) fn find_known_commit(&self) -> EntryId {
+        let commit = self.get_position(self.commit_index).unwrap_or_default();
+        commit.max(self.find_proven_commit())
+    }
+
+    /// Whether no history has both `commit` and the committed entries of this log.
+    pub(super) fn contradicts_commit(&self, commit: EntryId) -> bool {
+        let own_commit = self.find_known_commit();
+        let mut ends = self.list_term_ends().take_prefix(own_commit);
+        ends.0.push(own_commit);
+        ends.contradicts(commit)
+    }
+
     /// Up to release 0.5.0, a leader created an entry only after it had committed its previous one.
     fn infer_legacy_commit(&self) -> Option<u64> {
         let get_term = |index| self.get_position(index).map(|entry| entry.term);
@@ -71,7 +84,7 @@ impl Replica {
             term: entry.term,
             index,
         });
-        let (base, commit_index) = (self.get_base(), self.find_proven_commit().index);
+        let (base, commit_index) = (self.get_base(), self.find_known_commit().index);
         positions.chain([append.previous]).any(|position| {
             position.index <= commit_index
                 && match self.get_position(position.index) {
@@ -113,8 +126,8 @@ impl Replica {
         epoch: Epoch,
         context: &mut Context,
     ) -> bool {
-        self.is_voting()
-            || !self.contradicts_append(append) && !self.was_absent_from(epoch.term, epoch.previous)
+        !self.contradicts_append(append)
+            && (self.is_voting() || !self.was_absent_from(epoch.term, epoch.previous))
             || self.handle_divergence(context)
     }
 
@@ -132,7 +145,7 @@ impl Replica {
     /// Returns whether this replica may store `chunk`.
     pub(super) fn compare_chunk(&mut self, chunk: &Chunk, context: &mut Context) -> bool {
         !self.contradicts_append(&chunk.append)
-            && !chunk.term_ends.contradicts(self.find_proven_commit())
+            && !chunk.term_ends.contradicts(self.find_known_commit())
             && !self.replaces_absent_entry(chunk)
             || self.handle_divergence(context)
     }
@@ -143,9 +156,7 @@ impl Replica {
         if self.accepts_loss {
             self.discard_log("its group's leader has another history", context);
         } else {
-            self.voting_status = VotingStatus::Diverged;
-            self.update_voter_record();
-            self.report_status(context);
+            self.stop_as_diverged(context);
         }
         self.accepts_loss
     }

@@ -7,6 +7,7 @@ mod backup;
 mod catch_up;
 mod checkpoint;
 mod deferral;
+mod divergence;
 mod election;
 mod gauges;
 mod history;
@@ -27,6 +28,7 @@ pub use admission::{AdmissionRequest, Admissions, Joiner, JoinerId, RejoinHistor
 pub use adoption::{Adoption, AdoptionReply};
 pub use backup::{BackupChunk, Pin};
 pub use catch_up::{Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PullBackoff};
+pub use divergence::DivergedCommit;
 pub use election::{PLACEMENT_RANK, find_rank};
 pub use partial_recovery::Quorum;
 pub use rebuild::Rebuild;

@@ -20,6 +20,7 @@ impl Replica {
         }
         self.inspect_restore(recovery);
         self.inspect_voter_record(recovery);
+        self.inspect_lost_commit();
     }
 
     /// Whether the log may be outdated. An unverified one is stored as lost once a leader changes it.

@@ -20,7 +20,7 @@ pub enum VotingStatus {
     Replaced,
     /// They do not until the next start, because another process of this member was admitted after this one.
     Superseded,
-    /// They do not, and the log is kept, because it has committed entries that the leader lacks.
+    /// They do not, and the log is kept, because it and the log of a leader or another replica belong to different histories.
     Diverged,
 }
 
@@ -92,6 +92,11 @@ impl Replica {
             _ if self.voting_status == VotingStatus::Superseded => Some(
                 "superseded: another process has rejoined as this replica. Stop the one that should not run. \
                  If that is the other one, restart this node",
+            ),
+            _ if self.lost_commit.is_some() => Some(
+                "stopped: another replica has committed entries that its group's leader lacks. Stop the group. To keep \
+                 those entries, move away the directory of each replica that reports `stopped`. Then run \
+                 `pavane cluster accept-loss` on every machine",
             ),
             _ if self.voting_status == VotingStatus::Diverged => Some(
                 "it has committed entries that its group's leader lacks and would overwrite. Stop the group \

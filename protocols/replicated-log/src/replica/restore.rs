@@ -32,7 +32,7 @@ pub struct OperatorRecord {
     /// The [`Recovery::operator_time_ms`] of the node when the replica last became a voter.
     node_time_ms: u64,
     /// That of the group's epoch at the same time.
-    group_time_ms: u64,
+    pub(super) group_time_ms: u64,
     /// The last entry of an imported backup, until the replica is voting.
     pub(super) backup_end: Option<EntryId>,
 }

@@ -6,7 +6,7 @@ use super::operator::{compact_log, create_lossy_scenario, create_write, restore_
 use crate::replica::VotingStatus;
 use crate::{EntryId, Replica};
 use pavane::checker::prelude::*;
-use pavane::{Member, MemberMap, Recovery};
+use pavane::{Member, MemberMap, Recovery, RecoveryId};
 
 /// Each start is later than the previous one, so that two histories share no term.
 fn advance_clock(restart_count: u64, recovery: Recovery) -> Recovery {
@@ -75,9 +75,36 @@ fn create_announced_write(name: &str) -> Scenario {
     })
 }
 
+/// A replica returns to a snapshot with its restart proof, and may elect one that lacks the write. Commits are then lost.
+fn create_resumed_snapshot(name: &str) -> Scenario {
+    create_lossy_scenario(name, 3)
+        .add_request(KIND, create_write(0))
+        .set_parameter("use_pre_vote", false)
+        .allow_restarts(KIND, 1, &[Disk::Old])
+        .map_recoveries(KIND, |_, recovery| {
+            let continuity_id = Some(RecoveryId::default());
+            vec![Recovery {
+                continuity_id,
+                has_lost_disk: false,
+                ..recovery
+            }]
+        })
+        .limit_starts("recover", 0)
+        .limit_starts("elect", 1)
+        .limit_starts("send_heartbeat", 1)
+        .limit_starts("report_divergence", 1)
+        .limit_abandonments(0)
+        .limit_timeouts(0)
+}
+
+fn is_stopped(node: &NodeView) -> bool {
+    (node.get_role::<Replica>()).is_some_and(|replica| replica.lost_commit.is_some())
+}
+
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
+        create_resumed_snapshot("resumed-snapshot").expect_node("a diverged replica stops another", is_stopped),
         allow_returning_disk(create_one_write("one-entry-ahead", 2))
             .limit_starts("send_heartbeat", 1)
             .add_node_invariant("a follower is in the history of its epoch", is_in_history_of_epoch)

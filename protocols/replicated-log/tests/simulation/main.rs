@@ -7,6 +7,7 @@ mod broken_link;
 mod catch_up;
 mod cluster;
 mod damage;
+mod divergence;
 mod faults;
 mod leader_change;
 mod migration;

@@ -261,16 +261,16 @@ choreography! {
     /// Elects a leader with the votes of a majority. The pre-vote raises no term and fails while
     /// a majority hears from a leader, so a replica that is cut off disturbs nobody.
     on timer elect at candidate: Replica from self.election_timer
-        when (self.is_voting() && !self.has_leader() && !self.is_rebuilding(context) && self.can_read_log(context)) limit (32)
+        when (self.is_voting() && !self.has_leader() && !self.is_rebuilding(context)) limit (32)
     {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.election_timer.set(self.draw_retry_delay(context), context); }
-        if candidate.(self.needs_pre_vote()) {
+        if candidate.(self.needs_pre_vote(context)) {
             let voters: [Replica] = candidate.(context.list_group());
             candidate.(self.create_vote_request(ballot)) -> voters.request: VoteRequest when (self.is_voting());
             voters.(self.grant_pre_vote(request, context))? -> candidate.pre_votes: join Max<EntryId>
                 until majority or timeout (self.quorum_timeout);
-            if candidate.(!pre_votes.is_met() || !self.can_campaign(ballot)) {
+            if candidate.(!pre_votes.is_met() || !self.can_campaign(ballot, context)) {
                 return;
             }
             if candidate.(pre_votes.into_value().is_some_and(|Max(witness_end)| self.request_adoption(witness_end, false))) {
@@ -594,7 +594,7 @@ choreography! {
     /// A group in which a majority has lost its disks elects nobody. A voting majority vouches for
     /// the log, so it is first left to `elect`, which keeps the epoch.
     #[allow(partial_gather)]
-    on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader() && self.can_read_log(context)) limit (32) {
+    on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader()) limit (32) {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.recovery_timer.set(self.draw_recovery_delay(context), context); }
         let voters: [Replica] = candidate.(context.list_group());

@@ -183,8 +183,9 @@ impl Replica {
     }
 
     /// A replica that campaigned again and again without a majority would postpone every recovery.
-    pub(crate) fn needs_pre_vote(&self) -> bool {
+    pub(crate) fn needs_pre_vote(&self, context: &Context) -> bool {
         self.is_witness
+            || !self.can_read_log(context)
             || self.use_pre_vote
             || !self.always_suspect_leader.0 && !self.has_current_entry()
     }
@@ -245,10 +246,11 @@ impl Replica {
     }
 
     /// Whether no term, leader or entry has appeared since the pre-vote for `ballot` began.
-    /// The pre-vote of a witness only announces its term.
-    pub(crate) fn can_campaign(&self, ballot: Ballot) -> bool {
+    /// The pre-vote of a witness or of a damaged log only announces its term.
+    pub(crate) fn can_campaign(&self, ballot: Ballot, context: &Context) -> bool {
         ballot.term > *self.term
             && !self.has_leader()
+            && self.can_read_log(context)
             && ballot.last == self.get_last()
             && !self.is_witness
     }

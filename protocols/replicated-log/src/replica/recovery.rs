@@ -128,7 +128,7 @@ impl Replica {
             self.deferral_count = 0;
             return false;
         };
-        self.can_campaign(ballot)
+        self.can_campaign(ballot, context)
             && !self.drop_uncommitted_entry(disks, context)
             && !self.defer_recovery(disks, context)
             && !self.request_adoption(disks.witness_end, true)

@@ -1,6 +1,6 @@
 //! Damaged payloads. Each start of `detect_damage` damages any one entry of its replica.
 
-use super::bounds::{Bounds, KIND, NONE, create_scenario, create_write};
+use super::bounds::{Bounds, KIND, NONE, create_scenario, create_write, enable_timers};
 use super::lost_disks::create_lost_majority;
 use crate::Replica;
 use crate::register::write;
@@ -91,10 +91,26 @@ fn create_damaged_and_rolled_back() -> Scenario {
         .expect_event("a replica discards the write", |event: &EntryDiscarded| event.entry.index == 2)
 }
 
+/// A damaged replica suspects the leader, and raises its own term by a query that the others ignore.
+#[rustfmt::skip]
+fn create_damaged_suspect() -> Scenario {
+    enable_timers(allow_damage(create_scenario("damaged-suspect", 3, NONE), 1))
+        .add_setup(Setup::request(KIND, create_write(0, 0)))
+        .limit_starts("suspect_leader", 1)
+        .limit_starts("step_down", 0)
+        .limit_starts("elect", 1)
+        .expect_views(
+            "the others learn of its term",
+            |node| (*node.get_role::<Replica>()?.term == 2).then_some(()),
+            |replicas: &[()]| replicas.len() == 3,
+        )
+}
+
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_damaged_majority(),
+        create_damaged_suspect(),
         create_damaged_and_rolled_back(),
         create_damaged_tail("damaged-tail", NONE),
         create_damaged_applied_entry(),

@@ -149,6 +149,28 @@ fn commit_without_an_intact_copy_stops_the_group_until_its_loss_is_accepted() {
 }
 
 #[test]
+fn damaged_replica_follows_its_leader_after_it_was_cut_off() {
+    let (mut cluster, _, follower) = start_group(3, 0, &COMPACTION);
+    write_value(&mut cluster, 99, &create_value(99));
+    write_values(&mut cluster, 2, "a");
+    cluster.kill_node(follower);
+    write_values(&mut cluster, 200, "b");
+    damage_value(&mut cluster, follower, 99);
+    let peers = [1, 2].map(|step| (follower + step) % 3);
+    cluster.cut_links = (peers.iter())
+        .flat_map(|&peer| [(follower, peer), (peer, follower)])
+        .collect();
+    cluster.start_node(follower);
+    cluster.run_for(5 * SECOND);
+    assert!(*cluster.get_replica(follower).term > cluster.find_leader().unwrap().0);
+
+    cluster.cut_links.clear();
+    wait_for_service(&mut cluster);
+    assert_eq!(count_damaged_entries(&mut cluster), 0);
+    assert_value(&mut cluster, 99, &create_value(99));
+}
+
+#[test]
 fn checkpoint_replaces_a_damaged_entry_that_the_other_replicas_have_dropped() {
     let (mut cluster, leader, follower) = start_group(3, 0, &COMPACTION);
     write_value(&mut cluster, 99, &create_value(99));

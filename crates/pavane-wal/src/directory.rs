@@ -27,15 +27,19 @@ impl LockedDirectory {
         self.handle.sync_all().add_context("sync", &self.path)
     }
 
-    /// Returns the sequence number and path of every segment file, in no particular order.
     pub fn list_segments(&self) -> Result<Vec<(u64, PathBuf)>> {
-        let mut segments = Vec::new();
-        for entry in fs::read_dir(&self.path).add_context("list", &self.path)? {
-            let path = entry.add_context("list", &self.path)?.path();
-            segments.extend(parse_segment_sequence(&path).map(|sequence| (sequence, path)));
-        }
-        Ok(segments)
+        list_segments(&self.path)
     }
+}
+
+/// Returns the sequence number and path of every segment file in `directory`, in no particular order.
+pub(crate) fn list_segments(directory: &Path) -> Result<Vec<(u64, PathBuf)>> {
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(directory).add_context("list", directory)? {
+        let path = entry.add_context("list", directory)?.path();
+        segments.extend(parse_segment_sequence(&path).map(|sequence| (sequence, path)));
+    }
+    Ok(segments)
 }
 
 /// An exclusively locked data directory.
@@ -96,19 +100,26 @@ impl Directory {
         Recovery::open(self.locked.clone(), manifest, options)
     }
 
-    /// Returns the end offset of the log at `path`, unless it is missing or corrupt. It takes no lock, and
+    /// Returns the end offset of the log at `path`, or `None` if it is missing or corrupt. It takes no lock, and
     /// changes no file.
-    pub fn find_end_offset(path: &Path) -> Option<u64> {
-        let (handle, path) = (File::open(path).ok()?, path.to_owned());
+    pub fn find_end_offset(path: &Path) -> Result<Option<u64>> {
+        let handle = match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.add_context("open", path)?,
+        };
+        let path = path.to_owned();
         let directory = Arc::new(LockedDirectory { path, handle });
-        let manifest = Manifest::load(&directory).ok()??;
         let options = Options {
             copies_metadata: true,
             ..Options::default()
         };
-        Recovery::open(directory, manifest, options)
-            .and_then(Recovery::read_end_offset)
-            .ok()
+        let read_end_offset =
+            |manifest| Recovery::open(directory.clone(), manifest, options)?.read_end_offset();
+        match Manifest::load(&directory).and_then(|stored| stored.map(read_end_offset).transpose())
+        {
+            Err(error) if error.is_corruption() => Ok(None),
+            result => result,
+        }
     }
 
     /// Moves the log's files to a new subdirectory `corrupt-N` and returns its path. The next
@@ -126,10 +137,14 @@ impl Directory {
 
     fn move_files(&self, prefix: &str) -> Result<PathBuf> {
         self.verify_unused()?;
-        let destination = (1..)
-            .map(|number| self.locked.path.join(format!("{prefix}-{number}")))
-            .find(|path| !path.exists())
-            .expect("the range is unbounded");
+        let mut number = 1;
+        let destination = loop {
+            let path = self.locked.path.join(format!("{prefix}-{number}"));
+            if !path.try_exists().add_context("inspect", &path)? {
+                break path;
+            }
+            number += 1;
+        };
         create_directory(&destination)?;
         // A crash in between leaves segments without a manifest, which is corruption again.
         let mut paths =
@@ -140,7 +155,10 @@ impl Directory {
                 .into_iter()
                 .flat_map(|(_, path)| [get_metadata_path(&path), path]),
         );
-        for path in paths.iter().filter(|path| path.exists()) {
+        for path in &paths {
+            if !path.try_exists().add_context("inspect", path)? {
+                continue;
+            }
             let name = path.file_name().expect("a directory entry has a name");
             fs::rename(path, destination.join(name)).add_context("rename", path)?;
         }

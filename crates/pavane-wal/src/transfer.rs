@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::directory::LockedDirectory;
+use crate::directory::{LockedDirectory, list_segments};
 use crate::error::IoContext;
 use crate::maintenance::delete_segment;
 use crate::manifest::{MANIFEST_NAME, Manifest};
@@ -27,7 +27,12 @@ impl Directory {
 
     /// Returns whether a record was ever appended to the log.
     pub fn has_segments(&self) -> Result<bool> {
-        Ok(!self.locked.list_segments()?.is_empty())
+        Self::has_segments_at(&self.locked.path)
+    }
+
+    /// Like [`Self::has_segments`] for the log at `path`. It takes no lock.
+    pub fn has_segments_at(path: &Path) -> Result<bool> {
+        Ok(!list_segments(path)?.is_empty())
     }
 
     /// Replaces the log with an empty one, whose first record gets the offset `start_offset`.

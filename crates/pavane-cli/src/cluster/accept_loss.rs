@@ -40,23 +40,21 @@ fn verify_no_remote_permit(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()
     } = cluster;
     let local_names = directory.list_permits(manifest.cluster_id, PermitScope::AnyBoot)?;
     let durable_nodes = list_durable_nodes(&manifest.nodes, &cluster.inspect_build());
-    let mut names = (durable_nodes.into_iter())
-        .filter(|node| {
-            node.machine.is_some() && nodes.contains(node) && !local_names.contains(&node.name)
-        })
-        // A replica moves without its data only after its bootstrap.
-        .filter(|node| {
-            directory.has_export(manifest, node)
-                || node.min_data_generation <= node.data_move_generation
-                    && directory.is_node_uncreated(manifest, node)
-        })
-        .map(|node| node.name.clone())
-        .peekable();
+    let mut names = Vec::new();
+    for node in durable_nodes {
+        if node.machine.is_some()
+            && nodes.contains(&node)
+            && !local_names.contains(&node.name)
+            && directory.may_await_permit(manifest, node)?
+        {
+            names.push(node.name.clone());
+        }
+    }
     ensure!(
-        names.peek().is_none(),
+        names.is_empty(),
         "these nodes may still await their permits: {}. Start them, and run `pavane cluster bootstrap` in the directory in \
          which `init` or `export` ran. If its permits/ is empty, deleted or lost for good, pass --no-permits-left",
-        summarize_items(names, ", ")
+        summarize_items(names.into_iter(), ", ")
     );
     Ok(())
 }
@@ -89,8 +87,8 @@ pub fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
     for node in &manifest.nodes {
         let path = directory.get_node_directory(&node.name);
         // A dangling link may have been copied from another machine, with its markers.
-        let has_run_here =
-            path.exists() || !path.is_symlink() && directory.has_hosted_node(manifest, node)?;
+        let has_run_here = path.try_exists()?
+            || !path.is_symlink() && directory.has_hosted_node(manifest, node)?;
         // A translated address is not local.
         let is_hosted = is_on_this_machine(cluster, node)
             || has_run_here && node.generation == 0
@@ -145,6 +143,7 @@ impl AcceptLossArguments {
         if !self.no_permits_left {
             verify_no_remote_permit(cluster, &nodes)?;
         }
+        cluster.directory.sync_shared_files()?;
         for node in nodes {
             cluster
                 .directory

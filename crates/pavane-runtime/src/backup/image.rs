@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -10,13 +10,13 @@ use pavane_core::Node;
 use pavane_wal::{Directory, Options, Writer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::config::{ClusterId, write_file_atomically};
+use crate::config::{ClusterId, allow_missing, write_file_atomically};
 use crate::suspensions::SUSPENSION_FILE_NAME;
 
 /// The file in a restored node's directory that its first start imports.
 pub const IMAGE_NAME: &str = "restore.image";
 /// Its name from the start of that import, which may then replace the log.
-const IMPORT_NAME: &str = "restore.image.importing";
+pub(crate) const IMPORT_NAME: &str = "restore.image.importing";
 /// The size from which a chunk of records takes no further one.
 pub(crate) const RECORD_CHUNK_BYTES: u64 = 512 << 10;
 
@@ -85,35 +85,52 @@ pub fn convert_node_directory(path: &Path, output: &mut impl Write) -> io::Resul
     Ok(())
 }
 
-/// Returns whether `node_directory` has a whole image for the cluster `cluster_id`.
-pub(crate) fn has_image(node_directory: &Path, cluster_id: ClusterId) -> bool {
-    let compare_trailer = || {
-        let (mut expected, mut actual) = (Vec::new(), Vec::new());
-        ImageChunk::Trailer(cluster_id.0).write_frame(&mut expected)?;
-        let mut file = File::open(node_directory.join(IMAGE_NAME))?;
-        file.seek(SeekFrom::End(-(expected.len() as i64)))?;
-        file.read_to_end(&mut actual).map(|_| actual == expected)
-    };
-    compare_trailer().unwrap_or(false)
+/// Returns the length of the valid frames at the start of `file`.
+pub(super) fn verify_frames(file: &File) -> io::Result<u64> {
+    let mut input = BufReader::new(file);
+    input.rewind()?;
+    loop {
+        let position = input.stream_position()?;
+        match ImageChunk::read_frame(&mut input) {
+            Ok(Some(_)) => {}
+            Err(error) if error.raw_os_error().is_some() => return Err(error),
+            Ok(None) | Err(_) => return Ok(position),
+        }
+    }
 }
 
-/// If the locked `directory` at `path` has an image and an empty log, writes the log from the image, and deletes
-/// that. After an interruption, the next call starts again.
-pub(crate) fn import_image(
-    path: &Path,
-    directory: &Directory,
+/// Returns the path of the whole image for the cluster `cluster_id` in `node_directory`, whose import may have begun.
+pub(crate) fn find_image(
+    node_directory: &Path,
     cluster_id: ClusterId,
-    create_node: impl Fn() -> Node,
-) -> io::Result<()> {
-    let image_path = path.join(IMPORT_NAME);
-    if has_image(path, cluster_id) && !directory.has_segments().map_err(io::Error::other)? {
-        fs::rename(path.join(IMAGE_NAME), &image_path)?;
-        File::open(path)?.sync_all()?;
+) -> io::Result<Option<PathBuf>> {
+    let mut expected = Vec::new();
+    ImageChunk::Trailer(cluster_id.0).write_frame(&mut expected)?;
+    for path in [IMPORT_NAME, IMAGE_NAME].map(|name| node_directory.join(name)) {
+        if let Some(mut file) = allow_missing(File::open(&path))? {
+            let mut actual = Vec::new();
+            let position = (file.metadata()?.len()).saturating_sub(expected.len() as u64);
+            file.seek(SeekFrom::Start(position))?;
+            file.read_to_end(&mut actual)?;
+            if actual == expected {
+                return Ok(Some(path));
+            }
+        }
     }
-    let mut input = match File::open(&image_path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        result => BufReader::new(result?),
-    };
+    Ok(None)
+}
+
+/// Replaces the log of the locked `directory` with the image at `image_path`, which it renames to [`IMPORT_NAME`].
+/// Returns the end of that log. After an interruption, the next call starts again.
+pub(crate) fn import_image(
+    image_path: &Path,
+    directory: &Directory,
+    create_node: impl Fn() -> Node,
+) -> io::Result<u64> {
+    let path = image_path.with_file_name(".");
+    fs::rename(image_path, path.join(IMPORT_NAME))?;
+    File::open(&path)?.sync_all()?;
+    let mut input = BufReader::new(File::open(path.join(IMPORT_NAME))?);
     let create_log = |offset| directory.create_log(offset).map_err(io::Error::other);
     let (mut writer, mut importer) = (None, None);
     while let Some(chunk) = ImageChunk::read_frame(&mut input)? {
@@ -144,8 +161,8 @@ pub(crate) fn import_image(
             }
         }
     }
-    fs::remove_file(image_path)?;
-    File::open(path)?.sync_all()
+    let writer = writer.or(importer.map(|(_, writer)| writer));
+    Ok(writer.map_or_else(|| create_log(0), Ok)?.get_end_offset())
 }
 
 fn replay_log(directory: &Directory, mut node: Node) -> io::Result<(Node, Writer)> {

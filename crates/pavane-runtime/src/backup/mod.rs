@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use connection::BackupConnection;
 pub use image::{IMAGE_NAME, ImageChunk, convert_node_directory};
-pub(crate) use image::{RECORD_CHUNK_BYTES, has_image, import_image};
+pub(crate) use image::{IMPORT_NAME, RECORD_CHUNK_BYTES, find_image, import_image};
 pub(crate) use upload::{receive_slice, send_image};
 
 /// A kind of durable data.

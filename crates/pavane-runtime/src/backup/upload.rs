@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use super::{BackupConnection, BackupRequest, IMAGE_NAME, has_image};
+use super::image::verify_frames;
+use super::{BackupConnection, BackupRequest, IMAGE_NAME, find_image};
 use crate::config::ClusterId;
 use crate::control::ControlClient;
 
@@ -51,23 +52,64 @@ pub(crate) fn receive_slice(
     bytes: &[u8],
     length: u64,
 ) -> io::Result<u64> {
-    if has_image(node_directory, cluster_id) {
+    if find_image(node_directory, cluster_id)?.is_some() {
         return Ok(length);
     }
     let path = node_directory.join(format!("{IMAGE_NAME}.{cluster_id}"));
     let mut file = File::options()
+        .read(true)
         .append(true)
         .create(true)
         .mode(0o600)
         .open(&path)?;
     if file.metadata()?.len() == offset {
-        file.write_all(bytes)?;
-        file.sync_data()?;
+        // After a failed sync the kernel may drop the slice, although a read still returns it.
+        if let Err(error) = file.write_all(bytes).and_then(|()| file.sync_data()) {
+            file.set_len(offset)?;
+            return Err(error);
+        }
     }
     let next_offset = file.metadata()?.len();
     if next_offset == length {
+        // A power loss during a sync can leave the new length with zeros in place of the slice.
+        let valid_length = verify_frames(&file)?;
+        if valid_length < length {
+            file.set_len(valid_length)?;
+            return Err(io::Error::other(format!(
+                "{IMAGE_NAME} fails its checksum at byte {valid_length}. If it does so again, repeat `pavane cluster restore`"
+            )));
+        }
         fs::rename(path, node_directory.join(IMAGE_NAME))?;
         File::open(node_directory)?.sync_all()?;
     }
     Ok(next_offset)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backup::ImageChunk;
+
+    #[test]
+    fn slice_that_a_power_loss_has_zeroed_is_sent_again() {
+        let (directory, mut image) = (tempfile::tempdir().unwrap(), Vec::new());
+        let chunks = [1, 2].map(|byte| ImageChunk::Entries(vec![byte; 100]));
+        for chunk in chunks.into_iter().chain([ImageChunk::Trailer(1)]) {
+            chunk.write_frame(&mut image).unwrap();
+        }
+        let length = image.len() as u64;
+        let send_slice = |offset: u64, bytes: &[u8]| {
+            receive_slice(directory.path(), ClusterId(1), offset, bytes, length)
+        };
+        send_slice(0, &image[..150]).unwrap();
+        send_slice(150, &[0; 50]).unwrap();
+        assert!(send_slice(200, &image[200..]).is_err());
+        let offset = send_slice(0, &[]).unwrap();
+        assert!((1..=150).contains(&offset));
+        assert_eq!(
+            send_slice(offset, &image[offset as usize..]).unwrap(),
+            length
+        );
+        assert_eq!(fs::read(directory.path().join(IMAGE_NAME)).unwrap(), image);
+    }
 }

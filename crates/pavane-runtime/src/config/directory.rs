@@ -2,11 +2,12 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
+use super::files::{access_file, has_entries, has_file, inherit_owner, list_paths};
 use super::placement::DataMovesOfVersion2;
 use super::{ConfigError, MANIFEST_VERSION, Manifest, NodeEntry, Topology};
 use crate::tls;
@@ -55,10 +56,11 @@ impl ClusterDirectory {
     pub fn apply_topology(&self, topology: &Topology) -> Result<Manifest, ConfigError> {
         let previous = self.find_manifest()?;
         let manifest = Manifest::resolve_topology(topology, previous.as_ref())?;
-        self.install_manifest(&manifest)?;
+        // A repetition would not take the nodes of the manifest for new ones.
         for node in manifest.nodes.iter().filter(|_| previous.is_none()) {
             self.issue_permit(manifest.cluster_id, &node.name, 0)?;
         }
+        self.install_manifest(&manifest)?;
         Ok(manifest)
     }
 
@@ -69,10 +71,10 @@ impl ClusterDirectory {
             .mode(0o700)
             .create(&self.root)
             .map_err(|error| ConfigError::from_io(&self.root, error))?;
-        if !self.get_manifest_path().exists() && matches!(self.find_manifest(), Ok(None)) {
+        if !has_file(&self.get_manifest_path())? && matches!(self.find_manifest(), Ok(None)) {
             self.remove_foreign_records(manifest.cluster_id)?;
         }
-        if manifest.tls && !self.get_tls_directory().exists() {
+        if manifest.tls && !has_file(&self.get_tls_directory())? {
             tls::generate_certificates(&self.get_tls_directory(), &manifest.list_hosts())?;
         }
         self.save_manifest(manifest)
@@ -81,19 +83,20 @@ impl ClusterDirectory {
     /// Returns the manifest with the changes that the nodes here have recorded, or `None` if no cluster
     /// is stored here. If `cluster.json` is lost, a node's copy takes its place.
     pub fn find_manifest(&self) -> Result<Option<Manifest>, ConfigError> {
-        let entries = fs::read_dir(self.root.join("nodes")).into_iter().flatten();
-        let mut node_paths = entries
-            .flatten()
-            .map(|entry| entry.path())
-            .filter(|path| has_entries(path))
-            .peekable();
-        let mut manifest = if self.get_manifest_path().exists() {
+        let mut manifest = if has_file(&self.get_manifest_path())? {
             self.load_manifest()?
-        } else if node_paths.peek().is_none() {
-            return Ok(None);
         } else {
+            let mut node_paths = Vec::new();
+            for path in list_paths(&self.root.join("nodes"))? {
+                if has_entries(&path)? {
+                    node_paths.push(path);
+                }
+            }
+            if node_paths.is_empty() {
+                return Ok(None);
+            }
             let message = "the file is missing, but nodes/ holds data; copy it from another machine or from a backup";
-            self.find_newest_copy(node_paths)
+            self.find_newest_copy(node_paths.into_iter())
                 .ok_or_else(|| ConfigError::from_message(&self.get_manifest_path(), message))?
         };
         self.merge_recorded_placements(&mut manifest);
@@ -171,7 +174,7 @@ impl ClusterDirectory {
             } => 2,
             _ => 3,
         });
-        let stored_version = (self.read_manifest_version())
+        let stored_version = (self.read_manifest_version()?)
             .map_or(MANIFEST_VERSION, |version| version.min(MANIFEST_VERSION));
         self.write_manifest(&Manifest {
             version: versions.fold(stored_version, u32::max),
@@ -179,9 +182,11 @@ impl ClusterDirectory {
         })
     }
 
-    pub(super) fn read_manifest_version(&self) -> Option<u32> {
-        let bytes = fs::read(self.get_manifest_path()).ok()?;
-        Some(serde_json::from_slice::<Header>(&bytes).ok()?.version)
+    /// Returns `None` if the manifest is missing or damaged.
+    pub(super) fn read_manifest_version(&self) -> Result<Option<u32>, ConfigError> {
+        let bytes = access_file(&self.get_manifest_path(), fs::read)?;
+        let header = bytes.and_then(|bytes| serde_json::from_slice::<Header>(&bytes).ok());
+        Ok(header.map(|header| header.version))
     }
 
     fn write_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
@@ -191,10 +196,6 @@ impl ClusterDirectory {
         }
         write_file_atomically(&self.get_manifest_path(), &bytes, 0o600)
     }
-}
-
-pub(super) fn has_entries(directory: &Path) -> bool {
-    fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some())
 }
 
 /// Replaces the file at `path` and syncs it, so that a power loss leaves the old or the new one.
@@ -213,13 +214,7 @@ pub(crate) fn write_file_atomically(
             // Root would give the target of a link to the directory's owner.
             .custom_flags(rustix::fs::OFlags::NOFOLLOW.bits() as i32)
             .open(&temporary_path)?;
-        // A command that runs as root must not take a file away from the user of the nodes.
-        if rustix::process::geteuid().is_root() {
-            let metadata =
-                fs::metadata(path).or_else(|_| fs::metadata(path.with_file_name(".")))?;
-            // A file system without owners, or one that maps root to another user, refuses.
-            _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
-        }
+        inherit_owner(&file, path)?;
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(&temporary_path, path)?;

@@ -3,6 +3,7 @@
 mod checksummed_file;
 mod directory;
 mod disk;
+mod files;
 mod legacy_directory;
 mod manifest;
 mod names;
@@ -21,6 +22,7 @@ pub use directory::ClusterDirectory;
 pub(crate) use directory::write_file_atomically;
 pub(crate) use disk::{DiskHistory, Durability};
 pub use disk::{Grant, PermitRequest, PermitScope, erase_restart_proof};
+pub(crate) use files::allow_missing;
 pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
 pub(crate) use names::is_loopback_host;
 pub use names::{get_listen_address, parse_address, validate_name};

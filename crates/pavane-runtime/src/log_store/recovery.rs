@@ -59,7 +59,7 @@ pub(crate) fn recover_node(
         // A log decides itself whether its other replicas still have the data.
         let has_lost_data = recovery.has_lost_disk
             && !recovery.accepts_loss
-            && !allow_lost_disk
+            && (!allow_lost_disk || history.is_awaiting_import()?)
             && (node.get_port().is_none() || history.has_unreplicated_data());
         if !has_lost_data && !history.is_exported() {
             node.start_after_recovery(rand::random(), recovery)

@@ -52,7 +52,10 @@ impl Server {
         {
             return Err("its directory does not await this permit".to_owned());
         }
-        if (self.deployment.directory).lacks_image(self.cluster_id, name, &grant) {
+        if (self.deployment.directory)
+            .lacks_image(self.cluster_id, name, &grant)
+            .map_err(|error| error.to_string())?
+        {
             return Err(
                 "its restore.image is missing; run `pavane cluster restore` again".to_owned(),
             );

@@ -57,7 +57,8 @@ impl Server {
             && group.nodes.len() > 1
             && !deployment.build.has_unreplicated_data;
         let path = directory.get_node_directory(name);
-        let log_directory = directory.lock_for_start(&manifest, &entry, grant)?;
+        let log_directory = directory
+            .lock_for_start(&manifest, &entry, grant, || Node::new(kind, config.clone()))?;
         let durability = Durability {
             has_durable_state: deployment.build.has_durable_state,
             is_replicated: group.kind.is_replicated(),
@@ -65,15 +66,6 @@ impl Server {
             has_unreplicated_data: deployment.build.has_unreplicated_data,
         };
         let mut history = DiskHistory::load(directory, &manifest, &entry, durability)?;
-        if history.is_created() {
-            crate::backup::import_image(&path, &log_directory, manifest.cluster_id, || {
-                Node::new(kind, config.clone())
-            })
-            .map_err(|error| NodeError::Recovery {
-                path: path.clone(),
-                error,
-            })?;
-        }
         let suspension_file = SuspensionFile::load(&path)?;
         let sharing_count = (manifest.nodes.iter())
             .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())

@@ -44,7 +44,7 @@ fn find_previous_cluster(
     saved: &Manifest,
 ) -> Result<Option<Cluster>> {
     let previous = match Cluster::find(directory) {
-        Err(_) if !directory.get_manifest_path().exists() => None,
+        Err(_) if !directory.get_manifest_path().try_exists()? => None,
         result => result?,
     };
     if let Some(Cluster { manifest, .. }) = &previous {

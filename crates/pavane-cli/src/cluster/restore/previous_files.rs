@@ -2,6 +2,7 @@
 //!
 //! A node's directory may be a mount point or a link to another disk, so it is never renamed itself.
 
+use std::ffi::OsString;
 use std::fs;
 use std::io;
 use std::path::Path;
@@ -14,19 +15,23 @@ use crate::output::print_line;
 
 const REPLACED_PREFIX: &str = "replaced-";
 
+/// Lists the entries of `directory`. A missing one has none, and so has a regular file.
+fn list_names(directory: &Path) -> Result<Vec<OsString>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+
+    match fs::read_dir(directory) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
+        entries => {
+            entries.and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect())
+        }
+    }
+    .with_context(|| format!("cannot list {}", directory.display()))
+}
+
 /// Moves the files of `directory` to its subdirectory `replaced_name`. Then moves that to `kept_path`, or
 /// links it there if it is on another file system.
 fn move_files(directory: &Path, replaced_name: &str, kept_path: &Path) -> Result<()> {
-    let (mut names, replaced_path) = (Vec::new(), directory.join(replaced_name));
-    for entry in directory
-        .is_dir()
-        .then(|| fs::read_dir(directory))
-        .transpose()?
-        .into_iter()
-        .flatten()
-    {
-        names.push(entry?.file_name());
-    }
+    let (mut names, replaced_path) = (list_names(directory)?, directory.join(replaced_name));
     names.retain(|name| {
         !(name == IMAGE_NAME
             || name == "lost+found"
@@ -58,7 +63,7 @@ fn move_files(directory: &Path, replaced_name: &str, kept_path: &Path) -> Result
 pub fn set_aside_files(root: &Path, time_ms: u64, keeps_certificates: bool) -> Result<()> {
     let replaced_name = format!("{REPLACED_PREFIX}{time_ms}");
     let kept_root = root.join(&replaced_name);
-    if root.join("cluster.json").exists() {
+    if root.join("cluster.json").try_exists()? {
         save_file(
             &kept_root.join("cluster.json"),
             &read_bytes(&root.join("cluster.json"))?,
@@ -66,8 +71,8 @@ pub fn set_aside_files(root: &Path, time_ms: u64, keeps_certificates: bool) -> R
         )?;
     }
     let mut paths = vec!["permits".into()];
-    for entry in fs::read_dir(root.join("nodes")).into_iter().flatten() {
-        paths.push(Path::new("nodes").join(entry?.file_name()));
+    for name in list_names(&root.join("nodes"))? {
+        paths.push(Path::new("nodes").join(name));
     }
     paths.push("markers".into());
     paths.extend((!keeps_certificates).then(|| "tls".into()));
@@ -90,4 +95,18 @@ pub fn set_aside_files(root: &Path, time_ms: u64, keeps_certificates: bool) -> R
         ))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unreadable_directory_is_an_error() {
+        let root = tempfile::tempdir().unwrap();
+        // A link to itself fails for root too.
+        std::os::unix::fs::symlink("nodes", root.path().join("nodes")).unwrap();
+        let error = set_aside_files(root.path(), 1, true).unwrap_err();
+        assert!(error.to_string().starts_with("cannot list"), "{error}");
+    }
 }

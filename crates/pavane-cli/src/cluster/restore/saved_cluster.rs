@@ -129,22 +129,23 @@ impl SavedCluster {
         }
         let mut parts = BTreeMap::new();
         for node in &manifest.nodes {
-            let find_directory = |(root, (index, _)): (&PathBuf, &(BackupIndex, _))| {
+            let mut directories = Vec::new();
+            for (root, (index, _)) in roots.iter().zip(backups) {
                 let backup = ClusterDirectory::new(root);
-                let path = index
-                    .node_names
-                    .contains(&node.name)
-                    .then(|| backup.get_node_directory(&node.name))?;
+                let path = backup.get_node_directory(&node.name);
                 let generation = backup
                     .load_last_generation(&node.name, manifest.cluster_id)
                     .unwrap_or(0);
-                let end_offset = pavane_wal::Directory::find_end_offset(&path)?;
-                let is_current = generation >= node.min_data_generation
-                    && (end_offset > 0 || is_unwritten(&path, node, index, &manifest));
-                is_current.then_some((generation, end_offset, path))
-            };
+                if index.node_names.contains(&node.name)
+                    && let Some(end_offset) = pavane_wal::Directory::find_end_offset(&path)?
+                    && generation >= node.min_data_generation
+                    && (end_offset > 0 || is_unwritten(&path, node, index, &manifest))
+                {
+                    directories.push((generation, end_offset, path));
+                }
+            }
             // A machine's backup also has the directories that were left behind on it, or copied to it.
-            if let Some((_, _, path)) = roots.iter().zip(backups).filter_map(find_directory).max() {
+            if let Some((_, _, path)) = directories.into_iter().max() {
                 parts.insert(node.name.clone(), vec![ImagePart::NodeDirectory(path)]);
             }
         }

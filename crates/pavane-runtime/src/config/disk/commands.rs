@@ -1,9 +1,10 @@
 //! The operations on the directory of a node that does not run.
 
 use std::fs;
-use std::path::Path;
+use std::io;
+use std::path::PathBuf;
 
-use pavane_core::Recovery;
+use pavane_core::{Node, Recovery};
 use pavane_wal::{Directory, Identity};
 
 use super::progress::list_recorded_clusters;
@@ -11,16 +12,87 @@ use super::superblock::{Acceptance, DirectoryState, Superblock, draw_lineage_id}
 use super::verdict::{Verdict, decide_verdict};
 use super::{Durability, Grant, NodeDisk, PermitRequest, PermitScope, create_private_directory};
 use crate::NodeError;
-use crate::config::directory::has_entries;
+use crate::config::files::{access_file, has_entries, list_paths, sync_files};
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry};
 
 impl NodeDisk {
-    /// Returns the verdict and the end of the log. A corrupt log counts as empty.
+    /// Returns the end of the log. A corrupt or unreadable log counts as empty.
+    fn read_end_offset(&self) -> Result<u64, ConfigError> {
+        let path = self.get_path(".");
+        match Directory::find_end_offset(&path) {
+            Ok(end_offset) => Ok(end_offset.unwrap_or(0)),
+            Err(error) if error.is_unreadable() => Ok(0),
+            Err(error) => Err(ConfigError::from_io(&path, io::Error::other(error))),
+        }
+    }
+
+    /// Returns the verdict on this directory with a log that ends at `end_offset`.
+    pub(super) fn compute_verdict(&self, end_offset: u64) -> Verdict {
+        decide_verdict(&self.read_facts(end_offset, Durability::UNREPLICATED))
+    }
+
+    /// Returns the verdict and the end of the log. A directory whose import is unfinished is not current yet.
     fn inspect_log(&self) -> Result<(Verdict, u64), ConfigError> {
         self.verify_identity()?;
-        let end_offset = Directory::find_end_offset(&self.get_path(".")).unwrap_or(0);
-        let facts = self.read_facts(end_offset, Durability::UNREPLICATED);
-        Ok((decide_verdict(&facts), end_offset))
+        let end_offset = self.read_end_offset()?;
+        Ok(match self.compute_verdict(end_offset) {
+            Verdict::Current if self.is_restore_unfinished()? => (Verdict::Outdated, end_offset),
+            verdict => (verdict, end_offset),
+        })
+    }
+
+    /// Uses `grant` or a permit here, if it applies to this directory, whose log is locked as `log_directory`.
+    fn use_permit(
+        &mut self,
+        log_directory: &Directory,
+        mut grant: Option<Grant>,
+    ) -> Result<(), NodeError> {
+        let (directory, cluster_id, name) = (
+            self.directory.clone(),
+            self.cluster_id,
+            self.node.name.clone(),
+        );
+        let is_export = matches!(self.superblock.state, DirectoryState::Exported { .. });
+        if is_export {
+            // A permit is bound to the ids of these files, which another copy would not have.
+            self.sync_node_files()?;
+            directory.sync_shared_files()?;
+        }
+        let mut permit = directory
+            .lock_permit(cluster_id, &name, PermitScope::ThisBoot)?
+            .filter(|permit| permit.applies_to(&self.node));
+        if permit.is_none() && grant.is_none() {
+            return Ok(());
+        }
+        self.verify_identity()?;
+        let end_offset = if is_export {
+            self.read_end_offset()?
+        } else {
+            0
+        };
+        let request = (self.create_permit_request(self.compute_verdict(end_offset)))
+            .filter(|_| self.get_acceptance().is_none());
+        if let (None, Some(permit), Some(request)) = (grant, &mut permit, request) {
+            grant = permit.grant_request(request)?;
+        }
+        let Some(grant) = grant.filter(|grant| Some(grant.request) == request) else {
+            return Ok(());
+        };
+        if directory.lacks_image(cluster_id, &name, &grant)? {
+            return Ok(());
+        }
+        // A replica that has waited for the permit has stored that its disk is lost.
+        if !is_export && log_directory.has_segments()? {
+            _ = fs::remove_dir_all(log_directory.set_aside_outdated_files()?);
+        }
+        if self.find_unused_image()?.is_some() {
+            self.begin_restore(grant.restore_time_ms)?;
+        } else {
+            self.activate_directory(end_offset, grant.restore_time_ms)?;
+        }
+        permit.map(|permit| permit.remove_file()).transpose()?;
+        tracing::info!(node = %name, is_export, "used its permit");
+        Ok(())
     }
 
     pub(super) fn create_permit_request(&self, verdict: Verdict) -> Option<PermitRequest> {
@@ -42,11 +114,13 @@ impl NodeDisk {
 
 impl ClusterDirectory {
     /// Locks the directory of `node` for a start, and makes it current if `grant` or a permit here allows that.
+    /// A restored directory first imports its image, into a node from `create_node`.
     pub(crate) fn lock_for_start(
         &self,
         manifest: &Manifest,
         node: &NodeEntry,
-        mut grant: Option<Grant>,
+        grant: Option<Grant>,
+        create_node: impl Fn() -> Node,
     ) -> Result<Directory, NodeError> {
         let (cluster_id, name) = (manifest.cluster_id, &node.name);
         self.verify_owner(name, cluster_id)?;
@@ -57,30 +131,8 @@ impl ClusterDirectory {
         let log_directory = Directory::lock(&self.get_node_directory(name), identity)?;
         let mut disk = NodeDisk::load(self, manifest, node)?;
         disk.mark_if_empty()?;
-        let mut permit = self
-            .lock_permit(cluster_id, name, PermitScope::ThisBoot)?
-            .filter(|permit| permit.applies_to(node));
-        if permit.is_none() && grant.is_none() {
-            return Ok(log_directory);
-        }
-        let (verdict, mut end_offset) = disk.inspect_log()?;
-        let request = disk.create_permit_request(verdict);
-        if let (None, Some(permit), Some(request)) = (grant, &mut permit, request) {
-            grant = permit.grant_request(request)?;
-        }
-        let Some(grant) = grant.filter(|grant| Some(grant.request) == request) else {
-            return Ok(log_directory);
-        };
-        if self.lacks_image(cluster_id, name, &grant) {
-            return Ok(log_directory);
-        }
-        // A replica that has waited for the permit has stored that its disk is lost.
-        if verdict == Verdict::Uncreated && std::mem::take(&mut end_offset) > 0 {
-            _ = fs::remove_dir_all(log_directory.set_aside_outdated_files()?);
-        }
-        disk.activate_directory(end_offset, grant.restore_time_ms)?;
-        permit.map(|permit| permit.remove_file()).transpose()?;
-        tracing::info!(node = %name, is_export = verdict == Verdict::Exported, "used its permit");
+        disk.use_permit(&log_directory, grant)?;
+        disk.finish_restore(&log_directory, create_node)?;
         Ok(log_directory)
     }
 
@@ -95,9 +147,15 @@ impl ClusterDirectory {
         create_private_directory(&path).map_err(|error| ConfigError::from_io(&path, error))?;
         let mut disk = NodeDisk::load(self, manifest, node)?;
         disk.verify_identity()?;
+        disk.sync_node_files()?;
+        sync_files(&self.get_record_directory(&node.name))?;
         let acceptance = Acceptance {
             time_ms,
             scope_id: disk.compute_scope_id(),
+            end_offset: match disk.find_unused_image()? {
+                Some(_) => 0,
+                None => disk.read_end_offset()?,
+            },
         };
         disk.save_superblock(Superblock {
             acceptance: Some(acceptance),
@@ -145,13 +203,30 @@ impl ClusterDirectory {
         node: &NodeEntry,
     ) -> Result<bool, ConfigError> {
         let disk = NodeDisk::load(self, manifest, node)?;
-        Ok(disk.progress.get_record().is_some() || disk.has_legacy_marker())
+        Ok(disk.progress.get_record().is_some() || disk.has_legacy_marker()?)
     }
 
     /// Returns whether the directory of `node` is empty, and nothing here shows that the node has existed.
     pub fn is_node_uncreated(&self, manifest: &Manifest, node: &NodeEntry) -> bool {
-        NodeDisk::load(self, manifest, node).is_ok_and(|disk| {
-            decide_verdict(&disk.read_facts(0, Durability::UNREPLICATED)) == Verdict::Uncreated
+        NodeDisk::load(self, manifest, node)
+            .is_ok_and(|disk| disk.compute_verdict(0) == Verdict::Uncreated)
+    }
+
+    /// Returns whether a permit may have been issued for the directory of `node`, which has not used one.
+    pub fn may_await_permit(
+        &self,
+        manifest: &Manifest,
+        node: &NodeEntry,
+    ) -> Result<bool, ConfigError> {
+        let disk = NodeDisk::load(self, manifest, node)?;
+        Ok(match disk.superblock.state {
+            DirectoryState::Exported { .. } => true,
+            // A replica moves without its data only after its bootstrap.
+            _ => {
+                node.min_data_generation <= node.data_move_generation
+                    && disk.get_acceptance().is_none()
+                    && disk.compute_verdict(0) == Verdict::Uncreated
+            }
         })
     }
 
@@ -197,10 +272,7 @@ impl ClusterDirectory {
         } else if verdict == Verdict::Current {
             // No directory can use the permit before the source is disabled.
             superblock.lineage_id = draw_lineage_id();
-            let permit =
-                self.create_permit(cluster_id, name, 0, Some(superblock.lineage_id), None)?;
-            permit.sync_file()?;
-            permit
+            self.create_permit(cluster_id, name, 0, Some(superblock.lineage_id), None)?
         } else {
             return Ok(false);
         };
@@ -211,31 +283,27 @@ impl ClusterDirectory {
         disk.begin_lineage(superblock, end_offset).map(|()| true)
     }
 
-    fn list_record_directories(&self) -> impl Iterator<Item = std::path::PathBuf> + use<> {
-        let entries = fs::read_dir(self.get_root().join("markers"));
-        entries
-            .into_iter()
-            .flatten()
-            .flatten()
-            .map(|entry| entry.path())
-    }
-
-    /// Lists the cluster of each progress record here.
-    pub fn list_recorded_clusters(&self) -> impl Iterator<Item = ClusterId> {
-        self.list_record_directories()
-            .flat_map(|path| list_recorded_clusters(&path))
+    fn list_record_directories(&self) -> Result<Vec<PathBuf>, ConfigError> {
+        let mut paths = list_paths(&self.get_root().join("markers"))?;
+        paths.retain(|path| path.extension() == Some("progress".as_ref()));
+        Ok(paths)
     }
 
     /// Verifies that the node called `name` has files, which name their cluster, or that it may assign
     /// its empty directory to `cluster_id`. It may not if only another cluster has stored data here.
     fn verify_owner(&self, name: &str, cluster_id: ClusterId) -> Result<(), ConfigError> {
-        if has_entries(&self.get_node_directory(name))
-            || self.list_recorded_clusters().any(|id| id == cluster_id)
-        {
+        if has_entries(&self.get_node_directory(name))? {
             return Ok(());
         }
-        // Other nodes of this cluster may have written records since that listing.
-        self.list_recorded_clusters().find(|id| *id != cluster_id).map_or(Ok(()), |stored_id| {
+        let mut foreign_id = None;
+        for path in self.list_record_directories()? {
+            let cluster_ids = list_recorded_clusters(&path)?;
+            if cluster_ids.contains(&cluster_id) {
+                return Ok(());
+            }
+            foreign_id = foreign_id.or(cluster_ids.first().copied());
+        }
+        foreign_id.map_or(Ok(()), |stored_id| {
             let message = format!(
                 "the file describes cluster {cluster_id}, but this data directory belongs to cluster {stored_id}, \
                  so node `{name}` does not start. Put that cluster's cluster.json back, or delete nodes/ and \
@@ -250,12 +318,11 @@ impl ClusterDirectory {
         &self,
         cluster_id: ClusterId,
     ) -> Result<(), ConfigError> {
-        let is_foreign = |path: &Path| list_recorded_clusters(path).any(|id| id != cluster_id);
-        (self
-            .list_record_directories()
-            .filter(|path| is_foreign(path)))
-        .try_for_each(|path| {
-            fs::remove_dir_all(&path).map_err(|error| ConfigError::from_io(&path, error))
-        })
+        for path in self.list_record_directories()? {
+            if (list_recorded_clusters(&path)?.iter()).any(|id| *id != cluster_id) {
+                access_file(&path, fs::remove_dir_all)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -7,39 +7,44 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use pavane_core::Recovery;
+use rustix::io::Errno;
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 
-/// Returns a value that differs in a copy of the file, and survives `mv`, `chmod` and `chown`. A file
-/// system reuses inode numbers, so the value includes the birth time or, if there is none and
+use crate::config::allow_missing;
+
+/// Returns a value that differs in a copy of the file, and survives `mv`, `chmod` and `chown`, or 0 for a missing
+/// file. A file system reuses inode numbers, so the value includes the birth time or, if there is none and
 /// `uses_generation`, the inode's generation.
-pub(super) fn read_file_id(path: &Path, uses_generation: bool) -> u64 {
-    fs::symlink_metadata(path).map_or(0, |metadata| {
-        let instance = match metadata.created() {
-            Ok(time) => (time
-                .duration_since(SystemTime::UNIX_EPOCH)
-                .unwrap_or_default())
-            .as_nanos(),
-            Err(_) if uses_generation && metadata.is_file() => {
-                read_inode_generation(path).map_or(0, u128::from)
-            }
-            Err(_) => 0,
-        };
-        Recovery::derive_id(&(metadata.ino(), instance))
-    })
+pub(super) fn read_file_id(path: &Path, uses_generation: bool) -> io::Result<u64> {
+    let Some(metadata) = allow_missing(fs::symlink_metadata(path))? else {
+        return Ok(0);
+    };
+    let instance = match metadata.created() {
+        Ok(time) => (time
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default())
+        .as_nanos(),
+        Err(_) if uses_generation && metadata.is_file() => {
+            read_inode_generation(path)?.map_or(0, u128::from)
+        }
+        Err(_) => 0,
+    };
+    Ok(Recovery::derive_id(&(metadata.ino(), instance)))
 }
 
 /// Returns whether [`read_file_id`] differs for a later file with the same inode number.
-fn has_unique_id(path: &Path) -> bool {
-    fs::symlink_metadata(path).is_ok_and(|metadata| {
-        metadata.created().is_ok() || metadata.is_file() && read_inode_generation(path).is_some()
-    })
+fn has_unique_id(path: &Path) -> io::Result<bool> {
+    let Some(metadata) = allow_missing(fs::symlink_metadata(path))? else {
+        return Ok(false);
+    };
+    Ok(metadata.created().is_ok() || metadata.is_file() && read_inode_generation(path)?.is_some())
 }
 
 /// Creates an *anchor* if the file at `path` has neither a birth time nor a generation. That is an empty
 /// file which is never modified, so that its change time, which no copy preserves, replaces the birth time.
 pub(super) fn create_anchor(path: &Path, anchor_path: &Path) -> io::Result<()> {
     _ = fs::remove_file(anchor_path);
-    if has_unique_id(path) {
+    if has_unique_id(path)? {
         return Ok(());
     }
     let mut options = File::options();
@@ -49,14 +54,18 @@ pub(super) fn create_anchor(path: &Path, anchor_path: &Path) -> io::Result<()> {
 
 /// Like [`read_file_id`], but includes the change time of `anchor_path` if it exists and the file at `path`
 /// has neither a birth time nor a generation. `chmod` and `chown` then change the id too.
-pub(super) fn read_anchored_id(path: &Path, anchor_path: &Path, uses_generation: bool) -> u64 {
-    let anchor_id = match fs::symlink_metadata(anchor_path) {
-        Ok(anchor) if !has_unique_id(path) => {
+pub(super) fn read_anchored_id(
+    path: &Path,
+    anchor_path: &Path,
+    uses_generation: bool,
+) -> io::Result<u64> {
+    let anchor_id = match allow_missing(fs::symlink_metadata(anchor_path))? {
+        Some(anchor) if !has_unique_id(path)? => {
             Recovery::derive_id(&(anchor.ino(), anchor.ctime(), anchor.ctime_nsec()))
         }
         _ => 0,
     };
-    read_file_id(path, uses_generation) ^ anchor_id
+    Ok(read_file_id(path, uses_generation)? ^ anchor_id)
 }
 
 /// Returns a value that differs after each boot of the machine.
@@ -66,13 +75,16 @@ pub(super) fn read_boot_id() -> Option<u64> {
 }
 
 #[allow(unsafe_code, reason = "`rustix` has no safe wrapper of this `ioctl`")]
-fn read_inode_generation(path: &Path) -> Option<u64> {
+fn read_inode_generation(path: &Path) -> io::Result<Option<u64>> {
     const FS_IOC_GETVERSION: Opcode = opcode::read::<std::ffi::c_long>(b'v', 1);
 
-    let (file, mut generation) = (File::open(path).ok()?, 0_u64);
+    let (file, mut generation) = (File::open(path)?, 0_u64);
     // SAFETY: the call writes an `int` or a `long` to `generation`, which is initialized and large enough.
-    unsafe { ioctl(&file, Updater::<FS_IOC_GETVERSION, _>::new(&mut generation)) }.ok()?;
-    Some(generation)
+    match unsafe { ioctl(&file, Updater::<FS_IOC_GETVERSION, _>::new(&mut generation)) } {
+        Err(Errno::IO) => Err(Errno::IO.into()),
+        // File systems refuse an unknown request with various errors.
+        result => Ok(result.ok().map(|()| generation)),
+    }
 }
 
 #[cfg(test)]
@@ -101,8 +113,8 @@ mod tests {
         create_anchor(&path, &anchor_path).unwrap();
         let read_ids = || {
             [
-                read_file_id(&path, false),
-                read_anchored_id(&path, &anchor_path, true),
+                read_file_id(&path, false).unwrap(),
+                read_anchored_id(&path, &anchor_path, true).unwrap(),
             ]
         };
         let original = read_ids();

@@ -4,7 +4,7 @@ use pavane_core::{Recovery, RecoveryId};
 use serde::{Deserialize, Serialize};
 
 use super::restart_proof::RestartProof;
-use super::superblock::{DirectoryState, Superblock, draw_lineage_id};
+use super::superblock::{Acceptance, DirectoryState, Superblock, draw_lineage_id};
 use super::verdict::{Verdict, decide_verdict};
 use super::{NodeDisk, PermitRequest, PermitScope, get_unix_time_ms};
 use crate::config::checksummed_file::{load_checksummed, save_checksummed};
@@ -48,8 +48,8 @@ pub(crate) struct DiskHistory {
     durability: Durability,
     /// That of this start, from [`Self::record_start`] on.
     verdict: Option<Verdict>,
-    /// The time of the acceptance that applies to this start.
-    acceptance_time_ms: Option<u64>,
+    /// The one that applies to this start.
+    acceptance: Option<Acceptance>,
     end_offset: u64,
     /// See [`crate::config::Origin::max_start_time_ms`].
     min_start_time_ms: u64,
@@ -71,7 +71,7 @@ impl DiskHistory {
             disk: NodeDisk::load(directory, manifest, node)?,
             durability,
             verdict: None,
-            acceptance_time_ms: None,
+            acceptance: None,
             end_offset: 0,
             min_start_time_ms: manifest.get_min_start_time_ms(),
             witness_count: manifest.count_witnesses(node),
@@ -91,12 +91,11 @@ impl DiskHistory {
         disk.verify_identity()?;
         let mut facts = disk.read_facts(end_offset, self.durability);
         // A replay that fails is repeated in the same start.
-        facts.has_acceptance |= self.acceptance_time_ms.is_some();
+        facts.has_acceptance |=
+            (self.acceptance).is_some_and(|accepted| end_offset >= accepted.end_offset);
         let verdict = decide_verdict(&facts);
         let accepts_loss = verdict == Verdict::Accepted;
-        if let Some(acceptance) = disk.superblock.acceptance.filter(|_| accepts_loss) {
-            self.acceptance_time_ms = Some(acceptance.time_ms);
-        }
+        self.acceptance = (self.acceptance.or(disk.superblock.acceptance)).filter(|_| accepts_loss);
         facts.has_acceptance = false;
         let is_current = decide_verdict(&facts) == Verdict::Current;
         let has_lost_disk = !is_current && (!accepts_loss || end_offset == 0);
@@ -105,8 +104,10 @@ impl DiskHistory {
             (disk.verify_restart_proof(end_offset)).filter(|_| verdict == Verdict::Current);
 
         let now_ms = get_unix_time_ms();
-        let operator_time_ms =
-            (self.acceptance_time_ms).unwrap_or(disk.superblock.operator_time_ms);
+        let operator_time_ms = (self.acceptance)
+            .map_or(disk.superblock.operator_time_ms, |accepted| {
+                accepted.time_ms
+            });
         let mut restore_time_ms = disk.summary.restore_time_ms.max(operator_time_ms);
         let is_copy = end_offset > 0
             && facts
@@ -207,12 +208,11 @@ impl DiskHistory {
     /// A permit that the node has not needed must not apply to a later loss.
     fn activate_directory(&mut self) -> Result<(), ConfigError> {
         let disk = &mut self.disk;
-        disk.activate_directory(self.end_offset, self.acceptance_time_ms.unwrap_or(0))?;
-        // Another user, or another release, may have written a file that is void anyway.
-        match (disk.directory).lock_permit(disk.cluster_id, &disk.node.name, PermitScope::AnyBoot) {
-            Ok(Some(permit)) => permit.remove_file(),
-            _ => Ok(()),
-        }
+        let time_ms = self.acceptance.map_or(0, |accepted| accepted.time_ms);
+        disk.activate_directory(self.end_offset, time_ms)?;
+        (disk.directory)
+            .lock_permit(disk.cluster_id, &disk.node.name, PermitScope::AnyBoot)?
+            .map_or(Ok(()), |permit| permit.remove_file())
     }
 
     /// See [`pavane_core::NodeKind::has_unreplicated_data`].
@@ -221,7 +221,7 @@ impl DiskHistory {
     }
 
     /// Returns whether the directory has been a current one, and no start has refused it since.
-    pub fn is_created(&self) -> bool {
+    fn is_created(&self) -> bool {
         self.disk.superblock.state == DirectoryState::Active
     }
 
@@ -233,6 +233,11 @@ impl DiskHistory {
     /// Returns whether the directory is an export, which no role may change.
     pub fn is_exported(&self) -> bool {
         matches!(self.verdict, Some(Verdict::Exported | Verdict::Disabled))
+    }
+
+    /// Returns whether the directory holds the image of a restore, which a permit would let it import.
+    pub fn is_awaiting_import(&self) -> Result<bool, ConfigError> {
+        Ok(self.verdict == Some(Verdict::Uncreated) && self.disk.find_image()?.is_some())
     }
 
     /// Returns a request if a permit would make the directory current.
@@ -266,7 +271,7 @@ impl DiskHistory {
     /// Returns whether this replica has not voted since a start with an empty or outdated log, whose loss
     /// is not accepted.
     pub fn is_incomplete(&self) -> bool {
-        self.disk.summary.is_incomplete && self.acceptance_time_ms.is_none()
+        self.disk.summary.is_incomplete && self.acceptance.is_none()
     }
 
     /// Returns whether the node has returned without its data to a directory that it had left behind.
@@ -278,7 +283,7 @@ impl DiskHistory {
         } = &self.disk;
         node.min_data_generation > node.data_move_generation
             && directory_generation.is_some_and(|generation| generation < node.min_data_generation)
-            && !self.disk.read_facts(0, self.durability).has_acceptance
+            && self.disk.get_acceptance().is_none()
     }
 
     /// Records that the log is synced up to `end_offset`. Call it before an output depends on that.

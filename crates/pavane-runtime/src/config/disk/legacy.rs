@@ -10,7 +10,9 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::NodeDisk;
+use super::file_id::read_file_id;
 use super::superblock::{Acceptance, DirectoryState};
+use crate::config::files::{access_file, has_file, sync_path};
 use crate::config::{ClusterDirectory, ConfigError, Manifest};
 
 pub(super) const LINEAGE_NAME: &str = "lineage.json";
@@ -56,17 +58,15 @@ struct EmptyLogRecord {
 }
 
 /// Returns `None` for a missing file, and the default for a damaged one.
-fn load_json<T: DeserializeOwned + Default>(path: &Path) -> Option<T> {
-    path.exists().then(|| {
-        let bytes = fs::read(path).unwrap_or_default();
-        serde_json::from_slice(&bytes).unwrap_or_default()
-    })
+fn load_json<T: DeserializeOwned + Default>(path: &Path) -> Result<Option<T>, ConfigError> {
+    let bytes = access_file(path, fs::read)?;
+    Ok(bytes.map(|bytes| serde_json::from_slice(&bytes).unwrap_or_default()))
 }
 
-fn read_start_stamp(path: &Path) -> Option<u64> {
-    let metadata = fs::metadata(path).ok()?;
-    let parts = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
-    Some(Recovery::derive_id(&parts))
+fn read_start_stamp(path: &Path) -> Result<Option<u64>, ConfigError> {
+    Ok(access_file(path, fs::metadata)?.map(|metadata| {
+        Recovery::derive_id(&(metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+    }))
 }
 
 impl NodeDisk {
@@ -74,59 +74,68 @@ impl NodeDisk {
         (self.directory.get_root()).join(format!("markers/{}.{extension}", self.node.name))
     }
 
-    pub(super) fn has_legacy_marker(&self) -> bool {
-        self.get_marker_path("json").exists()
+    fn load_storage_marker(&self) -> Result<StorageMarker, ConfigError> {
+        Ok(load_json(&self.get_marker_path("json"))?.unwrap_or_default())
+    }
+
+    pub(super) fn has_legacy_marker(&self) -> Result<bool, ConfigError> {
+        has_file(&self.get_marker_path("json"))
     }
 
     /// Returns whether any release has used the directory.
-    pub(super) fn has_files(&self) -> bool {
+    pub(super) fn has_files(&self) -> Result<bool, ConfigError> {
         let names = ["manifest", "placement", LINEAGE_NAME, RESTORE_NAME];
-        names.iter().any(|name| self.get_path(name).exists())
+        (names.iter()).try_fold(false, |has_any, name| {
+            Ok(has_any || has_file(&self.get_path(name))?)
+        })
     }
 
     /// These times outlast the directory, so they apply whatever it holds.
-    pub(super) fn load_legacy_times(&mut self) {
-        let marker: StorageMarker = load_json(&self.get_marker_path("json")).unwrap_or_default();
+    pub(super) fn load_legacy_times(&mut self) -> Result<(), ConfigError> {
+        let marker = self.load_storage_marker()?;
         let summary = &mut self.summary;
         summary.restore_time_ms = summary.restore_time_ms.max(marker.restore_time_ms);
         summary.max_start_time_ms = summary.max_start_time_ms.max(marker.max_start_time_ms);
+        Ok(())
     }
 
     /// Derives the superblock of a directory that has files and none.
-    pub(super) fn load_legacy_directory(&mut self, manifest: &Manifest) {
+    pub(super) fn load_legacy_directory(&mut self, manifest: &Manifest) -> Result<(), ConfigError> {
         self.superblock.state = DirectoryState::Active;
         let copy = ClusterDirectory::new(self.get_path("."));
-        if copy.read_manifest_version() > Some(MAX_MANIFEST_VERSION) {
+        if copy.read_manifest_version()? > Some(MAX_MANIFEST_VERSION) {
             // The directory has had a superblock.
-            return;
+            return Ok(());
         }
-        let stored_lineage = load_json::<Lineage>(&self.get_path(LINEAGE_NAME));
+        let stored_lineage = load_json::<Lineage>(&self.get_path(LINEAGE_NAME))?;
         let has_lineage = stored_lineage.is_some();
         let lineage = stored_lineage.unwrap_or_default();
         if lineage.id > 0 || !has_lineage {
             self.superblock.lineage_id = lineage.id;
         }
         self.superblock.operator_time_ms = lineage.restore_times.operator_time_ms;
-        self.file_ids = self.read_file_ids(LINEAGE_NAME);
-        self.summary.is_incomplete |= self.get_path(INCOMPLETE_NAME).exists();
+        self.file_ids = self.read_file_ids(LINEAGE_NAME, read_file_id)?;
+        self.summary.is_incomplete |= has_file(&self.get_path(INCOMPLETE_NAME))?;
 
-        let restore: RestoreMarker = load_json(&self.get_path(RESTORE_NAME)).unwrap_or_default();
+        let restore: RestoreMarker = load_json(&self.get_path(RESTORE_NAME))?.unwrap_or_default();
+        // The record of an interrupted start already has the time of the restore that it was about to use.
+        let used_time_ms = match self.is_activation_unfinished(restore.time_ms) {
+            true => self.load_storage_marker()?.restore_time_ms,
+            false => self.summary.restore_time_ms,
+        };
         let is_restored = restore.generation >= self.node.min_data_generation
             && (!restore.accepts_loss || restore.generation >= self.node.data_move_generation)
-            && restore.time_ms
-                > self
-                    .summary
-                    .restore_time_ms
-                    .max(lineage.restore_times.marker_time_ms);
+            && restore.time_ms > used_time_ms.max(lineage.restore_times.marker_time_ms);
         self.summary.restore_time_ms = self.summary.restore_time_ms.max(restore.time_ms);
         if self.node.is_exported {
             // An export gives its directory a superblock, so this is some other copy.
-            return;
+            return Ok(());
         }
         if is_restored && restore.accepts_loss {
             self.superblock.acceptance = Some(Acceptance {
                 time_ms: restore.time_ms,
                 scope_id: self.compute_scope_id(),
+                end_offset: 0,
             });
         } else if is_restored {
             self.superblock.operator_time_ms = restore.time_ms;
@@ -137,25 +146,27 @@ impl NodeDisk {
             && !(restore.accepts_loss || restore.is_unwritten);
         self.legacy_trust = Some(LegacyTrust {
             of_empty_log: is_restored && restore.is_unwritten
-                || !has_restored_data && self.has_served_without_writing(manifest),
+                || !has_restored_data && self.has_served_without_writing(manifest)?,
             of_other_log: is_restored
                 || !has_lineage
                     && !self.summary.is_incomplete
-                    && self.precedes_records(restore.time_ms),
+                    && self.precedes_records(restore.time_ms)?,
             of_moved_log: self.is_moved_without_export(),
         });
+        Ok(())
     }
 
     /// Returns whether the directory is the current one of release 0.3.0 or earlier, which kept no record.
-    fn precedes_records(&self, restore_time_ms: u64) -> bool {
+    fn precedes_records(&self, restore_time_ms: u64) -> Result<bool, ConfigError> {
         // After a return to that release and a restore, a record describes the discarded history.
-        let marker: StorageMarker = load_json(&self.get_marker_path("json")).unwrap_or_default();
+        let has_same_start = self.load_storage_marker()?.start_stamp
+            == read_start_stamp(&self.get_path(START_NAME))?;
         let is_discarded = |record_time| {
-            marker.start_stamp == read_start_stamp(&self.get_path(START_NAME))
+            has_same_start
                 && record_time < SystemTime::UNIX_EPOCH + Duration::from_millis(restore_time_ms)
         };
-        self.progress.read_record_time().is_none_or(is_discarded)
-            && self.directory_generation.unwrap_or(0) >= self.node.min_data_generation
+        Ok(self.progress.read_record_time()?.is_none_or(is_discarded)
+            && self.directory_generation.unwrap_or(0) >= self.node.min_data_generation)
     }
 
     /// Returns whether `init --data-moved` has declared the directory current, and it has not started since.
@@ -165,22 +176,22 @@ impl NodeDisk {
             && (self.progress.get_record()).is_none_or(|record| record.generation < generations.end)
     }
 
-    fn has_served_without_writing(&self, manifest: &Manifest) -> bool {
+    fn has_served_without_writing(&self, manifest: &Manifest) -> Result<bool, ConfigError> {
         let (node, generation) = (&self.node, self.directory_generation.unwrap_or(0));
-        let has_served = match load_json::<EmptyLogRecord>(&self.get_path(EMPTY_LOG_NAME)) {
+        let has_served = match load_json::<EmptyLogRecord>(&self.get_path(EMPTY_LOG_NAME))? {
             Some(record) => record.is_lost == Some(false),
             // Release 0.4.0 writes no such file, and refuses each empty log after a data move.
             None => match self.directory_generation {
                 Some(generation) => !(1..=generation).contains(&node.data_move_generation),
-                None => node.data_move_generation == 0 && self.get_path("manifest").exists(),
+                None => node.data_move_generation == 0 && has_file(&self.get_path("manifest"))?,
             },
         };
-        has_served
+        Ok(has_served
             && generation >= node.min_data_generation
-            && !self.get_path(START_NAME).exists()
-            && !self.has_legacy_marker()
+            && !has_file(&self.get_path(START_NAME))?
+            && !self.has_legacy_marker()?
             && self.progress.get_record().is_none()
-            && !manifest.bootstrapped_groups.contains(&node.name)
+            && !manifest.bootstrapped_groups.contains(&node.name))
     }
 
     /// Deletes the files that the superblock has replaced.
@@ -195,25 +206,19 @@ impl NodeDisk {
             "data-lost",
             "former-certificates.json",
         ] {
-            let path = self.get_path(name);
-            if path.exists() {
-                fs::remove_file(&path).map_err(|error| ConfigError::from_io(&path, error))?;
-                needs_sync = true;
-            }
+            needs_sync |= access_file(&self.get_path(name), fs::remove_file)?.is_some();
         }
         if needs_sync {
-            let path = self.get_path(".");
-            (fs::File::open(&path).and_then(|directory| directory.sync_all()))
-                .map_err(|error| ConfigError::from_io(&path, error))?;
+            sync_path(&self.get_path("."))?;
         }
         Ok(())
     }
 
     /// Returns the time of the latest restore in any directory of the node, which must not apply after
     /// a start in this one.
-    pub(super) fn load_legacy_restore_time_ms(&self) -> u64 {
-        load_json::<RestoreMarker>(&self.get_marker_path("restore"))
-            .map_or(0, |marker| marker.time_ms)
+    pub(super) fn load_legacy_restore_time_ms(&self) -> Result<u64, ConfigError> {
+        let marker = load_json::<RestoreMarker>(&self.get_marker_path("restore"))?;
+        Ok(marker.map_or(0, |marker| marker.time_ms))
     }
 
     /// Deletes the files that the progress record has replaced.

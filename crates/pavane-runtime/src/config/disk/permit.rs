@@ -13,9 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use super::file_id::{create_anchor, read_anchored_id, read_boot_id};
 use crate::config::checksummed_file::{decode_checksummed, encode_checksummed};
-use crate::config::{ClusterDirectory, ClusterId, ConfigError, NodeEntry};
+use crate::config::files::{has_entries, list_paths};
+use crate::config::{ClusterDirectory, ClusterId, ConfigError, NodeEntry, allow_missing};
 
-const PERMIT_VERSION: u32 = 1;
+/// Version 1 has no padding.
+const PERMIT_VERSION: u32 = 2;
+/// Zeros pad a permit to one sector, so that a power loss leaves its old or its new contents.
+const PERMIT_BYTES: usize = 512;
 
 /// Describes a directory that a permit would make current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,14 +66,14 @@ fn get_anchor_path(path: &Path) -> PathBuf {
     anchor_path.into()
 }
 
-fn read_permit_id(path: &Path) -> u64 {
+fn read_permit_id(path: &Path) -> io::Result<u64> {
     read_anchored_id(path, &get_anchor_path(path), true)
 }
 
 /// Identifies the boot and the device of the file at `path`.
-fn read_mount_id(path: &Path) -> u64 {
-    let device = fs::metadata(path).ok().map(|metadata| metadata.dev());
-    Recovery::derive_id(&(read_boot_id(), device))
+fn read_mount_id(path: &Path) -> io::Result<u64> {
+    let device = allow_missing(fs::metadata(path))?.map(|metadata| metadata.dev());
+    Ok(Recovery::derive_id(&(read_boot_id(), device)))
 }
 
 /// A valid permit, which is locked.
@@ -80,17 +84,28 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
-    /// It overwrites the file in place, which keeps its id. A torn write makes the permit void.
+    /// Durably overwrites the file in place, which keeps its id.
     fn write_contents(&self) -> io::Result<()> {
-        let bytes = encode_checksummed(PERMIT_VERSION, &self.contents);
+        let mut bytes = encode_checksummed(PERMIT_VERSION, &self.contents);
+        assert!(
+            bytes.len() <= PERMIT_BYTES,
+            "a permit has {} bytes",
+            bytes.len()
+        );
+        bytes.resize(PERMIT_BYTES, 0);
+        // A permit of version 1 is shorter, and a file's length reaches the disk separately from its data.
+        if (1..PERMIT_BYTES as u64).contains(&self.file.metadata()?.len()) {
+            self.file.set_len(PERMIT_BYTES as u64)?;
+            self.file.sync_all()?;
+        }
         self.file.write_all_at(&bytes, 0)?;
-        self.file.set_len(bytes.len() as u64)
+        self.file.sync_all()
     }
 
-    pub(super) fn sync_file(&self) -> Result<(), ConfigError> {
-        (self.path.ancestors().take(3))
-            .try_for_each(|path| File::open(path)?.sync_all())
-            .map_err(|error| ConfigError::from_io(&self.path, error))
+    /// Syncs the entries of the `count` directories above the file.
+    fn sync_directories(&self, count: usize) -> io::Result<()> {
+        let path = std::path::absolute(&self.path)?;
+        (path.ancestors().skip(1).take(count)).try_for_each(|path| File::open(path)?.sync_all())
     }
 
     /// Returns false if the command that issued the permit was interrupted, and another one has added `node`.
@@ -120,18 +135,26 @@ impl Permit {
         {
             return Ok(None);
         }
-        (self.write_contents().and_then(|()| self.file.sync_all()))
-            .map_err(|error| ConfigError::from_io(&self.path, error))?;
+        (self.write_contents()).map_err(|error| ConfigError::from_io(&self.path, error))?;
         Ok(Some(Grant {
             request,
             restore_time_ms: self.contents.restore_time_ms,
         }))
     }
 
-    /// It needs no sync if the permit is bound, and is otherwise only a precaution.
+    /// Revokes the permit, also in each hard link to its file. That needs no sync if it is bound.
     pub fn remove_file(self) -> Result<(), ConfigError> {
         _ = fs::remove_file(get_anchor_path(&self.path));
-        fs::remove_file(&self.path).map_err(|error| ConfigError::from_io(&self.path, error))
+        let revoke_permit = || {
+            fs::remove_file(&self.path)?;
+            self.file.set_len(0)?;
+            if self.contents.directory_id.is_none() {
+                self.file.sync_all()?;
+                self.sync_directories(1)?;
+            }
+            Ok(())
+        };
+        revoke_permit().map_err(|error| ConfigError::from_io(&self.path, error))
     }
 }
 
@@ -161,10 +184,11 @@ impl ClusterDirectory {
     ) -> Result<(), ConfigError> {
         // JSON tools keep 53 bits.
         node.addition_id = rand::random_range(1..1 << 53);
-        self.create_permit(cluster_id, &node.name, 0, None, Some(node.addition_id))?
-            .sync_file()
+        self.create_permit(cluster_id, &node.name, 0, None, Some(node.addition_id))
+            .map(drop)
     }
 
+    /// Returns once the permit is durable.
     pub(super) fn create_permit(
         &self,
         cluster_id: ClusterId,
@@ -183,8 +207,8 @@ impl ClusterDirectory {
                 file,
                 contents: PermitContents {
                     cluster_id,
-                    file_id: read_permit_id(&path),
-                    mount_id: read_mount_id(&path),
+                    file_id: read_permit_id(&path)?,
+                    mount_id: read_mount_id(&path)?,
                     restore_time_ms,
                     export_id,
                     directory_id: None,
@@ -192,7 +216,8 @@ impl ClusterDirectory {
                 },
                 path: path.clone(),
             };
-            permit.write_contents().map(|()| permit)
+            permit.write_contents()?;
+            permit.sync_directories(2).map(|()| permit)
         };
         create_file().map_err(|error| ConfigError::from_io(&path, error))
     }
@@ -209,17 +234,19 @@ impl ClusterDirectory {
         let mut read_file = || {
             let mut file = File::options().read(true).write(true).open(&path)?;
             file.lock()?;
-            file.read_to_end(&mut bytes).map(|_| file)
+            file.read_to_end(&mut bytes)?;
+            Ok::<_, io::Error>((file, read_permit_id(&path)?, read_mount_id(&path)?))
         };
-        let file = match read_file() {
+        let (file, file_id, mount_id) = match read_file() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result.map_err(|error| ConfigError::from_io(&path, error))?,
         };
+        while bytes.pop_if(|byte| *byte == 0).is_some() {}
         let contents = decode_checksummed::<PermitContents>(&bytes, PERMIT_VERSION)
             .map_err(|message| ConfigError::from_message(&path, message))?
             .filter(|contents| {
-                (contents.cluster_id, contents.file_id) == (cluster_id, read_permit_id(&path))
-                    && (scope == PermitScope::AnyBoot || contents.mount_id == read_mount_id(&path))
+                (contents.cluster_id, contents.file_id) == (cluster_id, file_id)
+                    && (scope == PermitScope::AnyBoot || contents.mount_id == mount_id)
             });
         Ok(contents.map(|contents| Permit {
             path,
@@ -229,9 +256,13 @@ impl ClusterDirectory {
     }
 
     /// Returns whether `grant` is that of a restore, whose data the node called `name` has not received.
-    pub(crate) fn lacks_image(&self, cluster_id: ClusterId, name: &str, grant: &Grant) -> bool {
-        grant.restore_time_ms > 0
-            && !crate::backup::has_image(&self.get_node_directory(name), cluster_id)
+    pub(crate) fn lacks_image(
+        &self,
+        cluster_id: ClusterId,
+        name: &str,
+        grant: &Grant,
+    ) -> Result<bool, ConfigError> {
+        Ok(grant.restore_time_ms > 0 && self.find_image(cluster_id, name)?.is_none())
     }
 
     /// Returns whether this directory has the permit that creates the node called `name`, and no directory has received it.
@@ -253,12 +284,9 @@ impl ClusterDirectory {
         scope: PermitScope,
     ) -> Result<Vec<String>, ConfigError> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(self.get_permit_directory())
-            .into_iter()
-            .flatten()
-            .flatten()
-        {
-            let name = entry.file_name().to_string_lossy().into_owned();
+        for path in list_paths(&self.get_permit_directory())? {
+            let name = path.file_name().unwrap_or_default();
+            let name = name.to_string_lossy().into_owned();
             names.extend(self.lock_permit(cluster_id, &name, scope)?.map(|_| name));
         }
         names.sort();
@@ -268,7 +296,8 @@ impl ClusterDirectory {
     /// Returns the lock that one of the nodes here holds while it delivers the permits, unless there are none.
     pub(crate) fn open_delivery_lock(&self) -> Option<File> {
         let path = self.get_permit_directory();
-        crate::config::directory::has_entries(&path).then(|| File::open(path).ok())?
+        // The delivery reports a directory that cannot be listed.
+        (has_entries(&path).unwrap_or(true)).then(|| File::open(path).ok())?
     }
 }
 
@@ -291,6 +320,29 @@ mod tests {
         assert_eq!(names.unwrap(), ["a"]);
         permit.remove_file().unwrap();
         assert!(directory.open_delivery_lock().is_none());
+    }
+
+    #[test]
+    fn permit_of_version_1_is_valid_before_and_after_its_extension_and_never_grows_again() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary.path());
+        let (cluster_id, id) = (ClusterId(u128::MAX), Some(u64::MAX));
+        let permit = (directory.create_permit(cluster_id, "a", u64::MAX, id, id)).unwrap();
+        let lock_permit = || directory.lock_permit(cluster_id, "a", PermitScope::ThisBoot);
+        let request = PermitRequest {
+            directory_id: u64::MAX,
+            export_id: id,
+        };
+        let bytes = encode_checksummed(1, &permit.contents);
+        for length in [bytes.len(), PERMIT_BYTES] {
+            fs::write(&permit.path, &bytes).unwrap();
+            permit.file.set_len(length as u64).unwrap();
+            for _ in 0..2 {
+                let grant = lock_permit().unwrap().unwrap().grant_request(request);
+                assert!(grant.unwrap().is_some());
+                assert_eq!(fs::read(&permit.path).unwrap().len(), PERMIT_BYTES);
+            }
+        }
     }
 
     #[test]

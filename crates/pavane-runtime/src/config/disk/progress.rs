@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::create_private_directory;
 use super::file_id::{create_anchor, read_anchored_id, read_boot_id, read_file_id};
 use super::verdict::RecordFacts;
+use crate::config::files::{access_file, inherit_owner, list_paths};
 use crate::config::{ClusterId, ConfigError};
 
 /// Versions 1 and 2 end before `summary`. Version 1 has [file ids](read_file_id) without inode generations.
@@ -70,8 +71,12 @@ impl ProgressRecord {
         }
     }
 
-    fn load(path: &Path) -> Option<Self> {
-        let mut bytes = fs::read(path).ok()?;
+    /// Returns `None` if the file is missing or no whole record.
+    fn load(path: &Path) -> Result<Option<Self>, ConfigError> {
+        Ok(access_file(path, fs::read)?.and_then(Self::decode))
+    }
+
+    fn decode(mut bytes: Vec<u8>) -> Option<Self> {
         let version = u32::from_le_bytes(*bytes.first_chunk()?);
         if version < RECORD_VERSION {
             bytes.extend(pavane_core::encode(&StartSummary::default()));
@@ -83,20 +88,32 @@ impl ProgressRecord {
 /// Lists the cluster of each record in `record_directory`.
 pub(super) fn list_recorded_clusters(
     record_directory: &Path,
-) -> impl Iterator<Item = ClusterId> + use<> {
-    let entries = fs::read_dir(record_directory).into_iter().flatten();
-    entries.filter_map(|entry| {
-        Some(ClusterId(
-            ProgressRecord::load(&entry.ok()?.path())?.cluster_id,
-        ))
-    })
+) -> Result<Vec<ClusterId>, ConfigError> {
+    let mut cluster_ids = Vec::new();
+    for name in list_record_names(record_directory)? {
+        let record = ProgressRecord::load(&name.get_path(record_directory))?;
+        cluster_ids.extend(record.map(|record| ClusterId(record.cluster_id)));
+    }
+    Ok(cluster_ids)
+}
+
+/// Lists the records in `record_directory`, ascending.
+fn list_record_names(record_directory: &Path) -> Result<Vec<RecordName>, ConfigError> {
+    let paths = list_paths(record_directory)?;
+    let mut names = Vec::from_iter(
+        (paths.iter()).filter_map(|path| RecordName::parse(path.file_name()?.to_str()?)),
+    );
+    names.sort_unstable();
+    Ok(names)
 }
 
 /// Identifies the record at `path` and the symbolic link to it. `cp` overwrites a regular file in
 /// place, which keeps its id, but it replaces a link.
-fn read_record_id(path: &Path, version: u32) -> u64 {
-    read_anchored_id(path, &path.with_extension(ANCHOR_EXTENSION), version > 1)
-        ^ read_file_id(&path.with_extension(LINK_EXTENSION), version > 1)
+fn read_record_id(path: &Path, version: u32) -> io::Result<u64> {
+    Ok(
+        read_anchored_id(path, &path.with_extension(ANCHOR_EXTENSION), version > 1)?
+            ^ read_file_id(&path.with_extension(LINK_EXTENSION), version > 1)?,
+    )
 }
 
 /// The file name `START` or `START.RENAME` of a record. Each start and each rename uses a higher one. An
@@ -124,8 +141,8 @@ impl RecordName {
     }
 }
 
-fn read_modification_time(path: &Path) -> Option<SystemTime> {
-    fs::metadata(path).and_then(|file| file.modified()).ok()
+fn read_modification_time(path: &Path) -> Result<Option<SystemTime>, ConfigError> {
+    access_file(path, |path| fs::metadata(path)?.modified())
 }
 
 /// The progress records of one node.
@@ -137,60 +154,64 @@ pub(super) struct Progress {
     rename_time: Option<Instant>,
     needs_rename: bool,
     record: Option<(PathBuf, ProgressRecord)>,
+    /// Whether `record` is in the file to which it was written, and not in a copy.
+    is_original: bool,
     /// The file of `record`, from [`Self::begin_recording`] on.
     file: Option<File>,
 }
 
 impl Progress {
     pub fn load(record_directory: PathBuf, cluster_id: ClusterId) -> Result<Self, ConfigError> {
-        let entries = match fs::read_dir(&record_directory) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                return Err(ConfigError::from_io(&record_directory, error));
-            }
-            result => result.into_iter().flatten(),
-        };
-        let mut record_names: Vec<_> = entries
-            .filter_map(|entry| RecordName::parse(entry.ok()?.file_name().to_str()?))
-            .collect();
-        record_names.sort_unstable();
-        // A crash during a start can leave an incomplete file after the previous one.
-        let records = record_names.iter().rev().filter_map(|name| {
-            let path = name.get_path(&record_directory);
-            let record = ProgressRecord::load(&path)?;
-            (record.cluster_id == cluster_id.0).then_some((path, record))
-        });
-        // After a return to release 0.4.0, which sees no renamed record, the latest one has a lower name.
-        let record = records.reduce(|latest, (path, record)| {
-            let is_later = record.version == 1
-                && latest.1.version > 1
-                && record.record_file_id == read_record_id(&path, 1)
-                && read_modification_time(&path) > read_modification_time(&latest.0);
-            if is_later { (path, record) } else { latest }
-        });
-        Ok(Self {
+        let mut progress = Self {
+            record_names: list_record_names(&record_directory)?,
             record_directory,
-            record_names,
             rename_time: None,
             needs_rename: false,
-            record,
+            record: None,
+            is_original: false,
             file: None,
-        })
+        };
+        for name in progress.record_names.iter().rev() {
+            let path = name.get_path(&progress.record_directory);
+            // A crash during a start can leave an incomplete file after the previous one.
+            let Some(record) =
+                ProgressRecord::load(&path)?.filter(|record| record.cluster_id == cluster_id.0)
+            else {
+                continue;
+            };
+            let is_original = access_file(&path, |path| read_record_id(path, record.version))?
+                == Some(record.record_file_id);
+            let is_latest = match &progress.record {
+                None => true,
+                // After a return to release 0.4.0, which sees no renamed record, the latest one has a lower name.
+                Some((other_path, other)) => {
+                    record.version == 1
+                        && other.version > 1
+                        && is_original
+                        && read_modification_time(&path)? > read_modification_time(other_path)?
+                }
+            };
+            if is_latest {
+                (progress.record, progress.is_original) = (Some((path, record)), is_original);
+            }
+        }
+        Ok(progress)
     }
 
     pub fn get_record(&self) -> Option<&ProgressRecord> {
         self.record.as_ref().map(|(_, record)| record)
     }
 
-    pub fn read_record_time(&self) -> Option<SystemTime> {
-        read_modification_time(&self.record.as_ref()?.0)
+    pub fn read_record_time(&self) -> Result<Option<SystemTime>, ConfigError> {
+        (self.record.as_ref()).map_or(Ok(None), |(path, _)| read_modification_time(path))
     }
 
     /// Compares the record with a superblock. `file_ids` are its ids without and with the inode's generation.
     pub fn read_facts(&self, lineage_id: u64, file_ids: [u64; 2]) -> Option<RecordFacts> {
-        let (path, record) = self.record.as_ref()?;
+        let record = self.get_record()?;
         Some(RecordFacts {
             has_same_lineage: record.lineage_ids.contains(&lineage_id),
-            is_original: record.record_file_id == read_record_id(path, record.version),
+            is_original: self.is_original,
             is_directory_original: record.superblock_file_id
                 == file_ids[usize::from(record.version > 1)],
             // The node syncs equal ids before it appends anything.
@@ -222,6 +243,7 @@ impl Progress {
         };
         let path = name.get_path(&self.record_directory);
         let file = (File::options().write(true).create_new(true).mode(0o600)).open(&path)?;
+        inherit_owner(&file, &self.record_directory)?;
         // Only its id is used. Without symbolic links, the file's id alone identifies the record.
         _ = symlink(
             start_number.to_string(),
@@ -230,16 +252,18 @@ impl Progress {
         create_anchor(&path, &path.with_extension(ANCHOR_EXTENSION))?;
         // A record that outlasts its link in a power loss would count as a copy.
         File::open(&self.record_directory)?.sync_all()?;
-        record.record_file_id = read_record_id(&path, RECORD_VERSION);
+        record.record_file_id = read_record_id(&path, RECORD_VERSION)?;
         file.write_all_at(&pavane_core::encode(&record), 0)?;
         file.sync_all()?;
+        // After a failed deletion, `record_stop` must not rename the previous record over this one.
+        (self.record, self.file) = (Some((path, record)), Some(file));
+        self.is_original = true;
         for old_name in std::mem::replace(&mut self.record_names, vec![name]) {
             let old_path = old_name.get_path(&self.record_directory);
             _ = fs::remove_file(old_path.with_extension(LINK_EXTENSION));
             _ = fs::remove_file(old_path.with_extension(ANCHOR_EXTENSION));
             fs::remove_file(old_path)?;
         }
-        (self.record, self.file) = (Some((path, record)), Some(file));
         Ok(())
     }
 
@@ -333,7 +357,7 @@ mod tests {
             let mut progress = load_progress();
             progress.record_names.clear();
             progress.begin_recording(create_record(100)).unwrap();
-            let record_id = read_record_id(&progress.record.as_ref().unwrap().0, 1);
+            let record_id = read_record_id(&progress.record.as_ref().unwrap().0, 1).unwrap();
             let change_record = |record: &mut ProgressRecord| {
                 (record.version, record.record_file_id) = (1, record_id)
             };

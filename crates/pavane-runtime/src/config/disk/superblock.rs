@@ -39,6 +39,9 @@ pub(super) struct Acceptance {
     pub time_ms: u64,
     /// Identifies the directory, the progress record and the node's last move, so that a change of any ends it.
     pub scope_id: u64,
+    /// The end of the accepted log. The acceptance does not cover damage that shortens it later.
+    #[serde(default)]
+    pub end_offset: u64,
 }
 
 /// Never returns 0, which is the lineage of each directory of release 0.3.0 or earlier.

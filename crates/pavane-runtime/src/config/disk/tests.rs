@@ -1,3 +1,5 @@
+mod interruptions;
+
 use std::process::Command;
 
 use pavane_wal::Options;
@@ -72,7 +74,9 @@ impl Machine {
         } = self;
         let lock = loop {
             // Until its `exec`, the child process of another test shares the previous lock.
-            match directory.lock_for_start(manifest, self.get_node(), grant) {
+            match directory.lock_for_start(manifest, self.get_node(), grant, || {
+                unreachable!("no image has entries")
+            }) {
                 Err(crate::NodeError::Storage(pavane_wal::Error::Locked { .. })) => {}
                 result => break result.unwrap(),
             }

@@ -492,6 +492,11 @@ pub trait Machine: Send + Sync {
         true
     }
 
+    /// Returns the node and the key of a timer that must expire first, unless [`Machine::can_timer_expire`] holds.
+    fn find_blocking_timer(&self, _observer: &[u8], _node: u32, _key: u64) -> Option<(u32, u64)> {
+        None
+    }
+
     /// Lists the key and the range of durations of each timer that `input` arms under `placement`, on the
     /// way from `state` to `next_state`.
     fn list_armed_timers(

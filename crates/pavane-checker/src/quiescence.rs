@@ -115,8 +115,12 @@ pub fn run_continuation<'a>(
 
 fn judge_run<'a>(run: &mut Run<'a>, continuation: &mut Continuation<'a>) -> Result<(), Violation> {
     let result = crate::symmetry::omit_symmetry_samples(|| {
-        completion::complete_run(run)?;
-        retries::retry_requests(run)
+        completion::complete_run(run, true)?;
+        retries::retry_requests(run)?;
+        match run.retries.is_empty() {
+            true => Ok(()),
+            false => completion::complete_run(run, false),
+        }
     });
     continuation.steps = std::mem::take(&mut run.steps);
     continuation.cycle = run.cycle;

@@ -142,25 +142,26 @@ impl Goal for Completion {
 }
 
 impl Completion {
-    /// Returns why `run` does not complete. Frames that keep replacing one another are no leak.
+    /// Returns why `run` does not complete. Frames that replace one another in a cycle are no leak.
     fn advance_run(&mut self, run: &mut Run<'_>) -> Result<Option<End>, Violation> {
-        let first_index = run.steps.len();
         let end = run.advance_until(self)?;
         Ok(end.filter(|&end| {
             self.missing.is_some()
                 || match end {
-                    End::Stuck => true,
+                    End::Stuck | End::StepLimit(_) => true,
                     End::Cycle(cycle) => self.step_index <= cycle.step_index,
-                    End::StepLimit(_) => self.step_index <= first_index.midpoint(run.steps.len()),
                 }
         }))
     }
 }
 
 /// Advances `run` until nothing waits any more, or else judges what does.
-pub(super) fn complete_run(run: &mut Run<'_>) -> Result<(), Violation> {
+pub(super) fn complete_run(run: &mut Run<'_>, requires_goals: bool) -> Result<(), Violation> {
     let transitions = run.semantics.transitions;
-    let mut goal = Completion::default();
+    let mut goal = Completion {
+        has_reached_goals: !requires_goals,
+        ..Completion::default()
+    };
     goal.observe_state(run)?;
     if goal.missing.is_none() && list_frames(run).next().is_none() {
         return Ok(());

@@ -106,10 +106,9 @@ pub(super) fn retry_requests(run: &mut Run<'_>) -> Result<(), Violation> {
     };
     let request = (transitions.get_machine())
         .describe_item(Item::Message(&transitions.get_message(refusal).bytes));
-    let cause = match &run.failure {
-        Some(violation) => format!("a retry fails with {violation}"),
-        None if has_open_request(run) => "a retry is never answered".to_owned(),
-        None => format!(
+    let cause = match has_open_request(run) {
+        true => "a retry is never answered".to_owned(),
+        false => format!(
             "so are {attempt_count} retries ({})",
             describe_refusal(run, refusal).unwrap_or_default()
         ),

@@ -7,9 +7,11 @@ use std::time::Duration;
 use super::clock::{Clock, Cycle, Deadline};
 use super::{Retry, TakenStep, rank_step};
 use crate::machine::{
-    ALL_PLACEMENTS, ActionKind, IDLE_CLUSTER, PlacementMask, TimerInfo, TimerKind,
+    ALL_PLACEMENTS, ActionKind, Budget, BudgetMask, IDLE_CLUSTER, PlacementMask, TimerInfo,
+    TimerKind,
 };
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
+use crate::symmetry::iterate_bits;
 use crate::transitions::{Cause, StateId, Transition, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
@@ -58,6 +60,12 @@ fn create_step(node: u32, timer: &TimerInfo) -> Step {
     }
 }
 
+/// Returns the violation of `transition`. That of an invariant counts only with `is_checked`.
+fn find_failure(transition: &Transition, is_checked: bool) -> Option<&Violation> {
+    (transition.violation.as_deref())
+        .filter(|violation| is_checked || violation.kind != ViolationKind::Invariant)
+}
+
 pub(super) struct Run<'a> {
     pub semantics: Semantics<'a>,
     pub state: GlobalState,
@@ -77,11 +85,10 @@ pub(super) struct Run<'a> {
     pub bounded_index: Option<usize>,
     /// Whether the run need not await the end of those frames.
     pub ignores_bounded_waits: bool,
-    /// Whether invariants and monitors apply. Otherwise a step that fails is not taken.
+    /// Whether invariants and monitors apply. Any other failure of a step always ends the run.
     pub is_checked: bool,
-    /// The first such failure.
-    pub failure: Option<Violation>,
-    failed_inputs: HashSet<(StateId, Input)>,
+    /// The index of the first budget of `limit_starts` that a procedure which is not fair has exceeded.
+    exceeded_budget: Option<usize>,
     /// The timer after which the clients retry.
     pub retry_timer: Option<TimerInfo>,
     /// The number of timer and condition procedures that have started.
@@ -124,8 +131,7 @@ impl<'a> Run<'a> {
             bounded_index: None,
             ignores_bounded_waits: false,
             is_checked: true,
-            failure: None,
-            failed_inputs: HashSet::new(),
+            exceeded_budget: None,
             retry_timer: None,
             start_count: 0,
             cycle: None,
@@ -271,10 +277,7 @@ impl<'a> Run<'a> {
                         .timers;
                     timers.iter().any(|timer| timer.action == index as usize)
                 };
-                if is_mandatory
-                    && !self.has_failed(step.node, step.input)
-                    && !matches!(step.input, Input::Action(index) if is_timer(index))
-                {
+                if is_mandatory && !matches!(step.input, Input::Action(index) if is_timer(index)) {
                     let candidate = (rank_step(transitions, step, seed), step);
                     best = Some(best.map_or(candidate, |best| candidate.min(best)));
                     step_count += 1;
@@ -285,11 +288,6 @@ impl<'a> Run<'a> {
             self.choice_index = self.steps.len() + 1;
         }
         best.map(|(_, step)| step)
-    }
-
-    fn has_failed(&self, node: u32, input: Input) -> bool {
-        self.failed_inputs
-            .contains(&(self.state.nodes[node as usize], input))
     }
 
     fn is_excluded(&self, node: u32, timer: &TimerInfo) -> bool {
@@ -312,11 +310,8 @@ impl<'a> Run<'a> {
         for (&id, node) in self.state.nodes.iter().zip(0..) {
             let own = transitions.get_timers(id).timers.iter();
             timers.extend(
-                own.filter(|timer| {
-                    !self.has_failed(node, Input::Action(timer.action as u32))
-                        && self.is_excluded(node, timer) == is_excluded
-                })
-                .map(|&timer| (node, timer)),
+                own.filter(|timer| self.is_excluded(node, timer) == is_excluded)
+                    .map(|&timer| (node, timer)),
             );
         }
         let timers = timers
@@ -334,8 +329,25 @@ impl<'a> Run<'a> {
             .min_by_key(|(node, timer, _)| rank_step(transitions, create_step(*node, timer), seed))
     }
 
+    /// Returns the timer to fire next, and when. The run has restarted all timers, so one that is older
+    /// than the earliest may have to precede it under the drift limit, even if it is not fair.
     fn select_timer(&mut self) -> Option<(u32, TimerInfo, Deadline)> {
-        self.find_earliest_timer(false)
+        let (mut node, mut timer, deadline) = self.find_earliest_timer(false)?;
+        while let Some(blocking) = self.find_blocking_timer(node, timer.key) {
+            (node, timer) = blocking;
+        }
+        Some((node, timer, deadline))
+    }
+
+    fn find_blocking_timer(&self, node: u32, key: u64) -> Option<(u32, TimerInfo)> {
+        let transitions = Some(self.semantics.transitions)
+            .filter(|transitions| transitions.get_layout().has_clock)?;
+        let observer = &transitions.get_value(self.state.observer.0).bytes;
+        let (node, key) = (transitions.get_machine()).find_blocking_timer(observer, node, key)?;
+        let timers = &transitions
+            .get_timers(self.state.nodes[node as usize])
+            .timers;
+        Some((node, *timers.iter().find(|timer| timer.key == key)?))
     }
 
     /// Whether the nodes keep taking steps that no budget limits.
@@ -441,20 +453,20 @@ impl<'a> Run<'a> {
         };
         let reads_rank =
             |next: &Transition| (next.excluded_placements & ALL_PLACEMENTS).is_power_of_two();
+        let is_checked = self.is_checked;
+        let is_passing = |next: &Transition| find_failure(next, is_checked).is_none();
         if !idle.is_empty() {
-            let (transition, armed) = &idle[self.choose_index(step, idle.len())];
+            let failing = idle.iter().find(|(next, _)| !is_passing(next));
+            let (transition, armed) =
+                failing.unwrap_or_else(|| &idle[self.choose_index(step, idle.len())]);
             self.depends_on_placement |= reads_rank(transition);
             return (transition, armed);
         }
         let mut outcomes = Vec::from_iter(transitions.list_transitions(source, cause));
         self.depends_on_placement |= outcomes.iter().copied().any(reads_rank);
         outcomes.retain(|next| next.excluded_placements & self.placement == 0);
-        let rank_outcome = |next: &&Transition| {
-            (
-                !(self.is_checked && next.violation.is_some()),
-                next.excluded_placements & IDLE_CLUSTER,
-            )
-        };
+        let rank_outcome =
+            |next: &&Transition| (is_passing(next), next.excluded_placements & IDLE_CLUSTER);
         let best_rank = outcomes.iter().map(rank_outcome).min();
         outcomes.retain(|outcome| Some(rank_outcome(outcome)) == best_rank);
         let transition = outcomes[self.choose_index(step, outcomes.len())];
@@ -465,6 +477,30 @@ impl<'a> Run<'a> {
                 transitions.list_armed_timers(source, cause, transition.state, self.placement),
             ),
         }
+    }
+
+    /// Counts a start toward `budgets`, which are the scenario's own `limit_starts`. Its properties may rely on them.
+    fn spend_starts(&mut self, budgets: BudgetMask) {
+        for index in iterate_bits(budgets) {
+            let limit = self.semantics.transitions.get_layout().budgets[index].limit;
+            self.is_checked = false;
+            match self.state.spent.get_mut(index) {
+                Some(count) if *count < limit => *count += 1,
+                _ => _ = self.exceeded_budget.get_or_insert(index),
+            }
+        }
+    }
+
+    /// Returns the `violation` of a step, which is undecided if the scenario has excluded this run.
+    fn judge_failure(&self, violation: &Violation) -> Violation {
+        let Some(index) = self.exceeded_budget else {
+            return violation.clone();
+        };
+        let Budget { name, limit } = &self.semantics.transitions.get_layout().budgets[index];
+        let message = format!(
+            "a wait lasts for more than {limit} {name}, and a step then fails; raise that `limit_starts` to decide: {violation}"
+        );
+        Violation::new(ViolationKind::Undecided, message)
     }
 
     fn take_step(&mut self, step: Step) -> Result<(), Violation> {
@@ -482,16 +518,9 @@ impl<'a> Run<'a> {
                 matches!(action.kind, ActionKind::Start { .. } | ActionKind::Internal)
                     && action.gather.is_none(),
             );
-            // This run restarts the timers, so it can fire them in an order that the drift limit excludes.
-            self.is_checked &= !self.semantics.is_action_premature(
-                self.state.observer,
-                step.node as usize,
-                source,
-                index as usize,
-            );
-            // Properties may rely on the scenario's own `limit_starts`.
-            self.is_checked &= action.kind != ActionKind::Start { is_fair: false }
-                || action.budgets & !transitions.get_layout().default_start_budgets == 0;
+            if action.kind == (ActionKind::Start { is_fair: false }) {
+                self.spend_starts(action.budgets & !transitions.get_layout().default_start_budgets);
+            }
         }
         let (transition, armed) = self.select_outcome(step, source, cause);
         let enabled = EnabledStep {
@@ -500,13 +529,6 @@ impl<'a> Run<'a> {
             budgets: 0,
             is_mandatory: false,
         };
-        let failure = (transition.violation.as_deref())
-            .filter(|violation| violation.kind != ViolationKind::Invariant);
-        if let Some(violation) = failure.filter(|_| !self.is_checked) {
-            self.failure.get_or_insert_with(|| violation.clone());
-            self.failed_inputs.insert((source, step.input));
-            return Ok(());
-        }
         let has_jitter = armed
             .iter()
             .any(|(_, [shortest, longest])| shortest < longest);
@@ -531,7 +553,9 @@ impl<'a> Run<'a> {
             transition,
             event_index,
         });
-        if self.is_checked {
+        if let Some(violation) = find_failure(transition, self.is_checked) {
+            return Err(self.judge_failure(violation));
+        } else if self.is_checked {
             return self
                 .semantics
                 .apply_step(&mut self.state, &enabled)
@@ -548,6 +572,13 @@ impl<'a> Run<'a> {
                 .messages
                 .iter()
                 .for_each(|&message| self.state.insert_message(message));
+        }
+        // The observer also holds the ages of the timers.
+        if transitions.get_layout().has_clock {
+            for &event in &transition.events {
+                let observed = transitions.observe_event(self.state.observer, event);
+                self.state.observer = observed.observer;
+            }
         }
         Ok(())
     }

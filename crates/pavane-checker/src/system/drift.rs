@@ -216,7 +216,7 @@ impl SystemMachine {
     pub(super) fn apply_timer_change(&self, observer: &[u8], change: &TimerChange) -> Vec<u8> {
         let (mut states, mut clock) = self.split_observer(observer);
         let ClockState { zone, spent_counts } = &mut clock;
-        // Only the continuation takes a premature timer, and it then ignores the observer.
+        // The test of vacuity also pairs observers with events that do not follow them.
         let expired = change.expired.map(|key| (change.node_index, key));
         if let Some(id) = expired.filter(|&id| zone.can_expire(id)) {
             zone.require_expiry(id);

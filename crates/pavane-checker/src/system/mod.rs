@@ -12,6 +12,7 @@ mod failures;
 mod faults;
 mod gathers;
 mod host_calls;
+mod inspection;
 mod join_laws;
 mod old_disks;
 mod omitted_roles;
@@ -39,14 +40,12 @@ pub(crate) use self::channels::adapt_scenario_to_trace;
 pub(crate) use self::drift::{DriftLimit, TimerChange};
 pub(crate) use self::durations::{DurationRanges, DurationTable};
 use self::encoding::{Envelope, Transmission};
-use self::plan::{Plan, get_procedure_key};
-use self::repetition::Repetition;
+use self::plan::Plan;
 pub(crate) use self::setup::{compute_setup_refusal_site, start_setup};
-use self::steps::NodeAction;
 pub(crate) use self::timing::advance_choices;
 use crate::machine::*;
 use crate::scenario::{
-    Disk, EncodedRequest, Goal, NodeView, Observation, Occurrence, Scenario, SetupStep,
+    Disk, EncodedRequest, NodeView, Observation, Occurrence, Scenario, SetupStep,
 };
 use crate::violation::{Violation, ViolationKind};
 
@@ -213,148 +212,6 @@ impl SystemMachine {
         let kind_name = self.plan.get_group(index).0.name;
         NodeView::new(node, index, self.plan.layout.nodes[index].group, kind_name)
     }
-
-    /// Runs the user code that a node evaluates between steps. `node` has just listed its actions.
-    fn verify_conditions_and_gauges(
-        &self,
-        index: usize,
-        node: &mut pavane_core::Node,
-    ) -> Option<Violation> {
-        let violation =
-            timing::find_timing_dependence(node, |reads| self.record_reads(index, reads));
-        // A status request calls this in any state, so its panic would end the node.
-        node.list_gauges();
-        violation
-    }
-
-    /// Whether `frame` is a leak if it remains at node `index`.
-    fn must_end(&self, index: usize, frame: &pavane_core::FrameStatus<'_>) -> bool {
-        match self.scenario.is_collector_probe {
-            true => self.is_passive_initiator(index, frame),
-            false => self.plan.must_end(frame),
-        }
-    }
-
-    /// Describes `state` without its deposed leader.
-    fn inspect_node(&self, index: usize, state: &[u8]) -> StateInfo {
-        self.read_node(index, state, |header, node| {
-            node.set_timing(Default::default());
-            let actions = self.list_actions(index, &header, node);
-            let has_hints = node.get_timing_reads().combination_count > 0;
-            let timing_violation = self.verify_conditions_and_gauges(index, node);
-            let mut infos = Vec::from_iter(
-                actions
-                    .iter()
-                    .map(|action| self.inspect_action(index, action)),
-            );
-            if has_hints {
-                let pairs = infos
-                    .iter_mut()
-                    .zip(timing::find_hinted_actions(node, &actions));
-                pairs
-                    .filter(|pair| pair.1)
-                    .for_each(|(info, _)| info.kind = ActionKind::Hinted);
-            }
-            let view = self.create_view(index, node);
-            let scenario = &self.scenario;
-            let is_reached = |goal: &Goal| matches!(goal, Goal::Node(holds) if holds(&view));
-            let goals = scenario
-                .goals
-                .iter()
-                .enumerate()
-                .filter(|(_, goal)| is_reached(&goal.1));
-            let failed = scenario
-                .node_invariants
-                .iter()
-                .find(|invariant| !(invariant.holds)(&view));
-            let frames = node
-                .list_frames()
-                .filter(|frame| self.must_end(index, frame));
-            let describe_frame = |status: pavane_core::FrameStatus<'_>| {
-                let (part, site) = (
-                    status.part,
-                    status.frame.map_or(0, |frame| frame.get_site()),
-                );
-                format!(
-                    "{}.{} at {}",
-                    part.procedure.name,
-                    part.name,
-                    describe::locate_site(part.procedure, site)
-                )
-            };
-            StateInfo {
-                actions: infos,
-                views: scenario
-                    .view_checks
-                    .iter()
-                    .map(|check| (check.get_view)(&view))
-                    .collect(),
-                goals: goals.fold(0, |mask, (goal, _)| mask | 1 << goal),
-                violation: failed
-                    .map(|failed| Violation::new(ViolationKind::Invariant, &failed.name))
-                    .or(timing_violation),
-                pending_request_count: if scenario.is_collector_probe {
-                    0
-                } else {
-                    header.pending_requests.len()
-                },
-                frames: frames.map(describe_frame).collect(),
-            }
-        })
-    }
-
-    fn inspect_action(&self, node: usize, action: &NodeAction) -> ActionInfo {
-        use pavane_core::ActionKind as Core;
-        let restarts = &self.plan.get_group(node).1;
-        let create = |kind, budgets| ActionInfo {
-            kind,
-            budgets,
-            gather: None,
-        };
-        let action = match action {
-            NodeAction::Restart(Disk::Old) => {
-                return create(ActionKind::Backup, restarts.budgets);
-            }
-            NodeAction::Restart(_) | NodeAction::RestartFromSetup(_) => {
-                return create(ActionKind::Restart, restarts.budgets);
-            }
-            NodeAction::RepeatedStart(_) => return create(ActionKind::Hinted, 0),
-            NodeAction::Fail(budgets) => return create(ActionKind::Restart, *budgets),
-            NodeAction::Stop => return create(ActionKind::Internal, 0),
-            NodeAction::Core(action) if action.kind == Core::Collect => {
-                return create(ActionKind::Collect, self.plan.collection_budgets);
-            }
-            NodeAction::Core(action) => action,
-        };
-        let Some(part) = action.part else {
-            return create(
-                ActionKind::Timeout,
-                self.plan.duplicate_budgets.unwrap_or(0),
-            );
-        };
-        let rule = &self.plan.procedures[&get_procedure_key(part)];
-        let start_budgets = match self.plan.find_repetition(action) {
-            Some(Repetition::Sending) => Some(self.plan.continuation_budgets),
-            _ => rule.start_budgets,
-        };
-        let info = match (action.kind, start_budgets) {
-            (Core::StartOnCondition | Core::StartOnTimer, Some(budgets)) => create(
-                ActionKind::Start {
-                    is_fair: rule.is_fair,
-                },
-                budgets,
-            ),
-            (Core::Timeout, _) => create(ActionKind::Timeout, rule.timeout_budgets),
-            // An earlier timer can block it, so a state with a sleep must count as quiescent.
-            (Core::Sleep, _) if self.plan.layout.has_clock => create(ActionKind::Timeout, 0),
-            (Core::Abandon, _) => create(ActionKind::Abandon, self.plan.abandon_budgets),
-            _ => create(ActionKind::Internal, 0),
-        };
-        ActionInfo {
-            gather: action.frame.map(get_gather_key),
-            ..info
-        }
-    }
 }
 
 impl Machine for SystemMachine {
@@ -471,6 +328,11 @@ impl Machine for SystemMachine {
             .1
             .zone
             .can_expire((node as u32, key))
+    }
+
+    fn find_blocking_timer(&self, observer: &[u8], node: u32, key: u64) -> Option<(u32, u64)> {
+        let clock = self.split_observer(observer).1;
+        clock.zone.find_blocking_timer((node, key))
     }
 
     fn observe_event(&self, observer: &[u8], event: &[u8]) -> ObserverOutcome {

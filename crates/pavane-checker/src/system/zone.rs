@@ -56,6 +56,16 @@ impl Zone {
             .is_none_or(|(variable, range)| self.bounds[variable][0] >= range.earliest_ns)
     }
 
+    /// Returns a timer that reaches its latest age before `id` reaches its earliest, at all ages of the zone.
+    pub fn find_blocking_timer(&self, id: TimerId) -> Option<TimerId> {
+        let (variable, range) = self.find_timer(id)?;
+        let mut timers = self.timers.iter().zip(&self.bounds[variable][1..]);
+        timers.find_map(|(&(other_id, other), difference_ns)| {
+            let age_ns = difference_ns.saturating_add(other.latest_ns?);
+            (age_ns < range.earliest_ns).then_some(other_id)
+        })
+    }
+
     /// Keeps the ages at which `id` can expire. [`Self::can_expire`] must hold.
     pub fn require_expiry(&mut self, id: TimerId) {
         if let Some((variable, range)) = self.find_timer(id) {

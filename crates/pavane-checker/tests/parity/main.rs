@@ -5,6 +5,7 @@ mod clients;
 mod clock_drift;
 mod collector;
 mod continuation;
+mod continuation_failures;
 mod coverage;
 mod encodings;
 mod failover;

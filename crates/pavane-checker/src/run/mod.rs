@@ -344,6 +344,7 @@ impl Checker {
         scenario.variant_index = trace.variant_index;
         scenario.setup_choices.clone_from(&trace.setup_choices);
         scenario.omits_retries = trace.model_version < 2;
+        scenario.has_legacy_model = trace.model_version < 3;
         scenario.allows_deadlock |= trace.allows_deadlock && trace.variant_index > 0;
         scenario.limits.collections = scenario.limits.collections.or(trace.collection_limit);
         if trace.model_version == 0 {

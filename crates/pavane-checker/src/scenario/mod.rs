@@ -210,6 +210,8 @@ pub struct Scenario {
     pub(crate) counts_all_instances: bool,
     /// Whether no refused request is kept for a retry, as in the traces of earlier versions.
     pub(crate) omits_retries: bool,
+    /// Whether it replays a trace of a version up to 0.6.0, which accepted more scenarios.
+    pub(crate) has_legacy_model: bool,
     pub(crate) has_archived_entries: bool,
     pub(crate) required_variant_count: u16,
     /// The variant that a machine runs, or 0 for the main search.
@@ -307,8 +309,8 @@ impl Scenario {
         self
     }
 
-    /// Runs the replicated role of the kind on each of its nodes, without the log. A restart of
-    /// such a node is a failover, after which the deposed leader still runs. The default is 1 failover.
+    /// Runs the replicated role of the kind without the log. Each of its groups must have one node. A restart
+    /// of that node is a failover, after which the deposed leader still runs. The default is 1 failover.
     pub fn run_unreplicated(mut self, kind_name: &str) -> Self {
         self.unreplicated_kinds.push(kind_name.to_owned());
         self.assume_contract(format!(

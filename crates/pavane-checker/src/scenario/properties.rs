@@ -16,6 +16,8 @@ pub struct NodeView<'a> {
     index: usize,
     group_index: usize,
     kind_name: &'static str,
+    /// The term, if the node stands for a whole group under `run_unreplicated`.
+    unreplicated_term: Option<u64>,
 }
 
 impl<'a> NodeView<'a> {
@@ -24,6 +26,7 @@ impl<'a> NodeView<'a> {
         index: usize,
         group_index: usize,
         kind_name: &'static str,
+        unreplicated_term: Option<u64>,
     ) -> Self {
         Self {
             node,
@@ -31,6 +34,7 @@ impl<'a> NodeView<'a> {
             index,
             group_index,
             kind_name,
+            unreplicated_term,
         }
     }
 
@@ -68,9 +72,13 @@ impl<'a> NodeView<'a> {
         Member::from_node(self.index)
     }
 
-    /// Returns the id of the node's group, which is the member of its replicated role.
+    /// Returns the id of the node's group, which is the member of its replicated role. Under
+    /// [`Scenario::run_unreplicated`], that is the id of the node.
     pub fn get_group(&self) -> Member {
-        Member::from_group(self.group_index)
+        match self.unreplicated_term {
+            Some(_) => self.get_member(),
+            None => Member::from_group(self.group_index),
+        }
     }
 
     /// Returns the name of the node's kind.
@@ -78,9 +86,10 @@ impl<'a> NodeView<'a> {
         self.kind_name
     }
 
-    /// Returns the term in which the node runs its group's replicated role.
+    /// Returns the term in which the node runs its group's replicated role. Under
+    /// [`Scenario::run_unreplicated`], the first term is 1, and each restart begins the next.
     pub fn get_leadership(&self) -> Option<u64> {
-        self.node.get_leadership()
+        self.unreplicated_term.or(self.node.get_leadership())
     }
 }
 

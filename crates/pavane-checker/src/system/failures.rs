@@ -67,9 +67,9 @@ impl SystemMachine {
     }
 
     pub(super) fn inspect_failed_node(&self, index: usize, state: &[u8]) -> StateInfo {
-        self.read_node(index, state, |_, node| {
+        self.read_node(index, state, |header, node| {
             let (view, checks) = (
-                self.create_view(index, node),
+                self.create_view(index, &header, node),
                 self.scenario.view_checks.iter(),
             );
             let views = checks.map(|check| {

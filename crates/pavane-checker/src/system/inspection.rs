@@ -50,7 +50,7 @@ impl SystemMachine {
                     .filter(|pair| pair.1)
                     .for_each(|(info, _)| info.kind = ActionKind::Hinted);
             }
-            let view = self.create_view(index, node);
+            let view = self.create_view(index, &header, node);
             let scenario = &self.scenario;
             let is_reached = |goal: &Goal| matches!(goal, Goal::Node(holds) if holds(&view));
             let goals = scenario

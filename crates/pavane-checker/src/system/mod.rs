@@ -39,7 +39,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 pub(crate) use self::channels::adapt_scenario_to_trace;
 pub(crate) use self::drift::{DriftLimit, TimerChange};
 pub(crate) use self::durations::{DurationRanges, DurationTable};
-use self::encoding::{Envelope, Transmission};
+use self::encoding::{Envelope, StateHeader, Transmission};
 use self::plan::Plan;
 pub(crate) use self::setup::{compute_setup_refusal_site, start_setup};
 pub(crate) use self::timing::advance_choices;
@@ -208,9 +208,17 @@ impl SystemMachine {
             .is_some_and(|node| self.plan.get_group(node).1.has_failovers)
     }
 
-    fn create_view<'a>(&self, index: usize, node: &'a pavane_core::Node) -> NodeView<'a> {
-        let kind_name = self.plan.get_group(index).0.name;
-        NodeView::new(node, index, self.plan.layout.nodes[index].group, kind_name)
+    fn create_view<'a>(
+        &self,
+        index: usize,
+        header: &StateHeader,
+        node: &'a pavane_core::Node,
+    ) -> NodeView<'a> {
+        let (membership, group) = (&self.plan.membership, self.plan.layout.nodes[index].group);
+        let kind = membership.list_groups()[group].kind;
+        let is_unreplicated = kind.is_replicated() && !membership.is_replication_enabled();
+        let term = is_unreplicated.then_some(u64::from(header.restart_count) + 1);
+        NodeView::new(node, index, group, kind.name, term)
     }
 }
 

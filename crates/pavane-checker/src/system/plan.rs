@@ -337,6 +337,13 @@ impl Plan {
                     "`run_unreplicated` must name every replicated kind, also `{name}`"
                 ));
             }
+            let (name, size) = (group.kind.name, group.nodes.len());
+            if is_listed && group.kind.is_replicated() && size > 1 && !scenario.has_legacy_model {
+                return Err(format!(
+                    "`{name}` has a group of {size} nodes, but under `run_unreplicated` each node stands for a whole \
+                     group; use the size 1, or `add_groups(nodes::{name}(), {size}, 1)` for {size} groups"
+                ));
+            }
         }
         if !self.membership.is_replication_enabled() {
             self.verify_omitted_roles(scenario)?;

@@ -309,7 +309,7 @@ impl SetupRun<'_> {
                 node.set_timing(Default::default());
                 machine.list_actions(index, &header, node);
                 (machine.verify_conditions_and_gauges(index, node)).map_or(Ok(()), Err)?;
-                let node = machine.create_view(index, node);
+                let node = machine.create_view(index, &header, node);
                 for (property, check) in scenario.view_checks.iter().enumerate() {
                     let is_invariant =
                         check.kind.is_pairwise() || check.kind == ViewPropertyKind::Global;

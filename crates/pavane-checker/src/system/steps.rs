@@ -541,6 +541,7 @@ impl StepBuilder<'_> {
     fn depose_leader(&mut self, node: &mut Node) {
         if self.machine.has_failovers(Member::from_node(self.index)) {
             let header = StateHeader {
+                restart_count: self.header.restart_count,
                 leadership: Leadership::Deposed,
                 ..StateHeader::default()
             };

@@ -18,9 +18,9 @@ use crate::transitions::Transitions;
 use crate::violation::Violation;
 
 /// The version of the trace format. Earlier versions hashed messages or states differently.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 /// The value of [`Trace::model_version`] in new traces.
-pub const MODEL_VERSION: u16 = 2;
+pub const MODEL_VERSION: u16 = 3;
 
 /// The content of a trace file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +53,7 @@ pub struct Trace {
     pub collection_limit: Option<usize>,
     /// 0 up to version 0.3.0, in which every instance has its own id and no duplicate is a default.
     /// 1 up to version 0.5.0, in which no refused request is retried.
+    /// 2 up to version 0.6.0, in which a state has no durations, and an unreplicated group has any size.
     #[serde(default)]
     pub model_version: u16,
     /// For the continuation, the range of nanoseconds of each timer that the search has armed with several durations.

@@ -39,6 +39,7 @@ mod support;
 mod timer_responses;
 mod timing;
 mod trace_files;
+mod unreplicated;
 
 use pavane::System;
 use pavane::checker::prelude::*;

@@ -40,8 +40,11 @@ impl Replica {
     /// longer than the delays, it releases the pre-votes of all candidates at once, and they split
     /// every vote.
     fn apply_backoff(&self, duration: Duration) -> Duration {
-        let failed_term_count = self.term.saturating_sub(self.get_last().term + 1);
-        duration * (1 << failed_term_count.min(MAX_BACKOFF_EXPONENT))
+        duration * (1 << self.count_failed_terms().min(MAX_BACKOFF_EXPONENT))
+    }
+
+    fn count_failed_terms(&self) -> u64 {
+        self.term.saturating_sub(self.get_last().term + 1)
     }
 
     pub(crate) fn has_leader(&self) -> bool {
@@ -182,12 +185,14 @@ impl Replica {
         }
     }
 
-    /// A replica that campaigned again and again without a majority would postpone every recovery.
+    /// A replica that campaigned again and again without a majority would postpone every recovery, and
+    /// its term would stay above that of a voter with a longer log. A scenario only postpones this rule.
     pub(crate) fn needs_pre_vote(&self, context: &Context) -> bool {
         self.is_witness
             || !self.can_read_log(context)
             || self.use_pre_vote
             || !self.always_suspect_leader.0 && !self.has_current_entry()
+            || self.always_suspect_leader.0 && self.count_failed_terms() >= MAX_BACKOFF_EXPONENT
     }
 
     fn can_vote(&self, ballot: Ballot) -> bool {

@@ -13,10 +13,10 @@ A state has no deadlines.
 
 | Option | Result |
 |---|---|
-| Durations in the state | Not built: every timer with two durations would double the states |
+| Durations in the state | First rejected, since every timer with two durations would double the states. [It is now used](bugs/timers-share-longest-duration.md) |
 | Fire it at once | Misses a renewal in every tenth period |
 | Fire it once all else cycles | Never ends beside a counter |
-| Start it again with the longest duration seen at its site | Chosen. The table depends on the search, so a trace stores the sites with several durations |
+| Start it again with the longest duration seen at its site | Used in 0.6.0, and gave wrong verdicts. The table depends on the search, so a trace stores the sites with several durations |
 
 ## Cost, change by change
 

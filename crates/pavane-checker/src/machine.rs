@@ -195,8 +195,10 @@ pub struct TimerInfo {
     pub class: u64,
     /// What sets the deadline.
     pub kind: TimerKind,
-    /// The period, or the longest duration with which the search has armed the timer.
+    /// The period, or the duration with which the timer was armed, if each node has its rank.
     pub duration: Duration,
+    /// The same if no node has a rank.
+    pub unranked_duration: Duration,
 }
 
 impl TimerInfo {

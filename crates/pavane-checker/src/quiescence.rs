@@ -49,13 +49,20 @@ impl TakenStep<'_> {
             violation,
             ..
         } = self.transition;
-        let is_equal = |next: &Transition| {
-            (&next.state, &next.messages, &next.events, &next.violation)
-                == (state, messages, events, violation)
-        };
         let outcomes = transitions.list_transitions(self.source, self.step.input.get_cause()?);
+        let find_outcome = |is_equal: &dyn Fn(StateId) -> bool| {
+            outcomes.iter().position(|next| {
+                (&next.messages, &next.events, &next.violation) == (messages, events, violation)
+                    && is_equal(next.state)
+            })
+        };
+        // A continuation arms a timer with one duration, and a search with that of each rank.
+        let outcome = find_outcome(&|id| id == *state).or_else(|| {
+            let hash = transitions.hash_state_content(*state);
+            find_outcome(&|id| transitions.hash_state_content(id) == hash)
+        });
         Some(Step {
-            outcome: outcomes.iter().position(is_equal)? as u32,
+            outcome: outcome? as u32,
             ..self.step
         })
     }

@@ -65,6 +65,8 @@ pub struct Fidelity {
     pub has_entries: bool,
     /// Whether `Context::format_member` distinguishes the members of a kind.
     pub has_member_names: bool,
+    /// Whether the state and the disk hold the duration of each timeout of a durable frame.
+    pub has_durable_durations: bool,
 }
 
 /// A value with a small domain. The checker varies each independently of the others.

@@ -12,6 +12,7 @@ use crate::machine::{
 };
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
 use crate::symmetry::iterate_bits;
+use crate::system::RANKED_PLACEMENT;
 use crate::transitions::{Cause, StateId, Transition, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
@@ -183,6 +184,7 @@ impl<'a> Run<'a> {
             class: 0,
             kind: TimerKind::Sleep,
             duration,
+            unranked_duration: duration,
         });
         self.clock.arm_timers(CLIENT_NODE, &[(0, duration)]);
         self.clock.clear_visits();
@@ -313,6 +315,12 @@ impl<'a> Run<'a> {
                 own.filter(|timer| self.is_excluded(node, timer) == is_excluded)
                     .map(|&timer| (node, timer)),
             );
+        }
+        for (_, timer) in &mut timers {
+            self.depends_on_placement |= timer.duration != timer.unranked_duration;
+            if self.placement != RANKED_PLACEMENT {
+                timer.duration = timer.unranked_duration;
+            }
         }
         let timers = timers
             .into_iter()

@@ -148,7 +148,7 @@ impl Checker {
             hash_scenario_source()?;
         }
         let scenarios = Vec::from_iter(scenarios.into_iter().map(|scenario| Scenario {
-            durations: Arc::default(),
+            omits_durations: arguments.engine.or(scenario.engine) == Some(Engine::Decoupled),
             ..scenario.clone()
         }));
         let create = |scenario: &Scenario| self.create_machine(scenario, &arguments.volatile_field);
@@ -208,11 +208,6 @@ impl Checker {
         report.properties = report::list_properties(scenario, report.has_checked_quiescence);
         let save_trace =
             |suffix: &str, violation: Option<Violation>, steps, notes: &mut Vec<String>| {
-                let mut durations = scenario.durations.export_ranges();
-                let is_wait = violation
-                    .as_ref()
-                    .is_some_and(|violation| violation.kind.is_wait());
-                durations.retain(|_, [shortest, longest]| is_wait && shortest != longest);
                 let trace = Trace {
                     version: trace::FORMAT_VERSION,
                     package: self.package.clone(),
@@ -226,7 +221,8 @@ impl Checker {
                     allows_deadlock: finding.scenario.allows_deadlock,
                     collection_limit: finding.scenario.limits.collections,
                     model_version: trace::MODEL_VERSION,
-                    durations,
+                    has_durations: !finding.scenario.omits_durations,
+                    durations: Default::default(),
                     violation,
                     steps,
                 };
@@ -339,7 +335,7 @@ impl Checker {
             )
         })?;
         let mut scenario = crate::system::adapt_scenario_to_trace(scenario, &trace.steps);
-        scenario.durations = Arc::default();
+        (scenario.omits_durations, scenario.durations) = (!trace.has_durations, Arc::default());
         scenario.durations.import_ranges(&trace.durations);
         scenario.variant_index = trace.variant_index;
         scenario.setup_choices.clone_from(&trace.setup_choices);

@@ -124,6 +124,7 @@ impl Checker {
             }
             let variant = Scenario {
                 variant_index: variant_count + 1,
+                omits_durations: scenario.omits_durations && !is_sampled,
                 state_limit: (!is_required && !is_sampled).then_some(TRANSITION_BUDGET),
                 // Random schedules must not add a property that the scenario has given up.
                 allows_deadlock: scenario.allows_deadlock || !finding.report.has_checked_quiescence,

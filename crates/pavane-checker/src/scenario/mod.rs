@@ -220,7 +220,9 @@ pub struct Scenario {
     pub(crate) setup_choices: Vec<usize>,
     /// What the searches from other ends of the setup have reached.
     pub(crate) earlier_coverage: Coverage,
-    /// All searches of one check of the scenario share it.
+    /// Whether the states hold no durations, because the engine runs no continuation, or a trace has none.
+    pub(crate) omits_durations: bool,
+    /// What a replay uses in their place.
     pub(crate) durations: Arc<crate::system::DurationTable>,
     /// The procedures that [`Self::allow_refusals`] names.
     pub(crate) refusing_procedures: Vec<String>,

@@ -106,14 +106,12 @@ impl SystemMachine {
             mask.load(Ordering::Relaxed),
             omission.get(),
             Vec::from_iter(group_reads),
-            self.scenario.durations.export_ranges(),
         ))
     }
 
     pub(super) fn merge_reads(&self, reads: &[u8]) {
-        let (mask, omission, group_reads, durations): (u16, Option<String>, Vec<bool>, _) =
+        let (mask, omission, group_reads): (u16, Option<String>, Vec<bool>) =
             pavane_core::decode(reads).expect("the checker encoded the reads");
-        self.scenario.durations.import_ranges(&durations);
         self.applied_bounds.mask.fetch_or(mask, Ordering::Relaxed);
         if let Some(omission) = omission {
             self.applied_bounds.record_omission(|| omission);

@@ -11,6 +11,7 @@ use pavane_core::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::armed_timers::take_durations;
 use super::encoding::StateHeader;
 use super::failover::Leadership;
 use super::steps::NodeAction;
@@ -24,8 +25,8 @@ use crate::machine::{
 /// The shortest and the longest duration of each statement or field that has armed a timer.
 pub(crate) type DurationRanges = BTreeMap<u64, [u64; 2]>;
 
-/// The durations that the steps of a search have armed, in nanoseconds. A state stores none, so the
-/// continuation gives each timer that is already armed the longest one of its site.
+/// The durations that the steps of a replay have armed, in nanoseconds. If the states of a trace store none,
+/// as up to version 0.6.0, the continuation gives each timer that is already armed the longest one of its site.
 #[derive(Default)]
 pub(crate) struct DurationTable(RwLock<DurationRanges>);
 
@@ -47,10 +48,6 @@ impl DurationTable {
             let range = ranges.entry(site).or_insert([nanoseconds; 2]);
             *range = [range[0].min(nanoseconds), range[1].max(nanoseconds)];
         }
-    }
-
-    pub fn export_ranges(&self) -> DurationRanges {
-        (self.0.read().expect("no thread panics under this lock")).clone()
     }
 
     pub fn import_ranges(&self, ranges: &DurationRanges) {
@@ -77,6 +74,10 @@ impl TimerKey<'_> {
             Self::Start(_) | Self::Field(..) => hash & !TimerInfo::FRAME_BIT,
         }
     }
+}
+
+pub(super) fn convert_to_nanoseconds(duration: Duration) -> u64 {
+    duration.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
 fn compute_site(part: PartId, timeout_slot: Option<u8>) -> u64 {
@@ -131,34 +132,47 @@ fn list_processes(state: &[u8]) -> Vec<Vec<u8>> {
 impl SystemMachine {
     /// Adds the durations that a step has armed under `timing` to the table of the scenario.
     pub(super) fn record_durations(&self, observations: &Observations, timing: Timing) {
+        if !self.scenario.omits_durations {
+            return;
+        }
         // In the first variant, the combination also selects samples.
         let has_other_samples = self.scenario.variant_index == 1 && timing.combination > 0;
         if timing.sample == TimingSample::Minimum && !has_other_samples && !timing.has_longest_draws
         {
             for (site, _, duration) in list_started_timers(observations) {
-                let nanoseconds = duration.as_nanos().try_into().unwrap_or(u64::MAX);
-                self.scenario.durations.add_duration(site, nanoseconds);
+                (self.scenario.durations).add_duration(site, convert_to_nanoseconds(duration));
             }
         }
     }
 
+    /// Returns the kind and the key of the timer of `action`, and its duration at the rank of node `index` and at none.
     fn inspect_timer<'a>(
         &self,
+        index: usize,
+        header: &StateHeader,
         node: &mut Node,
         action: &'a Action,
-    ) -> Option<(TimerKind, TimerKey<'a>, Duration)> {
-        let (part, durations) = (action.part.map(|part| part.id), &self.scenario.durations);
-        if let Some(key) = action.get_timer_key() {
-            let duration = durations.get_longest(compute_site(part?, None));
-            return Some((TimerKind::Field, TimerKey::Field(part?, key), duration));
-        }
-        if let Some(slot) = action.get_timeout_slot() {
-            let kind = match action.kind {
-                ActionKind::Sleep => TimerKind::Sleep,
-                _ => TimerKind::Timeout,
+    ) -> Option<(TimerKind, TimerKey<'a>, [Duration; 2])> {
+        let (part, slot) = (action.part.map(|part| part.id), action.get_timeout_slot());
+        let armed = match (action.get_timer_key(), slot) {
+            (Some(key), _) => Some((TimerKind::Field, TimerKey::Field(part?, key))),
+            (_, Some(slot)) if action.kind == ActionKind::Sleep => {
+                Some((TimerKind::Sleep, TimerKey::Timeout(action.frame?, slot)))
+            }
+            (_, Some(slot)) => Some((TimerKind::Timeout, TimerKey::Timeout(action.frame?, slot))),
+            _ => None,
+        };
+        if let Some((kind, key)) = armed {
+            let durations = match self.plan.has_durations {
+                true => [Some(self.get_own_rank(index)), None]
+                    .map(|rank| header.durations.get_duration(node, &key, rank)),
+                false => {
+                    [self.scenario
+                        .durations
+                        .get_longest(compute_site(part?, slot)); 2]
+                }
             };
-            let duration = durations.get_longest(compute_site(part?, Some(slot)));
-            return Some((kind, TimerKey::Timeout(action.frame?, slot), duration));
+            return Some((kind, key, durations));
         }
         let (kind, duration) = match action.kind {
             ActionKind::StartOnTimer => (TimerKind::Periodic, measure_period(node, action)),
@@ -172,7 +186,7 @@ impl SystemMachine {
             action
                 .frame
                 .map_or(TimerKey::Start(part), TimerKey::Abandonment),
-            duration,
+            [duration; 2],
         ))
     }
 
@@ -200,7 +214,8 @@ impl SystemMachine {
                     });
                 for (action, action_index) in actions.iter().zip(action_offset..) {
                     if let NodeAction::Core(action) = action
-                        && let Some((kind, key, duration)) = self.inspect_timer(node, action)
+                        && let Some((kind, key, [duration, unranked_duration])) =
+                            self.inspect_timer(index, &header, node, action)
                     {
                         let key = key.compute_hash(process_index);
                         let hash_class = |frame| {
@@ -213,6 +228,7 @@ impl SystemMachine {
                             class,
                             kind,
                             duration,
+                            unranked_duration,
                         });
                     }
                 }
@@ -286,7 +302,7 @@ impl SystemMachine {
             let ((outcome, option_counts, reads, _), armed) = run_step(false);
             let may_draw = reads.has_sample || armed.values().any(|&(_, is_constant)| !is_constant);
             match may_draw.then(|| run_step(true)) {
-                Some(((other, ..), longest)) if other == outcome => {
+                Some(((other, ..), longest)) if differ_only_in_durations(&other, &outcome) => {
                     results.push((outcome, combine_timers(&armed, &longest)))
                 }
                 other => {
@@ -368,6 +384,16 @@ impl SystemMachine {
             (None, option_counts, reads)
         });
         ranges.into_iter().collect()
+    }
+}
+
+fn differ_only_in_durations(left: &Outcome, right: &Outcome) -> bool {
+    left == right || {
+        let mut outcomes = [left.clone(), right.clone()];
+        outcomes
+            .iter_mut()
+            .for_each(|next| _ = take_durations(next));
+        outcomes[0] == outcomes[1]
     }
 }
 

@@ -10,6 +10,7 @@ use pavane_core::{
 };
 
 use super::SystemMachine;
+use super::armed_timers::ArmedDurations;
 use super::failover::Leadership;
 use crate::machine::Item;
 
@@ -50,6 +51,8 @@ pub(super) struct StateHeader {
     /// The disks from before the end of the setup, while the node can restart with an old one. They
     /// are in the state, so that only nodes with the same history count as symmetric.
     pub setup_disks: Vec<Vec<u8>>,
+    /// Empty unless the search decides deadlocks.
+    pub durations: ArmedDurations,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -180,6 +183,7 @@ impl SystemMachine {
             has_independent_samples: self.scenario.variant_index == 1,
             has_entries: is_variant || self.scenario.has_archived_entries,
             has_member_names: is_variant,
+            has_durable_durations: self.plan.has_durations,
         });
         node
     }
@@ -273,6 +277,7 @@ impl SystemMachine {
             self.canonicalize_messages(&mut deposed.late_copies);
         }
         self.canonicalize_messages(&mut header.unlimited_messages);
+        header.durations.sort_keys();
         for disk in &mut header.setup_disks {
             *disk = self.canonicalize_disk(index, disk);
         }

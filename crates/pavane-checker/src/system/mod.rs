@@ -1,5 +1,6 @@
 //! The [`Machine`] of a scenario: real `pavane-core` nodes with a simulated network and disks.
 
+mod armed_timers;
 pub(crate) mod bounds;
 mod channels;
 mod clients;
@@ -42,7 +43,7 @@ pub(crate) use self::durations::{DurationRanges, DurationTable};
 use self::encoding::{Envelope, StateHeader, Transmission};
 use self::plan::Plan;
 pub(crate) use self::setup::{compute_setup_refusal_site, start_setup};
-pub(crate) use self::timing::advance_choices;
+pub(crate) use self::timing::{RANKED_PLACEMENT, advance_choices};
 use crate::machine::*;
 use crate::scenario::{
     Disk, EncodedRequest, NodeView, Observation, Occurrence, Scenario, SetupStep,

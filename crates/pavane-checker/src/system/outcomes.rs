@@ -8,7 +8,6 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::SystemMachine;
 use super::old_disks::enumerate_recoveries;
 use super::steps::{NodeAction, StepBuilder};
-use super::timing::enumerate_outcomes;
 use crate::machine::{NodeInput, Outcome};
 
 pub(super) fn hash_effect(outcome: &Outcome) -> u128 {
@@ -60,7 +59,7 @@ impl SystemMachine {
     ) -> Vec<Outcome> {
         enumerate_recoveries(|recovery_index| {
             let (mut recoveries, mut possible_effects) = (Vec::new(), BTreeSet::new());
-            let outcomes = enumerate_outcomes(|choices, timing| {
+            let outcomes = self.enumerate_timed_outcomes(index, |choices, timing| {
                 let (outcome, option_counts, reads, hints) =
                     self.modify_node(index, state, |header, node| {
                         node.set_choices(choices);

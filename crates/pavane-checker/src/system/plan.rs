@@ -68,6 +68,8 @@ pub(super) struct Plan {
     pub has_losses: bool,
     pub has_old_disks: bool,
     pub has_disk_faults: bool,
+    /// Whether a state holds the durations of its armed timers.
+    pub has_durations: bool,
 }
 
 pub(super) fn get_procedure_key(part: &PartInfo) -> ProcedureKey {
@@ -172,6 +174,7 @@ impl Plan {
             loss_budgets: None,
             has_old_disks: false,
             has_disk_faults: false,
+            has_durations: false,
         };
         let durable_names = system.list_durable_procedures();
         let create_rule = |part: &&PartInfo| {
@@ -210,6 +213,7 @@ impl Plan {
             has_clock: scenario.drift_limit.is_some(),
             default_start_budgets: plan.layout.default_start_budgets,
         };
+        plan.has_durations = plan.layout.checks_quiescence && !scenario.omits_durations;
         Ok(plan)
     }
 

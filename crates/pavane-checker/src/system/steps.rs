@@ -16,7 +16,7 @@ use super::outcomes::OutcomeIndex;
 use super::plan::get_procedure_key;
 use super::repetition::Repetition;
 use super::setup::compute_setup_refusal_site;
-use super::timing::{StepResult, enumerate_outcomes};
+use super::timing::StepResult;
 use crate::machine::{ALL_PLACEMENTS, NodeInput, Outcome, Readiness};
 use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
 use crate::transitions::catch_panic;
@@ -125,7 +125,7 @@ impl SystemMachine {
 
     /// Returns the state of a node that starts with an empty disk, with the outputs of its start.
     pub(super) fn start_node(&self, index: usize) -> Vec<Outcome> {
-        enumerate_outcomes(|choices, timing| {
+        self.enumerate_timed_outcomes(index, |choices, timing| {
             self.visit_scratch_node(index, |node| {
                 node.set_choices(choices);
                 node.set_timing(timing);
@@ -248,6 +248,9 @@ impl SystemMachine {
         let result = catch_panic(|| {
             input(&mut step, node);
             step.handle_outputs(node);
+            if self.plan.has_durations && !step.is_deposed() {
+                step.header.durations.record_step(node);
+            }
             step.outcome.state = step.header.encode_state(node);
         });
         let is_current_process =
@@ -558,6 +561,7 @@ impl StepBuilder<'_> {
             restart_count: self.header.restart_count,
             pending_requests: std::mem::take(&mut self.header.pending_requests),
             process_kind: ProcessKind::Replaced,
+            durations: std::mem::take(&mut self.header.durations),
             ..StateHeader::default()
         };
         self.header.old_processes.push(header.encode_state(node));

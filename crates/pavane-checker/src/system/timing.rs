@@ -136,10 +136,10 @@ fn enumerate_timings(mut run: impl FnMut(Timing) -> (Vec<Outcome>, TimingReads))
 }
 
 /// The placement of the setup, under which a node's rank is its index in its group.
-pub(super) const RANKED_PLACEMENT: PlacementMask = 1;
+pub(crate) const RANKED_PLACEMENT: PlacementMask = 1;
 
 impl SystemMachine {
-    fn get_own_rank(&self, index: usize) -> u32 {
+    pub(super) fn get_own_rank(&self, index: usize) -> u32 {
         (index
             - self
                 .plan

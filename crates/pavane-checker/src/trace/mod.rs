@@ -56,7 +56,10 @@ pub struct Trace {
     /// 2 up to version 0.6.0, in which a state has no durations, and an unreplicated group has any size.
     #[serde(default)]
     pub model_version: u16,
-    /// For the continuation, the range of nanoseconds of each timer that the search has armed with several durations.
+    /// Whether its states hold the durations of their armed timers, if it decides deadlocks.
+    #[serde(default)]
+    pub has_durations: bool,
+    /// In version 0.6.0, the range of nanoseconds of each timer that the search has armed with several durations.
     #[serde(default, skip_serializing_if = "DurationRanges::is_empty")]
     pub durations: DurationRanges,
     /// The violation, or `None` for the witness of the peak number of messages in flight.

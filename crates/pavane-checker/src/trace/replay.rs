@@ -155,9 +155,9 @@ fn run_steps(
             retry.apply_to(&mut state);
             recorder.add_message(retry.request, (steps.len() + index).checked_sub(1));
         }
-        let enabled = semantics
-            .find_step(&state, step)
-            .expect("the continuation took this step");
+        let Some(enabled) = semantics.find_step(&state, step) else {
+            break;
+        };
         recorder.execution.omitted_step_count -= 1;
         // Invariants and monitors do not apply to every part of a continuation.
         if recorder.run_step(&semantics, &mut state, &enabled).is_err() {

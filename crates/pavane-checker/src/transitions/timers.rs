@@ -111,6 +111,7 @@ impl Transitions {
                             class: key,
                             kind: TimerKind::Sleep,
                             duration: Duration::ZERO,
+                            unranked_duration: Duration::ZERO,
                         });
                     }
                     _ => {}

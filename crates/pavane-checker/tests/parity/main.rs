@@ -7,6 +7,7 @@ mod collector;
 mod continuation;
 mod continuation_failures;
 mod coverage;
+mod durations;
 mod encodings;
 mod failover;
 mod groups;

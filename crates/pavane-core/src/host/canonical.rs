@@ -2,11 +2,12 @@
 
 use super::state::SavedEntry;
 use super::{RoleExecutor, StepContext};
+use crate::environment::Environment;
 use crate::responder::DeferredRequests;
 use crate::storage::DurableFields;
-use crate::{Field, encode_into};
+use crate::{Field, FrameId, PartId, TriggerKind, encode_into};
 use borsh::BorshDeserialize;
-use std::io;
+use std::{io, time::Duration};
 
 fn keep_first_error(result: &mut io::Result<()>, run: impl FnOnce() -> io::Result<()>) {
     if result.is_ok() {
@@ -39,6 +40,23 @@ impl RoleExecutor {
         });
     }
 
+    /// See [`Node::list_armed_timeouts`](crate::Node::list_armed_timeouts).
+    pub fn list_armed_timeouts(&self) -> impl Iterator<Item = (FrameId, u8, Duration)> {
+        self.entries.slots.iter().flat_map(|(_, entry)| {
+            (entry.timeouts.iter()).map(|timeout| (entry.id, timeout.slot, timeout.duration))
+        })
+    }
+
+    /// Appends to `timers` what [`Node::list_armed_timers`](crate::Node::list_armed_timers) returns for this role.
+    pub fn list_armed_timers(&mut self, timers: &mut Vec<(PartId, Vec<u8>)>) {
+        for trigger in self.triggers.iter().filter(|_| self.is_running) {
+            if let TriggerKind::Timer(get_source) = trigger.info.kind {
+                let keys = get_source(self.role.get_role(trigger.part)).list_keys(usize::MAX);
+                timers.extend(keys.into_iter().map(|key| (trigger.part.id, key)));
+            }
+        }
+    }
+
     /// Appends the durable fields: what a restart finds.
     pub fn encode_disk(&mut self, output: &mut Vec<u8>) {
         self.split_storage()
@@ -64,7 +82,7 @@ impl RoleExecutor {
     }
 
     /// Appends the canonical state. Pending changes have been settled.
-    pub fn encode_state(&mut self, has_channels: bool, output: &mut Vec<u8>) {
+    pub fn encode_state(&mut self, environment: &Environment, output: &mut Vec<u8>) {
         // While the role runs, its stored frames repeat its live ones.
         let stored_frames = self
             .is_running
@@ -96,17 +114,16 @@ impl RoleExecutor {
         services.deferred.encode_state(output);
         let slots = self.entries.list_sorted_slots();
         encode_into(
-            &Vec::from_iter(
-                slots
-                    .iter()
-                    .map(|&slot| SavedEntry::new(&self.entries, slot, true)),
-            ),
+            &Vec::from_iter(slots.iter().map(|&slot| {
+                SavedEntry::new(&self.entries, slot, true)
+                    .add_durations(&self.entries.slots[slot], environment)
+            })),
             output,
         );
         for &slot in &slots {
             encode_into(&self.entries.slots[slot].permits, output);
         }
-        if has_channels {
+        if environment.has_channels() {
             encode_into(&(&services.channels.windows, &self.collector), output);
             for entry in slots.iter().map(|&slot| &self.entries.slots[slot]) {
                 encode_into(&(entry.get_lineage(), entry.needs_tombstone), output);

@@ -4,6 +4,7 @@ use super::entry::{Child, Entries, Entry, Timeout};
 use super::mailbox::Mailbox;
 use super::{RoleExecutor, StepContext};
 use crate::codec::create_error;
+use crate::environment::Environment;
 use crate::schema::suggest_part_id;
 use crate::{FrameId, Lineage, Message, PartId, PartInfo, Wait, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -53,6 +54,10 @@ pub(super) struct SavedEntry {
     is_triggered: bool,
 }
 
+fn get_duration_us(timeout: &Timeout) -> u64 {
+    timeout.duration.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
 impl SavedEntry {
     /// With `is_canonical`, the result omits time and arrival order.
     pub(super) fn new(entries: &Entries, slot: usize, is_canonical: bool) -> Self {
@@ -64,6 +69,17 @@ impl SavedEntry {
         }
     }
 
+    /// Gives the canonical encoding of `entry` the durations of its timeouts, if the checker needs them
+    /// to survive a restart.
+    pub(super) fn add_durations(mut self, entry: &Entry, environment: &Environment) -> Self {
+        if environment.fidelity.has_durable_durations && entry.id.is_durable() {
+            for (saved, timeout) in self.timeouts.iter_mut().zip(&entry.timeouts) {
+                saved.1 = get_duration_us(timeout);
+            }
+        }
+        self
+    }
+
     /// Like [`Self::new`], without the lists that grow while the frame waits. The checker lists the
     /// callers of a keyed instance, since an [`Entry::wait_sequence`] would distinguish equal states.
     fn new_stored(entries: &Entries, entry: &Entry, is_canonical: bool) -> Self {
@@ -72,17 +88,11 @@ impl SavedEntry {
             frame.encode(&mut bytes);
             bytes
         });
-        let get_duration_us = |timeout: &Timeout| {
-            if is_canonical {
-                0
-            } else {
-                timeout.duration.as_micros().try_into().unwrap_or(u64::MAX)
-            }
-        };
-        let timeouts = entry
-            .timeouts
-            .iter()
-            .map(|timeout| (timeout.slot, get_duration_us(timeout)))
+        let timeouts = (entry.timeouts.iter())
+            .map(|timeout| match is_canonical {
+                true => (timeout.slot, 0),
+                false => (timeout.slot, get_duration_us(timeout)),
+            })
             .collect();
         let is_triggered = entry.trigger_index.is_some();
         Self {
@@ -110,6 +120,7 @@ impl RoleExecutor {
             let mut saved = SavedEntry {
                 token: None,
                 ..SavedEntry::new_stored(&self.entries, entry, is_canonical)
+                    .add_durations(entry, step_context.environment)
             };
             for (saved, timeout) in saved
                 .timeouts

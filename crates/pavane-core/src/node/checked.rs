@@ -73,6 +73,23 @@ impl Node {
         host.get_start_interval(&mut step_context, action)
     }
 
+    /// Lists the frame, the slot and the duration of each armed timeout, also if it cannot fire now. After a
+    /// decoding, the duration is zero unless [`Fidelity::has_durable_durations`] applies.
+    pub fn list_armed_timeouts(&self) -> impl Iterator<Item = (FrameId, u8, Duration)> {
+        self.list_hosts()
+            .flat_map(|host| host.list_armed_timeouts())
+    }
+
+    /// Lists the procedure's part and the key of each armed `Timer`, also if it cannot fire now.
+    pub fn list_armed_timers(&mut self) -> Vec<(PartId, Vec<u8>)> {
+        let mut timers = Vec::new();
+        let replicated = self.port.iter_mut().map(|port| &mut port.host);
+        for host in self.hosts.iter_mut().chain(replicated) {
+            host.list_armed_timers(&mut timers);
+        }
+        timers
+    }
+
     /// Returns whether the node has stored `message` and would answer a copy with a deferral.
     pub fn is_message_deferred(&self, message: &Message) -> bool {
         let Ok((host_index, Some(_))) = self.find_target(message) else {
@@ -207,7 +224,6 @@ impl Node {
     /// Appends the state. It omits deadlines, arrival order and the node's own index, except where a
     /// field or frame holds its member.
     pub fn encode_state(&mut self, output: &mut Vec<u8>) {
-        let has_channels = self.environment.has_channels();
         if self.environment.fidelity.has_entries {
             let first_index = self.port.as_ref().map_or(1, |port| port.first_index);
             encode_into(&(&self.environment.entry_reads, first_index), output);
@@ -226,11 +242,11 @@ impl Node {
             if has_summary {
                 encode_into(&port.host.services.summary, output);
             }
-            port.host.encode_state(has_channels, output);
+            port.host.encode_state(&self.environment, output);
         }
         self.hosts
             .iter_mut()
-            .for_each(|host| host.encode_state(has_channels, output));
+            .for_each(|host| host.encode_state(&self.environment, output));
     }
 
     /// Replaces the state with the output of [`Node::encode_state`] on a node of the same kind.

@@ -152,6 +152,18 @@ fn mistakes_name_their_file_line_and_cause() {
         ),
         (format!("{GROUP}count = -1"), "t.toml:3: invalid value"),
         (
+            format!("parameters.log_retention = '10M'\n{GROUP}"),
+            "t.toml:1: parameter `log_retention`: the unit `M`",
+        ),
+        (
+            format!("{GROUP}parameters.log_retention = '1h 10M'"),
+            "t.toml:3: parameter `log_retention`: the unit `M`",
+        ),
+        (
+            format!("{GROUP}runtime.drain_timeout = '1M30s'"),
+            "t.toml:3: the unit `M`",
+        ),
+        (
             format!("{GROUP}replicas = 0"),
             "t.toml:1: `replicas` of kind `a` must be at least 1",
         ),

@@ -3,6 +3,7 @@
 mod checksummed_file;
 mod directory;
 mod disk;
+mod duration;
 mod files;
 mod legacy_directory;
 mod manifest;

@@ -59,7 +59,7 @@ declare_settings! {
     removed: [max_inline_sync_bytes, target_socket_call_rate, batch_lead_time, max_read_interval, surplus_replica_interval, wake_paced_peers]
     /// The longest time for which a loaded node holds output to batch it. A leader's batches are at
     /// most seven times as far apart. Zero disables pacing.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "super::duration")]
     max_flush_interval: Duration = Duration::from_millis(3),
     /// The bytes queued for one connection, past which messages to a peer are dropped and a
     /// client's requests are no longer read.
@@ -68,7 +68,7 @@ declare_settings! {
     max_pending_requests: usize = 1 << 21,
     /// The delay that an overloaded node keeps in its request queues, and again behind them. It sheds
     /// older requests once their queue has stood for 15 times as long.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "super::duration")]
     max_queue_delay: Duration = Duration::from_millis(200),
     /// The busy percentage of the event loop from which other threads do its socket I/O and TLS; half
     /// of it on a machine with two cores for each node. With 0 they always do, and above 100 never
@@ -81,10 +81,10 @@ declare_settings! {
     /// The accepted connections of one node, past which a new one displaces the least useful client.
     max_connections: usize = 16_384,
     /// The time without an answer from a group's leader after which the group is probed.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "super::duration")]
     probe_timeout: Duration = Duration::from_millis(100),
     /// The longest time for which SIGTERM waits for durable instances to end.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "super::duration")]
     drain_timeout: Duration = Duration::from_secs(5),
     /// Whether nodes with the same IP address connect through Unix domain sockets, on Linux. Turn it
     /// off where packet filters or captures must see that traffic.

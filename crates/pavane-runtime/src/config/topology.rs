@@ -348,6 +348,8 @@ fn flatten_parameter(
             flatten_parameter(format!("{name}.{key}"), value, output)
         });
     }
+    (value.as_str().map_or(Ok(()), super::duration::verify_units))
+        .map_err(|cause| format!("parameter `{name}`: {cause}"))?;
     let parsed = value.clone().try_into().map_err(|_| {
         format!("parameter `{name}` is {value}; expected a non-negative integer, a boolean or a duration such as \"250ms\"")
     })?;

@@ -55,8 +55,10 @@ pub fn sync_path(path: &Path) -> Result<()> {
         .with_context(|| format!("cannot sync {}", path.display()))
 }
 
-/// Replaces a file, durably. A power loss meanwhile leaves the old or the new contents.
+/// Replaces a file, durably. A power loss meanwhile leaves the old or the new contents. Missing directories
+/// are accessible to their owner only.
 pub fn save_file(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
+    create_private_directory(path.parent().context("the path has no parent")?)?;
     write_file(path, contents, mode, File::sync_all)?;
     sync_path(&path.with_file_name("."))
 }

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, PermitScope};
 use crate::control::{ControlClient, ControlRequest};
-use crate::network::find_listening_user;
+use crate::network::{find_listening_user, is_identified_user};
 
 const MIN_DELIVERY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -37,7 +37,8 @@ impl Delivery {
     async fn deliver_permit(&self, node: &NodeEntry) -> Result<Option<String>, ConfigError> {
         if let Some(owner_id) = self.owner_id
             && let Some(user_id) = find_listening_user(&node.address)
-            && ![owner_id, 0, rustix::process::geteuid().as_raw()].contains(&user_id)
+            && !(is_identified_user(user_id)
+                && [owner_id, 0, rustix::process::geteuid().as_raw()].contains(&user_id))
         {
             return Ok(Some(format!(
                 "user {user_id} listens on {}, and does not own the data directory",

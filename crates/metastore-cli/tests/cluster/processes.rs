@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, chown};
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
+use pavane::runtime::config::ClusterDirectory;
 use serde_json::{Value, json};
 
-use crate::placement::{Machines, OPERATOR, copy_path};
+use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
 use crate::support::{Cluster, expect_success};
 
 #[track_caller]
@@ -191,4 +193,57 @@ fn commands_that_create_files_refuse_the_cluster_of_another_user_as_root() {
         let mut command = cluster.create_pavane_command(&Vec::from_iter(command.split(' ')));
         assert_failure(command.output().unwrap(), "run this command as that user");
     }
+}
+
+fn get_proof_path(directory: &Path, name: &str) -> PathBuf {
+    let manifest = ClusterDirectory::new(directory).load_manifest().unwrap();
+    format!("/dev/shm/pavane-{}-{name}", manifest.cluster_id).into()
+}
+
+#[test]
+fn down_erases_only_the_restart_proofs_of_its_directory() {
+    let machines = Machines::start("");
+    let has_proof = |name| get_proof_path(&machines.get_path(OPERATOR), name).exists();
+    machines.stop_machines(&[OPERATOR, "m1"]);
+    assert_eq!(["shard-0-0", "shard-0-1"].map(has_proof), [false, true]);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn foreign_entry_at_the_path_of_a_restart_proof_does_not_fail_down_as_root() {
+    let cluster = Cluster::start("single");
+    let [foreign_path, other_path] =
+        ["shard-0-0", "shard-0-1"].map(|name| get_proof_path(cluster.get_directory(), name));
+    // Root could delete another user's file, but `unlink` fails on a directory.
+    fs::remove_file(&foreign_path).unwrap();
+    fs::create_dir(&foreign_path).unwrap();
+    chown(&foreign_path, Some(54_321), None).unwrap();
+    let output = cluster.create_pavane_command(&["down"]).output();
+    fs::remove_dir(foreign_path).unwrap();
+    expect_success(output.unwrap());
+    assert!(!other_path.exists());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn node_whose_user_stands_for_all_unmapped_ones_needs_tls_as_root() {
+    let cluster = Cluster::start("single");
+    cluster.run_pavane(&["down"]);
+    let user_id = fs::read_to_string("/proc/sys/kernel/overflowuid").unwrap();
+    let command = cluster.create_pavane_command(&["start", "shard-0-0"]);
+    let output = Command::new("unshare")
+        .args(["--map-group=0", &format!("--map-user={}", user_id.trim())])
+        .arg(command.get_program())
+        .args(command.get_args())
+        .output();
+    assert_failure(output.unwrap(), "every unmapped user of the host");
+}
+
+#[test]
+fn executables_are_private_in_an_existing_directory() {
+    let machines = Machines::create();
+    fs::create_dir(machines.get_path(OPERATOR)).unwrap();
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
+    let metadata = fs::metadata(machines.get_path("operator/bin")).unwrap();
+    assert_eq!(metadata.mode() & 0o777, 0o700);
 }

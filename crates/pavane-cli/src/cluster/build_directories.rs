@@ -4,6 +4,7 @@
 //! `bin.pending/` and `bin/` are then exchanged, so a service manager always finds a whole build.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -56,6 +57,10 @@ impl BuildDirectories {
             for name in [REINSTALLED_MARKER, UNSTARTED_MARKER] {
                 save_file(&self.staged.join(name), &[], 0o644)?;
             }
+        }
+        // `rollback` runs these files again, and release 0.6.0 created their directory with the umask.
+        if (self.current.symlink_metadata()).is_ok_and(|metadata| metadata.is_dir()) {
+            _ = fs::set_permissions(&self.current, fs::Permissions::from_mode(0o700));
         }
         fs::rename(&self.staged, &self.pending)
             .with_context(|| format!("cannot create {}", self.pending.display()))?;

@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::config::NodeEntry;
+use pavane_runtime::config::{NodeEntry, erase_restart_proof};
 use rustix::process::Signal;
 
 use super::Cluster;
@@ -137,10 +137,24 @@ pub fn stop_cluster(cluster: &Cluster) -> Result<()> {
     print_line(format_args!("Stopped {}", format_count(node_count, "node")))?;
     let _locks = lock_node_directories(cluster, &cluster.manifest.nodes)?;
     // The next start is a recovery, which compares the histories of all groups.
-    for node in &cluster.manifest.nodes {
-        pavane_runtime::config::erase_restart_proof(cluster.manifest.cluster_id, &node.name)?;
-    }
-    Ok(())
+    let nodes = cluster.manifest.nodes.iter();
+    let results = Vec::from_iter(
+        (nodes.filter(|node| owns_restart_proof(cluster, node)))
+            .map(|node| erase_restart_proof(cluster.manifest.cluster_id, &node.name)),
+    );
+    Ok(results.into_iter().collect::<Result<(), _>>()?)
+}
+
+/// All directories of a cluster on one host share the path of a node's restart proof. Returns false if `node`
+/// has never run from this one, or has moved to another one on this host.
+fn owns_restart_proof(cluster: &Cluster, node: &NodeEntry) -> bool {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let generation = directory.load_last_generation(&node.name, manifest.cluster_id);
+    let has_left = generation.is_some_and(|generation| generation < node.min_data_generation);
+    (generation.is_some() || cluster.get_pid_path(node).exists()) && !(has_left && node.is_local())
 }
 
 /// Lists those of `nodes` that run, and verifies that the others are stopped.

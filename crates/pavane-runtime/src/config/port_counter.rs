@@ -30,7 +30,7 @@ fn advance_counter(path: &Path, increment: u32) -> io::Result<u32> {
         .custom_flags(OFlags::NOFOLLOW.bits().cast_signed())
         .open(path)?;
     let metadata = file.metadata()?;
-    if metadata.uid() != geteuid().as_raw() || metadata.nlink() != 1 {
+    if !crate::network::is_own_user(metadata.uid()) || metadata.nlink() != 1 {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
     file.lock()?;

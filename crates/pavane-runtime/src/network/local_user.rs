@@ -1,9 +1,11 @@
 //! Authenticates connections without TLS, which are on loopback, by the user who owns their other socket.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::sync::LazyLock;
 
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
@@ -11,6 +13,35 @@ use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, 
 use super::stream::{Stream, get_peer_user_id};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const DEFAULT_OVERFLOW_USER_ID: u32 = 65_534;
+
+/// The id that the kernel reports for every user without a mapping, unless this process's user namespace maps
+/// all users. See "Unmapped user and group IDs" in user_namespaces(7).
+static UNMAPPED_USER_ID: LazyLock<Option<u32>> = LazyLock::new(|| {
+    let maps_all = match fs::read_to_string("/proc/self/uid_map") {
+        Ok(text) => maps_all_users(&text),
+        // A kernel without user namespaces lacks only this file.
+        Err(error) => error.kind() == ErrorKind::NotFound && Path::new("/proc/self").exists(),
+    };
+    let text = fs::read_to_string("/proc/sys/kernel/overflowuid").unwrap_or_default();
+    (!maps_all).then(|| text.trim().parse().unwrap_or(DEFAULT_OVERFLOW_USER_ID))
+});
+
+/// The ranges of `uid_map` do not overlap, and the greatest id is invalid.
+fn maps_all_users(uid_map: &str) -> bool {
+    let parse_length = |line: &str| line.split_whitespace().nth(2)?.parse::<u64>().ok();
+    uid_map.lines().filter_map(parse_length).sum::<u64>() == u64::from(u32::MAX)
+}
+
+/// Returns whether `user_id`, as the kernel reports it, stands for one user.
+pub(crate) fn is_identified_user(user_id: u32) -> bool {
+    Some(user_id) != *UNMAPPED_USER_ID
+}
+
+/// Returns whether the reported `user_id` is provably that of this process.
+pub(crate) fn is_own_user(user_id: u32) -> bool {
+    user_id == rustix::process::geteuid().as_raw() && is_identified_user(user_id)
+}
 
 /// A TCP socket in the kernel's table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -207,6 +238,12 @@ impl UserVerifier {
             }
         };
         let user_id = rustix::process::geteuid().as_raw();
+        if !is_identified_user(user_id) {
+            return Err(io::Error::other(format!(
+                "the node runs as user {user_id} in a user namespace, where every unmapped user of the host has that id too; \
+                 run it as another user, or set `tls = true` in the topology"
+            )));
+        }
         Ok(Self { user_id, table })
     }
 
@@ -278,6 +315,18 @@ mod tests {
         for (remote_port, is_match) in [(81, true), (80, false), (0, false)] {
             let entry = parse_netlink_response(&response, remote_port).unwrap();
             assert_eq!(entry.is_some(), is_match, "port {remote_port}");
+        }
+    }
+
+    #[test]
+    fn only_a_complete_mapping_covers_all_users() {
+        for (uid_map, expected) in [
+            ("         0          0 4294967295\n", true),
+            ("0 1000 1\n1 0 1000\n1001 1001 4294966294\n", true),
+            ("0 1000 1\n1 100000 65536\n", false),
+            ("", false),
+        ] {
+            assert_eq!(maps_all_users(uid_map), expected, "{uid_map}");
         }
     }
 

@@ -15,7 +15,7 @@ mod tunnels;
 mod waker;
 
 pub(crate) use connections::{Connection, ConnectionId, Connections, Protocol};
-pub(crate) use local_user::find_listening_user;
+pub(crate) use local_user::{find_listening_user, is_identified_user, is_own_user};
 pub(crate) use pacer::Share;
 pub(crate) use peers::Peers;
 pub(crate) use resolver::resolve_addresses;

@@ -111,9 +111,7 @@ fn create_unix_address(_: SocketAddr) -> Option<UnixAddress> {
 pub(crate) fn connect_to_local_node(address: SocketAddr) -> Option<UnixStream> {
     let stream = UnixStream::connect_addr(&create_unix_address(address)?).ok()?;
     let user_id = get_peer_user_id(&stream).ok()?;
-    [0, rustix::process::geteuid().as_raw()]
-        .contains(&user_id)
-        .then_some(stream)
+    (user_id == 0 || super::is_own_user(user_id)).then_some(stream)
 }
 
 /// rustix cannot represent the process id 0, which a peer in another PID namespace has.

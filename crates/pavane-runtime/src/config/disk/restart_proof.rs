@@ -14,6 +14,7 @@ use rustix::fs::OFlags;
 use super::NodeDisk;
 use super::file_id::read_boot_id;
 use crate::config::{ClusterId, ConfigError};
+use crate::network::is_own_user;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Contents {
@@ -32,8 +33,10 @@ fn get_proof_path(cluster_id: ClusterId, name: &str) -> PathBuf {
 /// Makes the next start of the node called `name` rejoin its group, as after a reboot.
 pub fn erase_restart_proof(cluster_id: ClusterId, name: &str) -> Result<(), ConfigError> {
     let path = get_proof_path(cluster_id, name);
+    // Any user can create a file of this name. It proves nothing, and only that user can delete it.
+    let is_own_file = || (path.symlink_metadata()).is_ok_and(|file| is_own_user(file.uid()));
     match fs::remove_file(&path) {
-        Err(error) if path.exists() => Err(ConfigError::from_io(&path, error)),
+        Err(error) if is_own_file() => Err(ConfigError::from_io(&path, error)),
         _ => Ok(()),
     }
 }

@@ -1,5 +1,6 @@
 //! Issues the permits of new nodes, and delivers them.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::time::{Duration, Instant};
 
@@ -26,7 +27,8 @@ pub fn list_durable_nodes<'a>(nodes: &'a [NodeEntry], build: &Build) -> Vec<&'a 
 
 /// Verifies that the durable nodes that `manifest` adds are new, and not just missing from a stale `cluster.json`.
 ///
-/// Each addition is recorded by a majority of the earlier nodes, so any such majority knows all of them.
+/// Each addition is recorded by a majority of the earlier durable nodes, so any such majority knows all of them.
+/// The empty directory of another node passes as current, so those count only in a cluster without a durable one.
 fn verify_added_nodes(
     previous: &Cluster,
     survey: &ClusterStatus,
@@ -43,17 +45,23 @@ fn verify_added_nodes(
         "the running build cannot record that the durable node `{}` is added; first deploy the new build, and then add the nodes",
         added_node.name
     );
-    let responses = StatusClient::new(previous)?.send_requests(
-        &previous.list_answering_nodes(survey),
-        &ControlRequest::Describe,
-    )?;
+    let (mut nodes, mut noun) = (list_durable_nodes(nodes, build), "durable node");
+    if nodes.is_empty() {
+        (nodes, noun) = (Vec::from_iter(&previous.manifest.nodes), "node");
+    }
+    let names = BTreeSet::from_iter(nodes.iter().map(|node| &node.name));
+    let reports = (survey.reports.iter()).filter(|report| names.contains(&report.name));
+    let mut answering_nodes = previous.list_answering_nodes(survey);
+    answering_nodes.retain(|node| names.contains(&node.name));
+    let responses =
+        StatusClient::new(previous)?.send_requests(&answering_nodes, &ControlRequest::Describe)?;
     let mut current_count = responses
         .iter()
         .flatten()
         .filter(|node| node.has_current_disk)
         .count();
     let new_names = (previous.directory).list_permits(manifest.cluster_id, PermitScope::AnyBoot)?;
-    for (node, report) in nodes.iter().zip(&survey.reports) {
+    for (node, report) in nodes.iter().zip(reports) {
         if 2 * current_count <= nodes.len() && !report.has_answered() {
             current_count += usize::from(
                 new_names.contains(&node.name)
@@ -64,8 +72,8 @@ fn verify_added_nodes(
     ensure!(
         2 * current_count > nodes.len(),
         "only {current_count} of the {} answer or have their current directory here, so nothing shows that node `{}` \
-         is new and this cluster.json is not stale; start a majority of the nodes first",
-        format_count(nodes.len(), "node"),
+         is new and this cluster.json is not stale; start a majority of them first",
+        format_count(nodes.len(), noun),
         added_node.name
     );
     Ok(())

@@ -107,6 +107,28 @@ fn reimaged_added_node_refuses_with_any_manifest() {
 }
 
 #[test]
+fn stateless_majority_does_not_show_that_an_added_node_is_new() {
+    let project = Project::create_ledgers("stateless_majority");
+    project.run_cluster_commands(&["down"]);
+    project.run_shell("rm -r data");
+    project.replace_text("topology.toml", "replicas = 1", "count = 4");
+    project.run_cluster_commands(&[INIT_ARGUMENTS, "up", "down"]);
+    project.run_shell("mkdir stale; cp -r data/bin data/cluster.json stale");
+    project.replace_text("topology.toml", "count = 1", "count = 2");
+    project.run_cluster_commands(&[INIT_ARGUMENTS]);
+
+    project.run_pavane(
+        "cluster start relay-0 relay-1 relay-2 relay-3 --data-dir stale",
+        0,
+    );
+    let arguments = format!("cluster {INIT_ARGUMENTS} --data-dir stale");
+    let output = create_command(&project.directory, &arguments).output();
+    project.run_pavane("cluster down --data-dir stale", 0);
+    let stderr = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert_contains(&stderr, "nothing shows that node `account-1` is new");
+}
+
+#[test]
 fn unwritten_node_serves_after_a_data_move_only_with_its_directory() {
     let project = Project::create_ledgers("moved_unwritten");
     project.run_cluster_commands(&["down"]);

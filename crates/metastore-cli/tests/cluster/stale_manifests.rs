@@ -7,7 +7,7 @@ use std::process::Stdio;
 
 use serde_json::Value;
 
-use crate::placement::{Machines, OPERATOR, format_topology};
+use crate::placement::{Machines, OPERATOR, assert_refused, format_topology};
 use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success, wait_until};
 
 const GROUPS: &str =
@@ -220,4 +220,33 @@ fn port_changes_if_another_program_has_it_at_the_first_start() {
     let output = cluster.create_pavane_command(&["up"]).output().unwrap();
     crate::processes::assert_failure(output, "the port is in use");
     expect_success(run_init(&cluster, &format_topology(2000)));
+}
+
+#[test]
+fn manifest_with_new_ports_of_running_nodes_starts_no_node() {
+    let machines = Machines::start("");
+    machines.stop_machines(&["m1", "m2", "m3"]);
+    let topology =
+        format_topology(&[1, 2, 3]).replace("'127.0.0.2'", "'127.0.0.2'\nfirst_port = 1");
+    expect_success(machines.run_init(&topology));
+    for name in ["m2", "m3"] {
+        machines.start_machine(name);
+    }
+    machines.distribute_files("m1");
+    for arguments in ["up --machine m1", "start gateway-0"] {
+        machines.expect_refusal("m1", arguments, "has had a new address");
+    }
+    // The other nodes may start before those with the new ports.
+    machines.stop_machines(&["m2"]);
+    machines.start_machine("m1");
+}
+
+#[test]
+fn directory_that_no_node_has_updated_assigns_no_fixed_port() {
+    let machines = Machines::start("");
+    machines.stop_machines(&["m1", "m2", "m3"]);
+    let topology =
+        format_topology(&[1, 2, 3, 4]).replace("count = 1", "count = 2") + "first_port = 2000";
+    assert_refused(machines.run_init(&topology), "start one node first");
+    expect_success(machines.run_init_in("m1", &topology, &[]));
 }

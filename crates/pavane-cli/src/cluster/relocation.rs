@@ -139,6 +139,31 @@ fn verify_new_addresses(
     Ok(())
 }
 
+/// An added node gets the lowest unassigned port of its machine, which a move in another directory may have
+/// taken. Verifies that a node has told this directory of such moves.
+fn verify_added_ports(
+    previous: &Cluster,
+    survey: &ClusterStatus,
+    manifest: &Manifest,
+) -> Result<()> {
+    let (directory, old_nodes) = (&previous.directory, &previous.manifest.nodes);
+    let mut added_nodes = manifest.nodes[old_nodes.len()..].iter();
+    let Some(node) = added_nodes.find(|node| manifest.has_fixed_ports(node)) else {
+        return Ok(());
+    };
+    ensure!(
+        survey.reports.iter().any(NodeReport::has_answered)
+            || (old_nodes.iter())
+                .any(|node| directory.has_current_directory(node, manifest.cluster_id))
+            || super::bootstrap::has_permits(previous),
+        "no node answers or has its directory here, so a node that another directory has moved may have the address {} of `{}`; \
+         start one node first, or run this command on a machine that has nodes",
+        node.address,
+        node.name
+    );
+    Ok(())
+}
+
 /// Verifies the added nodes and new addresses of `manifest`, and sends them to the running nodes, so that
 /// later commands in other directories count with them. `survey` describes the nodes of `previous`.
 pub fn apply_new_addresses(
@@ -156,6 +181,7 @@ pub fn apply_new_addresses(
         return super::certificates::cover_new_hosts(previous, manifest, build);
     }
     survey.verify_known_moves()?;
+    verify_added_ports(previous, survey, manifest)?;
     run_with_maintenance_locks(
         previous,
         survey,
@@ -312,7 +338,7 @@ impl MoveArguments {
 
     /// Returns whether an earlier run of this command may have given `node` its address.
     fn is_successor(&self, node: &NodeEntry) -> bool {
-        node.has_moved() && (self.to.is_none() || node.machine == self.to)
+        node.has_moved_since(0) && (self.to.is_none() || node.machine == self.to)
     }
 
     /// Starts the nodes that an interrupted `replace` has moved, and waits for those that it has started.

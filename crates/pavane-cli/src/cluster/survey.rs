@@ -26,7 +26,7 @@ pub struct ClusterStatus {
     conflicts: Vec<String>,
     /// Describes a new address in the manifest of which no running node knows.
     unknown_move: Option<String>,
-    /// The same, if [`is_discarded_move`] holds for it.
+    /// The same, if [`is_discarded_move`] holds for it, or the node still answers at its former address.
     discarded_move: Option<String>,
     /// The reason for which `builds` lacks a build that runs.
     description_error: Option<String>,
@@ -125,11 +125,14 @@ fn find_replaced_process(
         reports[index].deployment_hashes == *hashes
             && placement.get_generation(index) < node.generation
     })?;
-    Some(format!(
-        "node {} has had a new address in this directory, of which its process does not know; run `pavane cluster down` on its \
-         machine, copy this cluster.json there, and run `pavane cluster up`",
-        node.name
-    ))
+    Some(describe_replaced_process(&node.name))
+}
+
+fn describe_replaced_process(name: &str) -> String {
+    format!(
+        "node {name} has had a new address in this directory, of which its process does not know; run `pavane cluster down` on its \
+         machine, copy this cluster.json there, and run `pavane cluster up`"
+    )
 }
 
 /// Lists the nodes whose generation in `manifest` exceeds that in all of `descriptions`, each with the latter.
@@ -204,6 +207,17 @@ impl ClusterStatus {
                 .find(|(node, generation)| is_discarded_move(node, *generation, &reports))
                 .filter(|_| description_error.is_none())
                 .map(|(node, _)| describe_unknown_move(node));
+            // A start from this directory would spread the edits, and end their running processes. Unlike a
+            // move, an edit of a stopped cluster has had no check of the majorities.
+            let edited_nodes = Vec::from_iter((moves.iter()).filter_map(|&(node, generation)| {
+                (!node.has_moved_since(generation)).then_some(node)
+            }));
+            let discarded_move = discarded_move.or_else(|| {
+                let mut sources = descriptions.iter().filter(|_| !edited_nodes.is_empty());
+                let name = sources
+                    .find_map(|(source, _)| client.find_former_process(source, &edited_nodes))?;
+                Some(describe_replaced_process(&name))
+            });
             conflicts.extend(discarded_move.clone());
             for (node, description) in descriptions {
                 if let Err(cause) = manifest.merge_placement(&description.placement) {
@@ -220,6 +234,7 @@ impl ClusterStatus {
                 ));
                 builds.push((description.build, node.clone()));
             }
+            conflicts.dedup();
             if manifest == cluster.manifest {
                 let mut survey = Self {
                     reports,
@@ -309,7 +324,8 @@ impl ClusterStatus {
         }
     }
 
-    /// Fails if a node that starts from this directory would repeat a move that a restore has discarded.
+    /// Fails if a node that starts from this directory would repeat a move that a restore has discarded, or end a
+    /// process that does not know of its move.
     pub fn verify_no_discarded_move(&self) -> Result<()> {
         match &self.discarded_move {
             Some(message) => bail!("{message}"),

@@ -30,6 +30,15 @@ fn get_first_port(machine: &MachineSpec) -> Option<u16> {
     machine.first_port.or(default)
 }
 
+impl Manifest {
+    /// Returns whether the machine of `node` assigns consecutive ports, instead of ones that are free.
+    pub fn has_fixed_ports(&self, node: &NodeEntry) -> bool {
+        find_machine(&self.machines, node)
+            .and_then(get_first_port)
+            .is_some()
+    }
+}
+
 /// Returns the ports that the kernel gives to outgoing connections.
 fn read_ephemeral_ports() -> RangeInclusive<u16> {
     let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");

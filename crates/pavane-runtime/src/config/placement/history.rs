@@ -25,9 +25,9 @@ impl NodeEntry {
             + hash % GENERATION_STRIDE;
     }
 
-    /// Returns whether a move has given the node its address, or an earlier one.
-    pub fn has_moved(&self) -> bool {
-        self.generation >= MOVE_INCREMENT * GENERATION_STRIDE
+    /// Returns whether the node's changes since `generation` include a move, and not just edits and exports.
+    pub fn has_moved_since(&self, generation: u64) -> bool {
+        self.generation / GENERATION_STRIDE >= generation / GENERATION_STRIDE + MOVE_INCREMENT
     }
 
     /// Records that the node starts without the data of `previous`, which outdates all its directories.

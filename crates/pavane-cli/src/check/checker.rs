@@ -96,16 +96,18 @@ pub struct Checker<'a> {
     path: PathBuf,
     /// Holds an executable that no other invocation may replace.
     private_directory: Option<TempDir>,
+    source_hash: Option<String>,
 }
 
 impl<'a> Checker<'a> {
     pub fn build(package: &'a ProtocolPackage, overlay: &Overlay) -> Result<Self> {
-        Self::build_executable(package, overlay, !overlay.is_empty())
+        Self::build_executable(package, overlay, !overlay.is_empty(), false)
     }
 
     /// Builds a checker that runs later, when another invocation may have built other code.
-    pub fn build_private(package: &'a ProtocolPackage) -> Result<Self> {
-        let checker = Self::build_executable(package, &Overlay::new(), true)?;
+    /// `needs_source_hash` enables [`Self::get_source_hash`].
+    pub fn build_private(package: &'a ProtocolPackage, needs_source_hash: bool) -> Result<Self> {
+        let checker = Self::build_executable(package, &Overlay::new(), true, needs_source_hash)?;
         let directory = package.get_output_directory().join(&package.profile);
         copy_executable(&checker.path, &directory.join(EXECUTABLE_NAME))?;
         Ok(checker)
@@ -115,6 +117,7 @@ impl<'a> Checker<'a> {
         package: &'a ProtocolPackage,
         overlay: &Overlay,
         is_private: bool,
+        needs_source_hash: bool,
     ) -> Result<Self> {
         let output_directory = package.get_output_directory();
         create_directory(&output_directory)?;
@@ -127,7 +130,7 @@ impl<'a> Checker<'a> {
                 directory.path().to_owned()
             });
         let path = directory.join(EXECUTABLE_NAME);
-        build_checker(package, overlay, &path)?;
+        let source_hash = build_checker(package, overlay, &path, needs_source_hash)?;
         // The HTML pages show the patched text, under the path that `file!()` gives.
         for (source_path, text) in overlay {
             let relative_path = source_path
@@ -139,7 +142,13 @@ impl<'a> Checker<'a> {
             package,
             path,
             private_directory,
+            source_hash,
         })
+    }
+
+    /// Returns a hash of the inputs of the checker and of its mutations, which is equal on all machines.
+    pub fn get_source_hash(&self) -> &str {
+        (self.source_hash.as_deref()).expect("the checker was built with `needs_source_hash`")
     }
 
     pub fn read_executable(&self) -> Result<Vec<u8>> {

@@ -97,7 +97,7 @@ fn check_packages(packages: &[ProtocolPackage], flags: &Flags) -> Result<Verdict
     // A compile error should not surface hours into a suite.
     let checkers = packages
         .iter()
-        .map(Checker::build_private)
+        .map(|package| Checker::build_private(package, false))
         .collect::<Result<Vec<_>>>()?;
     let mut verdicts = Vec::new();
     let mut all_scenarios = Vec::new();

@@ -71,7 +71,7 @@ fn list_candidates<'a>(package: &'a ProtocolPackage, flags: &Flags) -> Result<Ve
     if candidates.is_empty() {
         return Ok(Vec::new());
     }
-    let checker = Rc::new(Checker::build_private(package)?);
+    let checker = Rc::new(Checker::build_private(package, true)?);
     let is_filtered = flags.has_flag("suite") || flags.has_flag("scenario");
     let selected_names = is_filtered
         .then(|| list_scenario_names(&checker, flags))

@@ -13,10 +13,9 @@ use super::checker::{Checker, Verdict};
 use super::flags::Flags;
 use super::mutation_test::{Candidate, collect_candidates, run_candidate};
 use super::results::{JobId, JobResult, list_directories, list_unreached_sites, write_junit};
-use crate::files::{list_source_files, parse_toml, read_bytes, read_text, update_file};
-use crate::harness::list_path_crates;
+use crate::files::{parse_toml, read_text, update_file};
 use crate::output::{print_json, print_line};
-use crate::workspace::{ProtocolPackage, list_library_sources};
+use crate::workspace::ProtocolPackage;
 
 /// In the directory of a package: the seconds that its jobs take, which balance the partitions.
 const DURATIONS_FILE_NAME: &str = "durations.toml";
@@ -68,27 +67,6 @@ struct Job<'a> {
     build_hash: String,
     estimated_seconds: u64,
     task: Task<'a>,
-}
-
-/// Hashes the files from which the checker of `package` and its mutations are built, without their paths.
-fn hash_sources(package: &ProtocolPackage) -> Result<String> {
-    let mut paths =
-        Vec::from(["Cargo.toml", "Cargo.lock"].map(|name| package.workspace_root.join(name)));
-    paths.push(package.directory.join("mutations.toml"));
-    for directory in list_path_crates(&package.directory, |_| true)? {
-        paths.push(directory.join("Cargo.toml"));
-        paths.extend(list_library_sources(&directory)?);
-        paths.extend(list_source_files(&directory.join("src")).unwrap_or_default());
-    }
-    let contents = paths
-        .iter()
-        .filter(|path| path.exists())
-        .map(|path| read_bytes(path));
-    let mut hashes = contents
-        .map(|bytes| Ok(xxh3_128(&bytes?).to_le_bytes()))
-        .collect::<Result<Vec<_>>>()?;
-    hashes.sort_unstable();
-    Ok(format!("{:032x}", xxh3_128(hashes.as_flattened())))
 }
 
 fn load_durations(package: &ProtocolPackage) -> Result<BTreeMap<String, u64>> {
@@ -160,10 +138,10 @@ fn list_jobs<'a>(
         let checker = match own_candidates.first() {
             Some(candidate) => candidate.original.clone(),
             None if has_mutations => continue,
-            None => Rc::new(Checker::build_private(package)?),
+            None => Rc::new(Checker::build_private(package, true)?),
         };
         let scenario_names = list_cacheable_scenarios(&checker, flags)?;
-        let (source_hash, durations) = (hash_sources(package)?, load_durations(package)?);
+        let (source_hash, durations) = (checker.get_source_hash(), load_durations(package)?);
         let build_hash = format!("{:032x}", xxh3_128(&checker.read_executable()?));
         let create_job = |name: String, default_seconds, task| Job {
             estimated_seconds: durations.get(&name).copied().unwrap_or(default_seconds),
@@ -171,7 +149,7 @@ fn list_jobs<'a>(
                 package: package.name.clone(),
                 name,
                 flags: significant_flags.clone(),
-                source_hash: source_hash.clone(),
+                source_hash: source_hash.to_owned(),
             },
             build_hash: build_hash.clone(),
             task,

@@ -54,12 +54,21 @@ impl DependencyInfo {
         info
     }
 
-    /// Loads the list of a `library` of `artifacts`, with absolute paths.
+    /// Loads the list of a `library` or a build script of `artifacts`, with absolute paths.
     pub fn load_for_library(library: &Artifact, artifacts: &Artifacts) -> Result<Self> {
         let path =
             (library.filenames.first()).context("cargo reported a library without a file")?;
         let stem = path.file_stem().unwrap_or_default();
-        let name = format!("{}.d", stem.strip_prefix("lib").unwrap_or(stem));
+        let name = match path
+            .parent()
+            .and_then(|parent| parent.as_str().rsplit_once('-'))
+        {
+            // Cargo reports a link to the script, whose directory has the hash.
+            Some((_, hash)) if library.target.is_custom_build() => {
+                format!("{}-{hash}.d", library.target.name.replace('-', "_"))
+            }
+            _ => format!("{}.d", stem.strip_prefix("lib").unwrap_or(stem)),
+        };
         let mut info = Self::parse_text(&read_text(path.with_file_name(name).as_ref())?);
         // Cargo runs rustc in the workspace's root for the local packages below it.
         let mut directory = library.manifest_path.as_std_path().with_file_name("");

@@ -10,7 +10,6 @@ use anyhow::{Result, ensure};
 use cargo_metadata::Metadata;
 use pavane_runtime::BuildRecord;
 
-use super::stale_libraries::invalidate_stale_libraries;
 use super::{Artifacts, Harness};
 use crate::files::{read_bytes, update_executable};
 
@@ -30,10 +29,7 @@ impl Harness<'_> {
         node_artifacts: &Artifacts,
         record: &BuildRecord,
     ) -> Result<BTreeMap<String, PathBuf>> {
-        let mut artifacts = self.compile_host(host_package)?;
-        if invalidate_stale_libraries(&artifacts)? {
-            artifacts = self.compile_host(host_package)?;
-        }
+        let artifacts = self.compile_host(host_package)?;
         // Both builds read the same configuration and environment.
         let inputs = (self.identify_build(metadata, &artifacts, node_artifacts)?).inputs;
         let different_inputs = inputs.symmetric_difference(&record.inputs);

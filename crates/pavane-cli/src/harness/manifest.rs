@@ -154,20 +154,12 @@ pub fn load_standalone_manifest(directory: &Path) -> Result<Table> {
 
 /// Lists `directory` and the directories of its crate's path dependencies, at any depth, without Pavane.
 pub fn list_local_crates(directory: &Path) -> Result<BTreeSet<PathBuf>> {
-    list_path_crates(directory, |name| name != "pavane")
-}
-
-/// Like [`list_local_crates`], with the dependencies whose names `is_selected` accepts.
-pub fn list_path_crates(
-    directory: &Path,
-    is_selected: fn(&str) -> bool,
-) -> Result<BTreeSet<PathBuf>> {
     let (mut directories, mut pending) = (BTreeSet::new(), vec![directory.to_owned()]);
     while let Some(directory) = pending.pop() {
         let mut manifest = load_standalone_manifest(&directory)?;
         if directories.insert(directory) {
             let entries =
-                list_entries(&mut manifest, "dependencies").filter(|(name, _)| is_selected(name));
+                list_entries(&mut manifest, "dependencies").filter(|(name, _)| *name != "pavane");
             pending.extend(
                 entries.filter_map(|(_, entry)| Some(get_dependency_path(entry)?.to_owned())),
             );

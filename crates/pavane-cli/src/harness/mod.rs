@@ -17,6 +17,7 @@ mod manifest;
 mod member_order;
 mod overlay;
 mod programs;
+mod source_hash;
 mod stale_libraries;
 mod table_order;
 mod user_crates;
@@ -28,20 +29,21 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cargo_metadata::Message;
 use cargo_metadata::diagnostic::{Diagnostic, DiagnosticLevel};
 use toml::{Table, Value};
 
 use crate::files::{lock_directory, read_bytes, update_executable, update_file};
 use crate::workspace::{CARGO_MISSING_MESSAGE, ProtocolPackage, create_cargo_command};
+pub use manifest::list_local_crates;
 use manifest::{
     convert_path, list_entries, load_manifest, load_standalone_manifest, resolve_dependency_path,
 };
-pub use manifest::{list_local_crates, list_path_crates};
 use overlay::{Copies, copy_changed_crates};
 pub use overlay::{MUTANT_SELECTION_PATH, Overlay};
 pub use programs::{build_checker, build_nodes, describe_system};
+use stale_libraries::{BuildLock, invalidate_stale_libraries};
 use user_crates::UserCrates;
 
 /// The `codegen-units` of the local crates in the checker. The unusual value marks them for the rustc
@@ -52,6 +54,9 @@ const CALL_GRAPH_UNIT_COUNT: usize = 254;
 /// The flags of rustc for one file of LLVM IR, whose symbols have their type arguments.
 const CALL_GRAPH_FLAGS: &str =
     "--emit=llvm-ir -Copt-level=0 -Ccodegen-units=1 -Csymbol-mangling-version=v0";
+
+/// The runs of Cargo for one build. Each run but the last has found a stale library.
+const MAX_CARGO_RUN_COUNT: usize = 6;
 
 /// The errors of rustc at positions in the source, in a build of generated mutants.
 #[derive(Debug)]
@@ -262,23 +267,46 @@ impl<'a> Harness<'a> {
         Ok(artifacts)
     }
 
-    /// Runs a `command` of [`Self::create_workspace_command`]. It lists the executables whose names have `prefix`.
+    /// Runs a `command` of [`Self::create_workspace_command`] until it uses no stale library. It lists the
+    /// executables whose names have `prefix`.
     fn run_build_command(
         &self,
         mut command: Command,
         workspace_root: &Path,
         prefix: &str,
     ) -> Result<Artifacts> {
+        let lock = BuildLock::acquire_lock(self.package)?;
+        for _ in 0..MAX_CARGO_RUN_COUNT {
+            let start_time = lock.read_file_time()?;
+            let mut artifacts = Artifacts {
+                workspace_root: workspace_root.to_owned(),
+                ..Artifacts::default()
+            };
+            // A failed build has compiled libraries too, and a stale one may have caused its errors.
+            let result = self.run_cargo(&mut command, prefix, &mut artifacts);
+            if !invalidate_stale_libraries(&artifacts, start_time)? {
+                return result.map(|()| artifacts);
+            }
+        }
+        bail!(
+            "the inputs of package `{}` keep changing during its build",
+            self.package.name
+        )
+    }
+
+    /// Runs `command` once, and adds what it reports to `artifacts`.
+    fn run_cargo(
+        &self,
+        command: &mut Command,
+        prefix: &str,
+        artifacts: &mut Artifacts,
+    ) -> Result<()> {
         let log_path = self.directory.join("cargo.log");
         if self.package.has_generated_mutants {
             command.stderr(File::create(&log_path)?);
         }
         let mut child = command.spawn().context(CARGO_MISSING_MESSAGE)?;
         let messages = BufReader::new(child.stdout.take().expect("standard output is piped"));
-        let mut artifacts = Artifacts {
-            workspace_root: workspace_root.to_owned(),
-            ..Artifacts::default()
-        };
         let mut errors = Vec::new();
         for message in Message::parse_stream(messages).map_while(Result::ok) {
             match message {
@@ -320,7 +348,7 @@ impl<'a> Harness<'a> {
             );
         }
         ensure!(is_built, "cannot build package `{}`", self.package.name);
-        Ok(artifacts)
+        Ok(())
     }
 
     fn create_build_command(&self) -> Command {

@@ -7,7 +7,6 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::stale_libraries::invalidate_stale_libraries;
 use super::{Artifacts, Harness, INSPECTED_UNIT_COUNT, Overlay};
 use crate::files::copy_executable;
 use crate::legacy_build::CRATE_LIST_PREFIX;
@@ -99,10 +98,7 @@ pub fn build_nodes(
     host_packages: &[String],
 ) -> Result<NodeBuild> {
     let harness = Harness::generate(package, &Overlay::new())?;
-    let (mut description, mut artifacts) = harness.describe_system()?;
-    if invalidate_stale_libraries(&artifacts)? {
-        (description, artifacts) = harness.describe_system()?;
-    }
+    let (description, artifacts) = harness.describe_system()?;
     let kinds = description.kinds;
     let metadata = harness.load_metadata()?;
     let record = harness.identify_build(&metadata, &artifacts, &artifacts)?;
@@ -152,11 +148,13 @@ pub fn build_nodes(
 }
 
 /// Builds the checker for the protocol with `overlay` applied, and copies it to `output_path`.
+/// With `needs_source_hash`, returns a hash of its inputs that depends on no path and no toolchain.
 pub fn build_checker(
     package: &ProtocolPackage,
     overlay: &Overlay,
     output_path: &Path,
-) -> Result<()> {
+    needs_source_hash: bool,
+) -> Result<Option<String>> {
     let harness = Harness::generate(package, overlay)?;
     let profile = &package.profile;
     // The checker reports a panic as a violation, so it needs unwinding.
@@ -192,14 +190,24 @@ pub fn build_checker(
         ),
         false => call,
     };
-    let artifacts = harness.build_program(
-        "check",
-        format_main(&call) + INSTRUMENTATION,
-        &cargo_arguments,
-    )?;
+    let source = format_main(&call) + INSTRUMENTATION;
+    let build_executable = || harness.build_program("check", source.clone(), &cargo_arguments);
+    let (mut artifacts, mut source_hash) = (build_executable()?, None);
+    if needs_source_hash {
+        let metadata = harness.load_metadata()?;
+        let hash = harness.hash_sources(&metadata, &artifacts)?;
+        // A file may have changed after rustc has read it.
+        artifacts = build_executable()?;
+        ensure!(
+            harness.hash_sources(&metadata, &artifacts)? == hash,
+            "an input of package `{}` changed during the build; run the command again",
+            package.name
+        );
+        source_hash = Some(hash);
+    }
     harness.inspect_local_crates(&artifacts, &unwind_argument)?;
     copy_executable(&artifacts.executables["check"], output_path)?;
-    Ok(())
+    Ok(source_hash)
 }
 
 const INSTRUMENTATION: &str = "

@@ -272,7 +272,7 @@ fn test_package(
     results: &mut [MutantResult],
 ) -> Result<()> {
     let settings = arguments.create_settings();
-    let checker = Checker::build_private(package)?;
+    let checker = Checker::build_private(package, false)?;
     let (log, mut logged_results) = ResultLog::open(
         &package.get_output_directory().join("mutants.jsonl"),
         compute_input_hash(package, &checker, &settings)?,

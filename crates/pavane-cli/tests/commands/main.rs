@@ -9,6 +9,7 @@ mod examples;
 mod mutation_results;
 mod resumption;
 mod running_builds;
+mod stale_builds;
 mod stored_results;
 mod stored_types;
 mod suite_results;

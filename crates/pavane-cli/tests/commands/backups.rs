@@ -13,7 +13,11 @@ impl Project {
     fn restore_copy(&self, name: &str) -> Self {
         let parent = tempfile::tempdir_in(&self.directory).unwrap();
         let directory = parent.path().to_owned();
-        let copy = Self { directory, parent };
+        let copy = Self {
+            package_name: self.package_name.clone(),
+            directory,
+            parent,
+        };
         let arguments = format!("restore ../{name} --topology ../topologies/local.toml");
         copy.run_cluster_commands(&[&arguments, "up"]);
         copy

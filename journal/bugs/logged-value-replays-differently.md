@@ -13,10 +13,13 @@
 **Fix.** Records hold only values and deltas. The changes that 0.6.0 logged are kept aside like those of 0.5.0, and run only when the role starts, with the declaration and without a conversion. The next record holds the whole value.
 Each start of a role also begins with a whole value.
 
+The first fix did that in `open_value`, which a `Durable` type that wraps a `Logged` does not forward. Each value now compares a thread-local count of role starts.
+Writing no deltas inside a wrapper would have been simpler, but logs up to 1 MiB for each step.
+
 Putting the declaration into the schema would have been a conversion, which the first fix refuses, for example in the log of each sequencer of 0.6.0.
 
-**Not covered.** A `Durable` type that wraps a `Logged` one does not forward `open_value`, so the third case remains for it. A log that 0.6.0 has already made unreadable in that way stays so.
+**Not covered.** A log that 0.6.0 has already made unreadable in the third way stays so.
 
 **Cost.** The sequencer encodes its ledger for each cut again. [Many groups](../many-groups.md) measured that as 79 to 117 µs instead of 11 to 14 at 200 shards.
 
-**Tests.** `records_hold_only_values_and_deltas`, `record_of_a_returning_leader_follows_the_checkpoint_of_another_build`, `stable_changes_need_their_declaration_until_a_value_supersedes_them`, and the stored cluster of 0.6.0.
+**Tests.** `records_hold_only_values_and_deltas`, `record_of_a_returning_leader_follows_the_checkpoint_of_another_build`, `returning_leader_logs_a_wrapped_value_whole`, `stable_changes_need_their_declaration_until_a_value_supersedes_them`, and the stored cluster of 0.6.0.

@@ -355,6 +355,15 @@ impl Durable for Store {
         self.changes.clear();
     }
 
+    fn can_batch_changes(&self) -> bool {
+        true
+    }
+
+    /// The store can fill the node's memory, and its one migration only calls `prepare_part`.
+    fn needs_migration_check(&self) -> bool {
+        false
+    }
+
     fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
         self.run_replay(|contents| contents.apply_changes(changes))
     }

@@ -26,6 +26,18 @@ const CHECKSUM_TAG: u8 = 2;
 const DELTA_TAG: u8 = 3;
 const STABLE_CHANGE_TAG: u8 = 4;
 
+thread_local! {
+    /// The number of roles that have started on this thread, which a node never leaves. It is not passed
+    /// to each value, because a `Durable` type that wraps a [`Logged`] one forwards no such call.
+    static START_COUNT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+/// Makes the next record of each [`Logged`] value hold the whole value. A role calls it when it starts: since
+/// this replica last led, another build may have written a checkpoint with another encoding of the value.
+pub(crate) fn invalidate_delta_bases() {
+    START_COUNT.set(START_COUNT.get() + 1);
+}
+
 /// A value with deterministic changes.
 pub trait Changeable: Data {
     /// One change.
@@ -57,6 +69,8 @@ pub struct Logged<T> {
     encoding: Vec<u8>,
     /// The deltas that may precede the next whole value. It is 0 unless this value has logged `encoding`.
     remaining_delta_count: usize,
+    /// The value of `START_COUNT` when `encoding` was logged.
+    start_count: u64,
     legacy_changes: LegacyChanges,
     binding: Binding,
 }
@@ -70,6 +84,7 @@ impl<T> Logged<T> {
             has_merged_keys: false,
             encoding: Vec::new(),
             remaining_delta_count: 0,
+            start_count: 0,
             legacy_changes: LegacyChanges::default(),
             binding: Binding::default(),
         }
@@ -134,7 +149,8 @@ impl<T: Changeable> Logged<T> {
     /// Appends the delta to `encoding` to `output`, unless the whole value is due or shorter.
     fn try_write_delta(&self, encoding: &[u8], output: &mut Vec<u8>) -> bool {
         let lengths = MAX_WHOLE_BYTES + 1..=MAX_GROWTH_FACTOR * self.encoding.len();
-        if self.remaining_delta_count == 0 || !lengths.contains(&encoding.len()) {
+        let has_base = self.remaining_delta_count > 0 && self.start_count == START_COUNT.get();
+        if !has_base || !lengths.contains(&encoding.len()) {
             return false;
         }
         let start_length = output.len();
@@ -211,7 +227,7 @@ impl<T: Changeable> Durable for Logged<T> {
         } else {
             output.push(VALUE_TAG);
             output.extend_from_slice(&encoding);
-            self.remaining_delta_count = MAX_DELTA_COUNT;
+            (self.remaining_delta_count, self.start_count) = (MAX_DELTA_COUNT, START_COUNT.get());
         }
         (self.encoding, self.is_changed) = (encoding, false);
     }
@@ -272,8 +288,6 @@ impl<T: Changeable> Durable for Logged<T> {
     fn open_value(&mut self, build: &BuildIdentity) -> io::Result<()> {
         super::refuse_merged_keys(self.has_merged_keys)?;
         self.decode_pending_value()?;
-        // Since this replica last led, another build may have written a checkpoint with another encoding of the value.
-        self.remaining_delta_count = 0;
         self.is_changed |= !self.legacy_changes.is_empty();
         self.replay_legacy_changes(build)
     }
@@ -325,7 +339,7 @@ mod tests {
         (0..1000).for_each(|job| _ = add_job(&mut leader, job));
         // That build has the opposite order, and a complete replica skips its chunk.
         let chunk = encode(&Vec::from_iter((0..1000_u64).rev()));
-        leader.open_value(&BuildIdentity::default()).unwrap();
+        invalidate_delta_bases();
         let record = add_job(&mut leader, 1000);
 
         let mut rebuilt = Logged::<Jobs>::default();

@@ -35,6 +35,7 @@ mod table;
 
 pub use binding::Binding;
 pub use cell::Cell;
+pub(crate) use logged::invalidate_delta_bases;
 pub use logged::{Changeable, Logged};
 pub(crate) use migrated_keys::{KeyCollision, refuse_merged_keys};
 pub use sequence::Sequence;
@@ -55,14 +56,17 @@ pub const PHASE_COUNT: u8 = 8;
 pub enum UndoMethod {
     /// It drops the whole role, and applies the log again.
     Rebuild,
-    /// The node keeps one chunk with the whole value, and the changes since. It applies them to the
-    /// changed value after [`Durable::begin_rebuild`]. This suits a small value that is not phased.
+    /// The node keeps one chunk with the whole value, and the changes since. It applies them to a
+    /// default value after [`Durable::begin_rebuild`]. This suits a small value that is not phased.
     Snapshot,
     /// The type implements [`Durable::take_undo`] and [`Durable::apply_undo`].
     Inverse,
 }
 
 /// The type of a `durable` field. Its Borsh encoding is the whole value, without pending changes.
+///
+/// A replay starts from the `Default` of the type, which is therefore part of the stored format. The
+/// pending changes of that value are not logged.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be the type of a `durable` field",
     label = "this type does not record its changes",
@@ -76,12 +80,20 @@ pub trait Durable: Value {
     /// write-ahead log, `offset` is the position of `output[0]` there.
     fn take_changes(&mut self, output: &mut Vec<u8>, offset: Option<u64>);
 
+    /// Declares that one `take_changes` or `take_undo` may cover several steps, which the checker does
+    /// not test. Otherwise a node calls them after each step, without an `offset`, as the checker does.
+    /// All values of a type give the same result.
+    fn can_batch_changes(&self) -> bool {
+        false
+    }
+
     /// Applies what one `take_changes` call wrote, without recording it as a change. `offset` is
     /// the position of `changes[0]` in the write-ahead log.
     fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()>;
 
     /// Appends the next chunk of the current contents, of about `byte_limit` bytes or empty,
-    /// and returns whether it is the last. `cursor` is empty for the first chunk and keeps
+    /// and returns whether it is the last. `byte_limit` is at least 1, and excludes the earlier
+    /// contents of `output`. `cursor` is empty for the first chunk and keeps
     /// what this function stores in it. The value has no pending changes. The cursor is logged, and
     /// another replica or a restarted node continues from it.
     fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool;
@@ -190,6 +202,12 @@ pub trait Durable: Value {
     #[doc(hidden)]
     fn log_default(&mut self) {}
 
+    /// Whether a node replays the changes of a migration on a copy of the value, if it has no binding.
+    #[doc(hidden)]
+    fn needs_migration_check(&self) -> bool {
+        true
+    }
+
     /// Completes a rebuilt value before its role starts in `build`.
     #[doc(hidden)]
     fn open_value(&mut self, _build: &crate::BuildIdentity) -> io::Result<()> {
@@ -202,6 +220,24 @@ pub trait Durable: Value {
     fn get_binding(&mut self) -> Option<&mut Binding> {
         None
     }
+}
+
+/// Drops the pending changes of a default value, which a replay starts from. A record with them would
+/// revert the logged changes since.
+pub(crate) fn discard_default_changes(value: &mut dyn Durable) {
+    if value.has_changes() {
+        value.take_changes(&mut Vec::new(), None);
+    }
+}
+
+/// Returns whether the type of `field` is not one of this module.
+pub(crate) fn is_custom_type(field: &mut dyn Durable) -> bool {
+    field.get_binding().is_none()
+}
+
+/// Returns whether a node takes the changes of `field` after each step.
+pub(crate) fn is_unbatched(field: &mut dyn Durable) -> bool {
+    is_custom_type(field) && !field.can_batch_changes()
 }
 
 fn refuse_conversion(conversion: &Conversion) -> io::Result<()> {

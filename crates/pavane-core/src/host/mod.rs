@@ -300,7 +300,12 @@ impl RoleExecutor {
         self.is_running = true;
         self.open_values(step_context)?;
         let start_time = step_context.environment.read_clock();
-        self.has_changes |= self.storage.open_fields(&mut self.role.state)?;
+        let RoleFields {
+            state,
+            program,
+            parameters,
+        } = &mut self.role;
+        self.has_changes |= (self.storage).open_fields(state, &|| (program.create)(parameters))?;
         let elapsed_time = step_context
             .environment
             .read_clock()

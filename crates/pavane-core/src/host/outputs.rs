@@ -153,6 +153,26 @@ impl RoleExecutor {
         if self.has_replicated_log {
             let (storage, mut fields) = self.split_storage();
             storage.begin_undo_log(&mut fields, is_checked);
+        } else if is_checked {
+            self.enable_undo_verification();
+        }
+    }
+
+    /// A replicated role that the checker runs without its log has an undo log on a cluster.
+    fn enable_undo_verification(&mut self) {
+        if !self.has_replicated_log && self.get_program().role.is_replicated {
+            self.role.state.enable_undo_verification();
+        }
+    }
+
+    /// Must follow each step. The checker verifies the changes of one step at a time, so a record
+    /// of a custom type holds those of several only if the type permits it.
+    #[inline]
+    pub(super) fn stage_unbatched_changes(&mut self) {
+        if self.role.state.has_unbatched_fields {
+            let (storage, mut fields) = self.split_storage();
+            storage.stage_changes(&mut fields, crate::durable::is_unbatched);
+            self.has_changes |= self.storage.has_staged_changes();
         }
     }
 
@@ -277,12 +297,13 @@ impl RoleExecutor {
         if self.has_changes {
             self.stored_frames.update_messages(&self.entries);
             let (storage, mut fields) = self.split_storage();
-            storage.stage_changes(&mut fields);
+            storage.stage_changes(&mut fields, |_| true);
         }
         if !self.decoded.is_current {
             self.role.state.verify_fields();
             let (storage, mut fields) = self.split_storage();
             storage.resume_undo_recording(&mut fields);
+            self.enable_undo_verification();
         }
         if !is_replicated {
             self.storage.discard_staged_changes(records);

@@ -64,6 +64,7 @@ impl RoleExecutor {
             None => self.resume_frame(step_context, slot, wake),
         };
         self.run_tasks(step_context);
+        self.stage_unbatched_changes();
         self.end_attribution(is_attributed);
         result
     }
@@ -98,6 +99,7 @@ impl RoleExecutor {
         } else {
             self.continue_first_step(step_context, start, wait);
         }
+        self.stage_unbatched_changes();
         Ok(())
     }
 

@@ -45,6 +45,7 @@ impl RoleExecutor {
         if self.storage.get_schema_error().is_some() || self.role.state.schema.is_none() {
             return Ok(());
         }
+        crate::durable::invalidate_delta_bases();
         let build = step_context.environment.config.membership.get_build();
         let mut first_error = None;
         let mut open_value = |name: &'static str, field: &mut dyn crate::Durable| {

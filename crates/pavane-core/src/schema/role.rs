@@ -161,7 +161,11 @@ impl RoleSchema {
         };
         let migration = Some(Migration {
             role: R::INFO.id,
-            create_value: || Box::new(T::default()),
+            create_value: || {
+                let mut value = Box::new(T::default());
+                crate::durable::discard_default_changes(&mut *value);
+                value
+            },
             run: Box::new(run),
         });
         let root = self.hasher.collect_node(describe);

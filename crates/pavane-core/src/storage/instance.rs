@@ -1,6 +1,7 @@
 //! A role's fields, with the knowledge of which values their log describes.
 
 use super::verification::Verifier;
+use crate::durable::{discard_default_changes, is_unbatched};
 use crate::{Durable, Field, RoleId, RoleSchema, RoleState};
 use std::{any::Any, rc::Rc};
 
@@ -19,6 +20,8 @@ pub(crate) struct RoleInstance {
     parameter_bits: Vec<u128>,
     /// Whether local code may have run since the last [`Self::verify_fields`].
     is_unverified: bool,
+    /// Whether the changes of some field are taken after each step.
+    pub has_unbatched_fields: bool,
 }
 
 impl RoleInstance {
@@ -32,8 +35,12 @@ impl RoleInstance {
             verifiers: Vec::new(),
             parameter_bits: Vec::new(),
             is_unverified: true,
+            has_unbatched_fields: false,
         };
         instance.bind_fields();
+        let mut has_unbatched_fields = false;
+        instance.visit_durable(&mut |_, field| has_unbatched_fields |= is_unbatched(field));
+        instance.has_unbatched_fields = has_unbatched_fields;
         if is_verified {
             instance
                 .state
@@ -52,12 +59,13 @@ impl RoleInstance {
         self.verifiers.iter_mut().for_each(Verifier::reset_value);
     }
 
-    /// Gives the field `name` the value that it has in `initial`.
+    /// Gives the durable field `name` the value that it has in `initial`.
     pub fn reset_field(&mut self, name: &str, mut initial: Box<dyn RoleState>) {
         let mut bytes = Vec::new();
         initial.visit_fields(&mut |listed, field| {
-            if listed == name {
-                field.into_value().encode_value(&mut bytes);
+            if let (true, Field::Durable(field)) = (listed == name, field) {
+                discard_default_changes(field);
+                field.encode_value(&mut bytes);
             }
         });
         self.state.visit_fields(&mut |listed, field| {
@@ -77,10 +85,22 @@ impl RoleInstance {
             }
             self.last_token += 1;
             self.tokens.push(self.last_token);
-            if let Field::Durable(field) = field
-                && let Some(binding) = field.get_binding()
-            {
-                binding.token = self.last_token;
+            if let Field::Durable(field) = field {
+                match field.get_binding() {
+                    Some(binding) => binding.token = self.last_token,
+                    None => discard_default_changes(field),
+                }
+            }
+        });
+    }
+
+    /// Makes the checker verify the undo of the next changes of each custom type, without an undo log.
+    pub fn enable_undo_verification(&mut self) {
+        let mut indices = self.durable_indices.iter();
+        self.state.visit_durable_fields(&mut |_, field| {
+            if let Field::Durable(field) = field {
+                let index = *indices.next().expect("a role has a fixed list of fields");
+                self.verifiers[index].enable_undo_verification(field);
             }
         });
     }

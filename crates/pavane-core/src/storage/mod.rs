@@ -5,6 +5,7 @@
 
 mod fragments;
 mod instance;
+mod migration_check;
 mod migration_limits;
 mod replay;
 mod resumption;
@@ -34,6 +35,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// [`Section::Fragment`]. Version 5 adds the build of the stored frames, and the deltas of a `Logged`.
 const FORMAT_VERSION: u8 = 5;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
+/// The `byte_limit` of a chunk with a whole value. Adding it to a length does not overflow.
+const UNLIMITED_CHUNK_BYTES: usize = usize::MAX / 2;
 /// A pass that frees nothing still shortens recovery. It follows changes of this many times its size.
 const PINNED_PASS_FACTOR: u64 = 64;
 
@@ -196,11 +199,16 @@ impl Storage {
 
     /// Runs the migrations of a role that starts. Returns whether a record must follow, with their
     /// changes, with the first schema of the data, or with values that depend on an attribute.
-    pub fn open_fields(&mut self, instance: &mut RoleInstance) -> io::Result<bool> {
+    /// `create_state` returns the role on an empty disk.
+    pub fn open_fields(
+        &mut self,
+        instance: &mut RoleInstance,
+        create_state: &dyn Fn() -> Box<dyn crate::RoleState>,
+    ) -> io::Result<bool> {
         (self.partial_record, self.kept_records) = Default::default();
         match self.get_schema_error() {
             Some(error) => Err(create_error(error)),
-            None => Ok(self.routes.run_migrations(instance)
+            None => Ok(self.run_migrations(instance, create_state)?
                 || self.routes.is_assumed()
                 || self.routes.has_legacy_types()
                 || self.routes.has_declared_decisions()),
@@ -223,10 +231,15 @@ impl Storage {
         !self.staged_sections.is_empty()
     }
 
-    /// Moves pending changes out of the fields, whose encoding does not include them.
-    pub fn stage_changes(&mut self, fields: &mut dyn DurableFields) {
+    /// Moves the pending changes out of the fields that satisfy `is_selected`, whose encoding does not include them.
+    pub fn stage_changes(
+        &mut self,
+        fields: &mut dyn DurableFields,
+        is_selected: fn(&mut dyn Durable) -> bool,
+    ) {
         write_changes(
             fields,
+            is_selected,
             self.undo_log.as_mut(),
             &mut self.staged_sections,
             None,
@@ -311,7 +324,7 @@ impl Storage {
         }
         let start_length = output.len();
         output.append(&mut self.staged_sections);
-        write_changes(fields, self.undo_log.as_mut(), output, offset);
+        write_changes(fields, |_| true, self.undo_log.as_mut(), output, offset);
         let change_bytes = output.len() - start_length;
         self.count_logged_bytes(change_bytes, settings);
         self.retention.inspect_fields(fields);
@@ -385,7 +398,7 @@ impl Storage {
             if field_count == pass.field_index && !is_paused {
                 encode_into(&(Section::Chunk, name), output);
                 let start_length = output.len() + size_of::<u32>();
-                let remaining = byte_limit.saturating_sub(chunk_bytes);
+                let remaining = byte_limit.saturating_sub(chunk_bytes).max(1);
                 is_paused = !write_slice(output, |output| {
                     field.write_chunk(&mut pass.cursor, remaining, output)
                 });
@@ -687,13 +700,14 @@ pub(crate) fn list_field_changes(record: &Bytes, name: &str) -> io::Result<Vec<B
 
 fn write_changes(
     fields: &mut dyn DurableFields,
+    is_selected: fn(&mut dyn Durable) -> bool,
     mut undo_log: Option<&mut undo::UndoLog>,
     output: &mut Vec<u8>,
     offset: Option<u64>,
 ) {
     let mut field_index = 0;
     fields.visit_durable(&mut |name, field| {
-        if field.has_changes() {
+        if field.has_changes() && is_selected(field) {
             let output = &mut *output;
             match &mut undo_log {
                 Some(log) => log.add_section(field_index, field, |field| {
@@ -719,7 +733,7 @@ fn write_field_section<'a>(
         binding.is_replaced = false;
         encode_into(&(Section::Replacement, name), output);
         write_slice(output, |output| {
-            field.write_chunk(&mut Vec::new(), usize::MAX, output)
+            field.write_chunk(&mut Vec::new(), UNLIMITED_CHUNK_BYTES, output)
         });
         return None;
     }

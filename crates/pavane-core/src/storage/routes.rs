@@ -366,8 +366,13 @@ impl Routes {
     }
 
     /// Passes the values of retired fields to their migrations, in the order of declaration.
-    /// Returns whether there were any.
-    pub fn run_migrations(&mut self, instance: &mut RoleInstance) -> bool {
+    /// Returns whether there were any. It calls `prepare` before the first.
+    pub fn run_migrations(
+        &mut self,
+        instance: &mut RoleInstance,
+        prepare: impl FnOnce(&mut RoleInstance),
+    ) -> bool {
+        let mut prepare = Some(prepare);
         let targets = self.schema.iter().flat_map(|schema| &schema.targets);
         for (index, target) in targets.enumerate() {
             if let Some(migration) = &target.migration
@@ -377,6 +382,9 @@ impl Routes {
                 // A stored schema shows that the field exists, even if no record has changed it.
                 && let Some(value) = (route.retired_value.take()).or_else(|| (!self.is_assumed).then(migration.create_value))
             {
+                if let Some(prepare) = prepare.take() {
+                    prepare(instance);
+                }
                 let role = instance
                     .find_role(migration.role)
                     .expect("the role described the migration");

@@ -3,8 +3,9 @@
 //! Each record of a leader has an *undo record* until it is committed. Applying them from the newest
 //! gives the state that a replay of the committed records gives. See journal/undo-log.md.
 
-use super::{Coverage, DurableFields, Pass, Storage};
+use super::{Coverage, DurableFields, Pass, Storage, UNLIMITED_CHUNK_BYTES};
 use crate::codec::{read_slice, write_slice};
+use crate::durable::is_custom_type;
 use crate::{Durable, UndoMethod, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::VecDeque, io};
@@ -26,13 +27,13 @@ enum FieldUndo {
 /// The logged value of a field with [`UndoMethod::Snapshot`]: one chunk, and the changes since. It is
 /// empty if that value is unknown.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
-struct Image(Vec<u8>);
+pub(super) struct Image(Vec<u8>);
 
 impl Image {
-    fn take_snapshot(field: &dyn Durable) -> Self {
+    pub fn take_snapshot(field: &dyn Durable) -> Self {
         let mut bytes = Vec::new();
         write_slice(&mut bytes, |output| {
-            let is_last = field.write_chunk(&mut Vec::new(), usize::MAX, output);
+            let is_last = field.write_chunk(&mut Vec::new(), UNLIMITED_CHUNK_BYTES, output);
             assert!(
                 is_last,
                 "a type with `UndoMethod::Snapshot` must fit one chunk without a `byte_limit`"
@@ -219,7 +220,7 @@ impl Storage {
     /// false, one of them is irreversible, and the caller must reset the role.
     pub fn undo_uncommitted_changes(&mut self, fields: &mut dyn DurableFields) -> bool {
         if self.undo_log.is_some() {
-            self.stage_changes(fields);
+            self.stage_changes(fields, |_| true);
             self.staged_sections = Vec::new();
         }
         // Without one, the role has taken no step.
@@ -236,6 +237,17 @@ impl Storage {
                 field_sections[field_index].push(undo);
             }
         }
+        // The `begin_rebuild` of a custom type may rely on a default value.
+        let (mut sections, mut rebuilt_names) = (field_sections.iter(), Vec::new());
+        fields.visit_durable(&mut |name, field| {
+            if sections.next().is_some_and(|sections| !sections.is_empty())
+                && field.get_undo_method() == UndoMethod::Snapshot
+                && is_custom_type(field)
+            {
+                rebuilt_names.push(name);
+            }
+        });
+        (rebuilt_names.into_iter()).for_each(|name| fields.reset_field(name));
         let mut inputs = log.images.into_iter().zip(field_sections);
         fields.visit_durable(&mut |name, field| {
             let (image, sections) = inputs.next().expect("a role has a fixed list of fields");

@@ -5,8 +5,10 @@
 //! step, and make the two equivalent. Each uses the field itself as scratch space, and leaves it as
 //! if it had been decoded.
 
+use super::undo::Image;
+use super::{MAXIMUM_CHUNK_BYTES, UNLIMITED_CHUNK_BYTES};
 use crate::codec::{is_same_text, raise_missing_encoding};
-use crate::durable::Binding;
+use crate::durable::{Binding, is_custom_type};
 use crate::exposure::format_privately;
 use crate::{Durable, Field, PHASE_COUNT, UndoMethod, Value};
 use std::{fmt, io};
@@ -16,6 +18,9 @@ use xxhash_rust::xxh3::xxh3_128;
 const CACHE_SLOT_COUNT: usize = 1 << 10;
 /// A pass over a state of the checker that has more chunks than this does not end.
 const MAX_CHUNK_COUNT: usize = 1 << 20;
+
+/// Precedes each chunk in its output, as the header of a record does.
+const CHUNK_PREFIX: [u8; 16] = [u8::MAX; 16];
 
 /// One input of a rebuild.
 enum Input {
@@ -34,9 +39,11 @@ pub(super) struct Verifier {
     logged: Vec<u8>,
     /// What reverts the pending changes, from `take_undo` until they are taken.
     undo: Option<Vec<u8>>,
+    /// Whether the undo is verified although the role has no undo log.
+    is_undo_forced: bool,
     /// The hashes of the inputs of passed tests, direct-mapped.
     passed_hashes: Vec<u128>,
-    /// The encoding and the `Debug` text of the value, as of [`Self::verify_encoding`].
+    /// The encoding and the `Debug` text of the value, as of [`Self::record_current`].
     current: Vec<u8>,
     text: String,
 }
@@ -55,6 +62,7 @@ impl Verifier {
             initial: Vec::new(),
             logged: Vec::new(),
             undo: None,
+            is_undo_forced: false,
             passed_hashes: vec![0; CACHE_SLOT_COUNT],
             current: Vec::new(),
             text: String::new(),
@@ -78,6 +86,14 @@ impl Verifier {
 
     pub fn reset_value(&mut self) {
         self.logged.clone_from(&self.initial);
+    }
+
+    /// Verifies the undo of the next changes of `field`, if it has a custom type.
+    pub fn enable_undo_verification(&mut self, field: &mut dyn Durable) {
+        self.is_undo_forced = is_custom_type(field);
+        if self.is_undo_forced {
+            field.set_undo_recording(true);
+        }
     }
 
     pub fn wrap_field<'a>(&'a mut self, field: &'a mut dyn Durable) -> VerifiedField<'a> {
@@ -109,9 +125,18 @@ impl Verifier {
 
     /// Verifies that decoding the encoding of `field` gives the same value.
     pub fn verify_encoding(&mut self, field: &mut dyn Value) {
+        self.record_current(field);
+        self.verify_current(field);
+    }
+
+    fn record_current(&mut self, field: &dyn Value) {
         self.encode_current(field);
         self.text.clear();
         self.text = format_privately(field, std::mem::take(&mut self.text));
+    }
+
+    /// Verifies that the recorded encoding decodes to a value with the recorded text.
+    fn verify_current(&mut self, field: &mut dyn Value) {
         let hash = hash_inputs(&[&self.current, self.text.as_bytes()]);
         self.run_once(hash, |Self { name, text, current, .. }| {
             if let Err(error) = field.decode_value(&mut current.as_slice()) {
@@ -153,7 +178,21 @@ impl Verifier {
             let result = field.apply_changes(changes, None);
             self.compare_rebuilt(field, result, "a restart from its logged changes gives");
         }
-        self.verify_pass(field, None);
+        self.verify_pass(field, 1, None);
+        if is_custom_type(field) {
+            // With the logged value in one chunk, this is how a snapshot reverts the next changes.
+            let (byte_limit, interleaved) = match field.get_undo_method() {
+                UndoMethod::Snapshot => (
+                    UNLIMITED_CHUNK_BYTES,
+                    changes.map(|changes| (0, 1, changes)),
+                ),
+                _ => (MAXIMUM_CHUNK_BYTES, None),
+            };
+            self.verify_pass(field, byte_limit, None);
+            if interleaved.is_some() {
+                self.verify_pass(field, byte_limit, interleaved);
+            }
+        }
         if let Some(changes) = changes {
             // In the first pass they meet a value that lacks elements. No chunk repairs them in the last.
             let positions: &[_] = match field.get_phased_bytes() {
@@ -161,7 +200,7 @@ impl Verifier {
                 None => &[(0, 0), (0, 1)],
             };
             for &(pass_index, chunk_count) in positions {
-                self.verify_pass(field, Some((pass_index, chunk_count, changes)));
+                self.verify_pass(field, 1, Some((pass_index, chunk_count, changes)));
             }
         }
         self.decode_field(field, &self.current);
@@ -169,7 +208,11 @@ impl Verifier {
 
     /// Verifies that `undo` leads from the current value to the logged one.
     fn verify_undo(&self, field: &mut dyn Durable, undo: &[u8]) {
-        self.decode_field(field, &self.current);
+        // A node applies it to the value in memory, on whose layout it may rely. With an undo log, the
+        // checker itself applies it to a decoded value.
+        if !self.is_undo_forced {
+            self.decode_field(field, &self.current);
+        }
         let result = field.apply_undo(undo);
         if result.is_err() || encode_field(field) != self.logged {
             let actual = result.map_or_else(
@@ -193,9 +236,14 @@ impl Verifier {
         phase.unwrap_or(0)
     }
 
-    /// Rebuilds the current value from a checkpoint in the smallest chunks. With `interleaved`, it starts
+    /// Rebuilds the current value from a checkpoint in chunks of `byte_limit`. With `interleaved`, it starts
     /// on the logged value, and the changes follow that number of chunks of the pass with that index.
-    fn verify_pass(&self, field: &mut dyn Durable, interleaved: Option<(u8, usize, &[u8])>) {
+    fn verify_pass(
+        &self,
+        field: &mut dyn Durable,
+        byte_limit: usize,
+        interleaved: Option<(u8, usize, &[u8])>,
+    ) {
         let pass_count = field.get_phased_bytes().map_or(1, |_| PHASE_COUNT);
         // The changes depend on the phase in which they were made.
         let first_phase = match interleaved {
@@ -214,12 +262,14 @@ impl Verifier {
             if let Some((_, chunk_count, changes)) =
                 interleaved.filter(|position| position.0 == pass_index)
             {
-                is_complete = write_chunks(field, &mut cursor, chunk_count, &mut inputs);
+                is_complete =
+                    write_chunks(field, &mut cursor, byte_limit, chunk_count, &mut inputs);
                 inputs.push(Input::Changes(changes.to_vec()));
                 self.decode_field(field, &self.current);
             }
             assert!(
-                is_complete || write_chunks(field, &mut cursor, MAX_CHUNK_COUNT, &mut inputs),
+                is_complete
+                    || write_chunks(field, &mut cursor, byte_limit, MAX_CHUNK_COUNT, &mut inputs),
                 "the checkpoint pass of durable field `{}` does not end within {MAX_CHUNK_COUNT} chunks",
                 self.name
             );
@@ -258,12 +308,18 @@ fn hash_inputs<const COUNT: usize>(inputs: &[&[u8]; COUNT]) -> u128 {
 fn write_chunks(
     field: &dyn Durable,
     cursor: &mut Vec<u8>,
+    byte_limit: usize,
     chunk_limit: usize,
     inputs: &mut Vec<Input>,
 ) -> bool {
     (0..chunk_limit).any(|_| {
-        let mut chunk = Vec::new();
-        let is_last = field.write_chunk(cursor, 1, &mut chunk);
+        let mut chunk = CHUNK_PREFIX.to_vec();
+        let is_last = field.write_chunk(cursor, byte_limit, &mut chunk);
+        assert!(
+            chunk.starts_with(&CHUNK_PREFIX),
+            "`write_chunk` must only append to `output`"
+        );
+        chunk.drain(..CHUNK_PREFIX.len());
         inputs.push(Input::Chunk(chunk));
         is_last
     })
@@ -286,16 +342,17 @@ impl VerifiedField<'_> {
 
     fn verify_changes(&mut self, changes: Option<&[u8]>) {
         let (verifier, field) = (&mut *self.verifier, &mut *self.field);
-        verifier.verify_encoding(field);
+        verifier.record_current(field);
         let hash = match changes {
             Some(changes) => hash_inputs(&[&verifier.logged, changes, &verifier.current]),
             None => hash_inputs(&[&verifier.current]),
         };
-        verifier.run_once(hash, |verifier| verifier.verify_changes(field, changes));
         if let Some(undo) = verifier.undo.take().filter(|_| changes.is_some()) {
             let hash = hash_inputs(&[&hash.to_le_bytes(), &undo]);
             verifier.run_once(hash, |verifier| verifier.verify_undo(field, &undo));
         }
+        verifier.verify_current(field);
+        verifier.run_once(hash, |verifier| verifier.verify_changes(field, changes));
         verifier.logged.clone_from(&verifier.current);
     }
 }
@@ -329,9 +386,23 @@ impl Durable for VerifiedField<'_> {
         let is_replaced = self
             .get_binding()
             .is_some_and(|binding| binding.is_replaced);
+        let forced_method = (self.verifier.is_undo_forced).then(|| self.get_undo_method());
+        if forced_method == Some(UndoMethod::Inverse) {
+            self.take_undo();
+        }
         let start_length = output.len();
         self.field.take_changes(output, None);
+        if forced_method == Some(UndoMethod::Snapshot) {
+            Image::take_snapshot(self.field);
+        }
         self.verify_changes((!is_replaced).then(|| &output[start_length..]));
+        if forced_method.is_some() {
+            self.field.set_undo_recording(true);
+        }
+    }
+
+    fn can_batch_changes(&self) -> bool {
+        self.field.can_batch_changes()
     }
 
     fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {

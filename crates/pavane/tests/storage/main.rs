@@ -11,6 +11,7 @@ mod ambiguities;
 mod changes;
 mod completed_migrations;
 mod custom_records;
+mod custom_types;
 mod default_values;
 mod hidden_timers;
 mod huge_migrations;

@@ -182,14 +182,14 @@ choreography! {
     }
 }
 
-fn create_scenario<C: Call>(kind: NodeKind, requests: impl IntoIterator<Item = C>) -> Scenario {
+pub fn create_scenario<C: Call>(kind: NodeKind, requests: impl IntoIterator<Item = C>) -> Scenario {
     let send = |client: Client, request| client.send(kind.name, request);
     let client = requests.into_iter().fold(Client::new(), send);
     Scenario::new(C::NAME).add_nodes(kind, 1).add_client(client)
 }
 
 /// Returns the message of the violation that the checker finds.
-fn find_violation(system: System, scenario: Scenario) -> Option<String> {
+pub fn find_violation(system: System, scenario: Scenario) -> Option<String> {
     let arguments = CheckArguments {
         threads: Some(2),
         quiet: true,

@@ -99,6 +99,10 @@ impl Durable for Archive {
         self.boundaries.take_changes(output, offset);
     }
 
+    fn can_batch_changes(&self) -> bool {
+        true
+    }
+
     fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()> {
         self.boundaries.apply_changes(changes, offset)
     }

@@ -1,0 +1,15 @@
+# The `Default` of a custom type overwrote a confirmed write
+
+**Found by** a model that wrote none of the code, testing `Durable` types of its own.
+
+**How it showed.** The type added a row in `Default`, through its ordinary method. A client changed the row, and the second restart restored the default.
+
+**Cause.** A replay applied the log to the default value and kept its pending change, which the next record logged. The checker restarts by decoding, which drops it.
+
+**Fix.** The pending changes of a default value are discarded, also of one that a migration receives. A replay starts from the same default.
+
+**Not covered.** A build with another `Default` reads the data differently until the first checkpoint. Logging the value whole needs a new kind of record, since a phased type does not fit one chunk.
+
+**Cost.** None.
+
+**Test.** `pending_change_of_a_default_value_overwrites_no_write`.

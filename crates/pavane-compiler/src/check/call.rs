@@ -147,6 +147,12 @@ impl Checker<'_> {
                 bodies_by_name.entry(name).or_default().push(body);
             }
             for &variable in &self.procedure[body].results {
+                if variable.0 >= self.loop_variable_count
+                    && !self.procedure[body].published_variables.contains(&variable)
+                {
+                    let block_end = self.log.used_variables.len();
+                    (self.log.changed_variables).push((body, variable, block_end));
+                }
                 if !changed_variables.insert(variable) {
                     let ident = &self.procedure[variable].ident;
                     let message =
@@ -242,6 +248,15 @@ impl Checker<'_> {
         for &(body, variable, par_end) in &self.log.exports {
             if use_ends[variable.0] > par_end {
                 self.procedure[body].results.push(variable);
+            }
+        }
+        // A block may have moved a variable that nothing uses later. Legacy frames hold it nevertheless.
+        let is_legacy = self
+            .procedure
+            .has_attribute(crate::project::LEGACY_ATTRIBUTE);
+        for &(body, variable, block_end) in &self.log.changed_variables {
+            if use_ends[variable.0] <= block_end && !is_legacy {
+                self.procedure[body].results.retain(|&id| id != variable);
             }
         }
     }

@@ -338,7 +338,9 @@ impl Checker<'_> {
             owner: None,
         });
         let mut body = Output::default();
+        let outer_count = std::mem::replace(&mut self.loop_variable_count, mark.variable_count);
         check_body(self, &mut body);
+        self.loop_variable_count = outer_count;
         let open = self.open.loops.pop().expect("the loop is open");
         let body = body.statements;
         self.procedure.has_loops = true;

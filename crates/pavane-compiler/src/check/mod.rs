@@ -58,6 +58,7 @@ pub(crate) fn check_procedure(
         scopes: Scopes::default(),
         open: OpenBlocks::default(),
         enclosing_regions: Vec::new(),
+        loop_variable_count: 0,
         log: Log::default(),
         site: Procedure::HEADER_SITE,
         unknown_names: Vec::new(),
@@ -77,6 +78,8 @@ struct Checker<'a> {
     open: OpenBlocks,
     /// The owner of each enclosing region, also outside a `par`, and the number of earlier variables.
     enclosing_regions: Vec<(NameId, usize)>,
+    /// The number of variables that precede the innermost loop, which may be outside a `par` block.
+    loop_variable_count: usize,
     log: Log,
     /// The statement or arm that is being checked.
     site: SiteId,
@@ -113,6 +116,8 @@ struct Log {
     returns: Vec<(Span, bool)>,
     /// The variables that a `par` block could return, with the length of `used_variables` after it.
     exports: Vec<(crate::program::BodyId, VariableId, usize)>,
+    /// The same for its mutable parameters that no next iteration and no interruption reads.
+    changed_variables: Vec<(crate::program::BodyId, VariableId, usize)>,
 }
 
 /// The lengths of the lists in a [`Log`] at the start of a block.

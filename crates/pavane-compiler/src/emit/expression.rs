@@ -22,6 +22,17 @@ fn is_place(expression: &Expr) -> bool {
     }
 }
 
+/// Returns whether `expression` needs no parentheses as an operand, even after `if`.
+fn is_atom(expression: &Expr) -> bool {
+    match expression {
+        Expr::Path(_) | Expr::Lit(_) => true,
+        Expr::Call(call) => is_atom(&call.func),
+        Expr::MethodCall(call) => is_atom(&call.receiver),
+        Expr::Field(field) => is_atom(&field.base),
+        _ => false,
+    }
+}
+
 impl PartEmitter<'_> {
     /// Declares the names that `code` uses as expressions.
     pub(super) fn emit_members(&self, code: &Code) -> TokenStream {
@@ -50,12 +61,8 @@ impl PartEmitter<'_> {
         expression: &Expr,
     ) -> TokenStream {
         let members = self.emit_members(code);
-        let is_atom = matches!(
-            expression,
-            Expr::Path(_) | Expr::Lit(_) | Expr::Call(_) | Expr::MethodCall(_) | Expr::Field(_)
-        );
         match members.is_empty() && prefix.is_empty() {
-            true if is_atom => expression.to_token_stream(),
+            true if is_atom(expression) => expression.to_token_stream(),
             true => code!(@expression => (#expression)),
             false => code!(@expression => ({ #members #prefix #expression })),
         }

@@ -143,7 +143,7 @@ impl<'a> PartEmitter<'a> {
     }
 
     pub fn get_ident(&self, local: Local) -> Ident {
-        create_ident(&match local {
+        let mut text = match local {
             Local::Variable(id) => return self.procedure[id].ident.clone(),
             Local::Fact(Fact::Name(name) | Fact::Started(name)) => {
                 let ident = self.procedure[name].ident.unraw();
@@ -155,7 +155,12 @@ impl<'a> PartEmitter<'a> {
             Local::Fact(Fact::Iteration(id)) => format!("loop_{}_index", id.0),
             Local::BlockResult(body) => format!("block_{}_result", body.0),
             Local::Counts(_) => "required_counts".into(),
-        })
+        };
+        // Hygiene does not apply to fields.
+        while self.parent.variable_idents.contains(&text) {
+            text.push('_');
+        }
+        create_ident(&text)
     }
 
     pub fn get_index_ident(&self, id: LoopId) -> Ident {

@@ -213,6 +213,8 @@ pub(super) struct ProcedureEmitter<'a> {
     pub info_static: Ident,
     /// The names whose identifier an earlier name of the procedure also has.
     pub repeated_names: HashSet<NameId>,
+    /// The identifiers of the variables, which no other field of a frame may have.
+    pub variable_idents: HashSet<String>,
     pub is_broadcast: bool,
     pub can_hold_removed_timeout: bool,
     pub protocol: &'a Ident,
@@ -249,6 +251,9 @@ impl<'a> ProcedureEmitter<'a> {
             ),
             repeated_names: names
                 .filter(|&name| !idents.insert(&procedure[name].ident))
+                .collect(),
+            variable_idents: (procedure.variables.iter())
+                .map(|variable| variable.ident.unraw().to_string())
                 .collect(),
             is_broadcast,
             can_hold_removed_timeout: can_hold_removed_timeout(procedure),

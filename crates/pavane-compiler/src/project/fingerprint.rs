@@ -10,7 +10,7 @@ use quote::{ToTokens, quote};
 use xxhash_rust::xxh3::Xxh3;
 
 /// The attribute of a procedure that keeps the layout which versions 0.1.0 and 0.2.0 gave it.
-pub(super) const LEGACY_ATTRIBUTE: &str = "resume_legacy_frames";
+pub(crate) const LEGACY_ATTRIBUTE: &str = "resume_legacy_frames";
 
 /// Returns the text of a node that is a program point.
 fn describe_node(procedure: &Procedure, kind: NodeKind) -> Option<String> {

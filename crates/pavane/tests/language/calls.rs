@@ -181,3 +181,22 @@ fn a_timeout_around_par_cancels_its_blocks() {
     });
     case::create_explorer().assert_outcomes(&["a:2"]);
 }
+
+#[test]
+fn a_par_block_can_move_a_mutable_variable_unless_a_later_iteration_reads_it() {
+    define_case!(case {
+        let mut count: u32 = a.(0);
+        loop {
+            let mut items: Vec<u32> = a.(Vec::new());
+            a.{ items.push(1); }
+            par {
+                a.{ count += items.into_iter().sum::<u32>(); self.value = count; }
+            } and {
+                yield a;
+            }
+            if a.(self.value == 2) { break; }
+        }
+        emit a.(self.value);
+    });
+    case::create_explorer().assert_outcomes(&["a:2"]);
+}

@@ -92,3 +92,31 @@ fn generic_constructors_in_capitals_and_items_in_local_code_compile() {
     cluster.send_request(0, capitals::run::Request {});
     assert_eq!(cluster.responses, [Ok(pavane::encode(&5_u32).into())]);
 }
+
+#[test]
+fn a_variable_can_have_the_identifier_of_a_generated_field() {
+    define_case!(case {
+        let required_counts: usize = a.(1);
+        let name_of_group: usize = a.(2);
+        let loop_0_index: usize = a.(3);
+        let block_1_result: usize = a.(4);
+        loop {
+            let group: [Peer] = a.(list_peers(context, &[1]));
+            group.(()) -> a._: () until count(1);
+            if a.(self.value == 0) { break; }
+        }
+        par { yield a; } and { yield b; }
+        emit a.(required_counts + name_of_group + loop_0_index + block_1_result);
+    });
+    case::create_explorer().assert_outcomes(&["a:10"]);
+}
+
+#[test]
+fn a_condition_can_begin_with_a_struct_expression() {
+    define_case!(case {
+        scope a.(std::ops::Range { start: 0, end: 1 }.contains(&self.value)) { yield a; }
+        a.(1) -> b.x: u32 when (std::ops::Range { start: 0, end: 2 }.contains(&x));
+        emit b.(x);
+    });
+    case::create_explorer().assert_outcomes(&["b:1"]);
+}

@@ -531,6 +531,14 @@ impl<'a> Run<'a> {
             }
         }
         let (transition, armed) = self.select_outcome(step, source, cause);
+        if let Cause::Message(message) = cause
+            && transitions.get_layout().requires_progress
+            && !transition.sites.is_empty()
+            && let Some(site) = transitions.find_request_site(message)
+        {
+            // A node may accept the request only after a start that the search lacks.
+            transitions.record_sites([site]);
+        }
         let enabled = EnabledStep {
             step,
             transition: Some(transition),

@@ -53,10 +53,6 @@ fn list_unaccepted_requests<'a>(
     transitions: &Transitions,
     scenario: &'a Scenario,
 ) -> Vec<Omission<'a>> {
-    // Progress has failed if a request is not accepted, and its continuation records no coverage.
-    if transitions.get_layout().requires_progress {
-        return Vec::new();
-    }
     let sites = transitions.list_reached_sites();
     let clients = scenario.clients.iter().zip(0..);
     let omissions = clients.filter_map(|(client, client_index)| {

@@ -10,15 +10,10 @@ use crate::machine::NodeInput;
 impl SystemMachine {
     /// Whether progress requires that `request` succeeds in a retry, after a refusal of this `kind`.
     pub(super) fn needs_retry(&self, request: &ClientRequest, kind: RefusalKind) -> bool {
-        let (scenario, name) = (&self.scenario, self.get_request(request).name);
         self.plan.layout.requires_progress
-            && !scenario.omits_retries
+            && !self.scenario.omits_retries
             && !matches!(kind, RefusalKind::Invalid | RefusalKind::Expired)
-            && !self
-                .plan
-                .procedures
-                .iter()
-                .any(|(key, rule)| rule.may_refuse && key.1 == name)
+            && !self.plan.may_refuse(self.get_request(request))
     }
 
     /// Whether the client may give `request` up and send a further one.

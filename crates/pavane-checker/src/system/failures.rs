@@ -35,6 +35,19 @@ impl Plan {
                     "`allow_permanent_failures` names `{kind_name}`, whose nodes stand for whole groups under `run_unreplicated`; run that kind with its log"
                 ));
             }
+            for request in scenario.clients.iter().flat_map(|client| &client.requests) {
+                if request.target.kind_name == *kind_name
+                    && self.list_target_nodes(&request.target)?.len() <= count
+                    && !self.may_refuse(request)
+                    && !scenario.has_legacy_model
+                {
+                    let name = request.name;
+                    return Err(format!(
+                        "`allow_permanent_failures({kind_name:?}, {count})` lets all nodes of the target of `{name}` fail, \
+                         so that request cannot make progress; give it more nodes, or call `allow_refusals({name:?})`"
+                    ));
+                }
+            }
             let mask = budgets.add_budget(format!("permanent failures of {kind_name}"), count)?;
             for group in self
                 .groups

@@ -53,6 +53,15 @@ impl Plan {
             if disks.is_empty() {
                 return Err(format!("the restarts of `{kind_name}` list no disk"));
             }
+            let has_replicas = self.membership.is_replication_enabled()
+                && (self.membership.list_groups().iter())
+                    .filter(|group| group.kind.name == kind_name)
+                    .all(|group| group.kind.is_replicated() && group.nodes.len() > 1);
+            if disks.contains(&Disk::Proven) && !has_replicas && !scenario.has_legacy_model {
+                return Err(format!(
+                    "`{kind_name}` has no `Disk::Proven`, because only one of several replicas of a role on its log has a restart proof"
+                ));
+            }
             let has_old_disk = disks.contains(&Disk::Old);
             let mut rule = RestartRule {
                 disks: disks.clone(),
@@ -137,12 +146,6 @@ impl Plan {
                 }
                 (rule.disks, rule.budgets) = (vec![Disk::Intact], default_budgets);
                 rule.per_node_limit = usize::MAX;
-            }
-            if rule.disks.contains(&Disk::Proven) {
-                return Err(format!(
-                    "`{}` runs unreplicated, so it has no `Disk::Proven`",
-                    kind.name
-                ));
             }
             rule.has_failovers = rule.disks.contains(&Disk::Intact);
         }

@@ -267,21 +267,34 @@ impl Plan {
         self.membership.list_groups()[group].nodes.clone()
     }
 
-    fn validate_request(&self, request: &EncodedRequest) -> Result<(), String> {
+    /// Returns the procedure that serves `request` at the nodes of its target.
+    pub fn find_request_procedure(&self, request: &EncodedRequest) -> Result<ProcedureKey, String> {
         let node = self.list_target_nodes(&request.target)?[0];
         let kind = &self.groups[self.membership.get_group_index(node)].0;
-        let mut triggers = kind.list_parts().filter_map(|part| part.trigger);
         let identify_request = |info: RequestInfo| (info.name, (info.get_fingerprint)());
         let expected = identify_request(request.info);
-        if triggers.any(
-            |t| matches!(t.kind, TriggerKind::Request(info) if identify_request(info) == expected),
-        ) {
-            return Ok(());
+        let is_expected = |part: &&PartInfo| {
+            (part.trigger).is_some_and(
+                |t| matches!(t.kind, TriggerKind::Request(info) if identify_request(info) == expected),
+            )
+        };
+        if let Some(part) = kind.list_parts().find(is_expected) {
+            return Ok(get_procedure_key(part));
         }
         Err(format!(
             "nodes of kind `{}` do not serve the request `{}` of type `{}`",
             kind.name, request.name, request.type_name
         ))
+    }
+
+    /// Whether `allow_refusals` names the procedure of `request`.
+    pub fn may_refuse(&self, request: &EncodedRequest) -> bool {
+        let mut rules = self.procedures.iter();
+        rules.any(|(&key, rule)| {
+            rule.may_refuse
+                && key.1 == request.name
+                && self.find_request_procedure(request) == Ok(key)
+        })
     }
 
     fn mark_interruptible_procedures(&mut self) {
@@ -355,7 +368,7 @@ impl Plan {
         for client in &scenario.clients {
             let mut previous_name = None;
             for request in &client.requests {
-                self.validate_request(request)?;
+                self.find_request_procedure(request)?;
                 if let Some(expected) = request
                     .previous_name
                     .filter(|&name| Some(name) != previous_name)
@@ -372,7 +385,7 @@ impl Plan {
                 .find_procedure(name)
                 .and(self.list_target_nodes(target))
                 .map(drop),
-            SetupStep::Request(request) => self.validate_request(request),
+            SetupStep::Request(request) => self.find_request_procedure(request).map(drop),
             SetupStep::Exclude(name) => self.find_procedure(name).map(drop),
             SetupStep::Settle => Ok(()),
         })

@@ -400,7 +400,8 @@ impl Transitions {
         })
     }
 
-    fn find_request_site(&self, message: MessageId) -> Option<u64> {
+    /// Returns the coverage site of the acceptance of `message`, if that is a request.
+    pub(crate) fn find_request_site(&self, message: MessageId) -> Option<u64> {
         let message =
             Some(self.get_message(message)).filter(|message| message.info.kind.is_request())?;
         self.machine

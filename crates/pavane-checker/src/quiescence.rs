@@ -7,6 +7,7 @@
 
 mod clock;
 mod completion;
+mod descendants;
 mod retries;
 mod run;
 
@@ -14,8 +15,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::run::Run;
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step, StepList};
+use crate::symmetry::omit_symmetry_samples;
 use crate::transitions::{MessageId, StateId, Transition, Transitions};
-use crate::violation::Violation;
+use crate::violation::{Violation, ViolationKind};
 
 /// The latest run from a state.
 #[derive(Default)]
@@ -101,16 +103,18 @@ pub fn run_continuation<'a>(
         return Ok(());
     }
     for placement in [0b01, 0b10] {
-        let mut run = Run::new(transitions, state, placement);
-        judge_run(&mut run, continuation)?;
+        let mut run = judge_run(|| Run::new(transitions, state, placement), continuation)?;
         if let Some(overtaking_index) = run.overtaking_index {
-            let mut full_run = Run::new(transitions, state, placement);
-            full_run.enable_all_starts();
-            full_run.is_checked = false;
-            full_run.ignores_bounded_waits = run
-                .bounded_index
-                .is_none_or(|index| overtaking_index < index);
-            judge_run(&mut full_run, continuation)?;
+            let create_full_run = || {
+                let mut full_run = Run::new(transitions, state, placement);
+                full_run.enable_all_starts();
+                full_run.is_checked = false;
+                full_run.ignores_bounded_waits = run
+                    .bounded_index
+                    .is_none_or(|index| overtaking_index < index);
+                full_run
+            };
+            let full_run = judge_run(create_full_run, continuation)?;
             run.depends_on_placement |= full_run.depends_on_placement;
         }
         if !run.depends_on_placement {
@@ -120,19 +124,53 @@ pub fn run_continuation<'a>(
     Ok(())
 }
 
-fn judge_run<'a>(run: &mut Run<'a>, continuation: &mut Continuation<'a>) -> Result<(), Violation> {
-    let result = crate::symmetry::omit_symmetry_samples(|| {
-        completion::complete_run(run, true)?;
-        retries::retry_requests(run)?;
-        match run.retries.is_empty() {
-            true => Ok(()),
-            false => completion::complete_run(run, false),
+/// Completes `run`, and then retries its refused requests.
+fn retry_after_completion(run: &mut Run<'_>) -> Result<(), Violation> {
+    completion::complete_run(run, true)?;
+    retries::retry_requests(run)?;
+    match run.retries.is_empty() {
+        true => Ok(()),
+        false => completion::complete_run(run, false),
+    }
+}
+
+/// Retries each request of `run` after its refusal, while others still wait.
+fn retry_before_completion(run: &mut Run<'_>) -> Result<(), Violation> {
+    run.advance_until(&mut retries::NextRefusal)?;
+    retries::retry_requests(run)?;
+    completion::complete_run(run, true)
+}
+
+/// Returns the run from `create_run` that has passed.
+fn judge_run<'a>(
+    create_run: impl Fn() -> Run<'a>,
+    continuation: &mut Continuation<'a>,
+) -> Result<Run<'a>, Violation> {
+    let mut run = create_run();
+    let mut result = omit_symmetry_samples(|| retry_after_completion(&mut run));
+    // The wait may be one for the effect of a refused request.
+    if result
+        .as_ref()
+        .is_err_and(|violation| violation.kind.is_wait())
+        && !run.lacks_goal
+        && run.retries.is_empty()
+        && retries::has_refusal(&run)
+    {
+        let mut other_run = create_run();
+        let other_result = omit_symmetry_samples(|| retry_before_completion(&mut other_run));
+        let is_still_waiting = retries::has_open_request(&other_run)
+            && other_result.as_ref().is_err_and(|violation| {
+                violation.kind.is_wait() && violation.kind != ViolationKind::Undecided
+            });
+        if !is_still_waiting {
+            other_run.depends_on_placement |= run.depends_on_placement;
+            (run, result) = (other_run, other_result);
         }
-    });
+    }
     continuation.steps = std::mem::take(&mut run.steps);
     continuation.cycle = run.cycle;
     continuation.retries = std::mem::take(&mut run.retries);
-    result
+    result.map(|()| run)
 }
 
 /// Picks a step pseudo-randomly by its content, so that the choice is equal in every process.

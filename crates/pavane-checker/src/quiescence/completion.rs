@@ -1,12 +1,13 @@
 //! Requires that each request is answered, each progress goal is reached, and each frame ends.
 
+use super::descendants::Descendants;
 use super::run::{End, Goal, Run};
 use crate::machine::{Item, MessageKind, ViewPropertyKind};
 use crate::transitions::MessageId;
 use crate::violation::{Violation, ViolationKind};
 
 /// The frames of procedures that keep starting can overlap for ever. The run waits for the end of
-/// those that it finds at one time, and does so this often.
+/// those that it finds at one time, and does so this often. It also waits for all [`Descendants`].
 const GENERATION_LIMIT: usize = 2;
 
 /// What a state lacks.
@@ -53,51 +54,25 @@ fn list_frames<'a>(run: &'a Run<'_>) -> impl Iterator<Item = &'a str> {
     frames.map(String::as_str)
 }
 
-/// Lists the node and the id of those frames.
-fn list_frame_ids(run: &Run<'_>) -> Vec<(usize, u64)> {
-    let transitions = run.semantics.transitions;
-    let nodes = run.state.nodes.iter().copied().enumerate();
-    let nodes = nodes.filter(|&(_, id)| !transitions.get_details(id).frames.is_empty());
-    nodes
-        .flat_map(|(node, id)| {
-            transitions
-                .get_timers(id)
-                .frames
-                .iter()
-                .map(move |&frame| (node, frame))
-        })
-        .collect()
+/// Returns a request that no node has accepted yet, if the scenario requires progress. It is refused,
+/// which is an answer but not progress.
+fn find_unaccepted_request(run: &Run<'_>) -> Option<MessageId> {
+    let transitions = Some(run.semantics.transitions)
+        .filter(|transitions| transitions.get_layout().requires_progress)?;
+    let is_request = |id: &_| transitions.get_message(*id).info.kind == MessageKind::Request;
+    let requests = run.state.network.iter().copied().filter(is_request);
+    requests.min_by_key(|&id| transitions.get_message(id).fingerprint)
 }
 
-/// Returns the acceptance of a request or the progress goal that the state of `run` lacks.
-fn find_missing_result(run: &Run<'_>) -> Result<Option<MissingResult>, Violation> {
-    let transitions = run.semantics.transitions;
-    let is_request = |id: &&_| transitions.get_message(**id).info.kind == MessageKind::Request;
-    // A request that no node accepts is refused, which is an answer but not progress.
-    if transitions.get_layout().requires_progress {
-        let requests = run.state.network.iter().filter(is_request);
-        if let Some(&id) = requests.min_by_key(|&&id| transitions.get_message(id).fingerprint) {
-            return Ok(Some(MissingResult::Acceptance(id)));
-        }
-    }
-    for (index, property) in transitions.get_layout().view_properties.iter().enumerate() {
-        if property.kind == ViewPropertyKind::Progress
-            && !transitions.evaluate_views(index, &run.semantics.list_views(&run.state, index))?
-        {
-            return Ok(Some(MissingResult::Goal(index)));
-        }
-    }
-    Ok(None)
-}
-
-#[derive(Default)]
 struct Completion {
     missing: Option<MissingResult>,
     /// Whether a result is missing that no frame waits for.
     has_unbounded_result: bool,
-    has_reached_goals: bool,
-    /// The frames whose end the run waits for.
-    frames: Vec<(usize, u64)>,
+    /// The indices of the progress goals that have not held since the last request was answered.
+    open_goals: Vec<usize>,
+    descendants: Descendants,
+    /// The further frames whose end the run waits for.
+    frames: Vec<(u32, u64)>,
     /// The numbers of steps and of starts before they were listed.
     step_index: usize,
     start_index: usize,
@@ -106,15 +81,22 @@ struct Completion {
 
 impl Goal for Completion {
     fn observe_state(&mut self, run: &Run<'_>) -> Result<(), Violation> {
-        let is_reached = |missing: &MissingResult| {
-            self.has_reached_goals && matches!(missing, MissingResult::Goal(_))
-        };
-        self.missing = find_missing_result(run)?.filter(|missing| !is_reached(missing));
-        self.has_unbounded_result = self.missing.is_some();
-        if has_pending_request(run) {
-            self.missing = Some(MissingResult::Response);
+        let (request, is_pending) = (find_unaccepted_request(run), has_pending_request(run));
+        let mut false_goals = Vec::new();
+        for &index in self.open_goals.iter().filter(|_| request.is_none()) {
+            let views = run.semantics.list_views(&run.state, index);
+            if !run.semantics.transitions.evaluate_views(index, &views)? {
+                false_goals.push(index);
+            }
         }
-        self.has_reached_goals |= self.missing.is_none();
+        self.missing = (request.map(MissingResult::Acceptance))
+            .or(false_goals.first().copied().map(MissingResult::Goal));
+        self.has_unbounded_result = self.missing.is_some();
+        if is_pending {
+            self.missing = Some(MissingResult::Response);
+        } else if request.is_none() {
+            self.open_goals = false_goals;
+        }
         Ok(())
     }
 
@@ -130,18 +112,36 @@ impl Goal for Completion {
                 return true;
             }
         }
-        let (current, had_frames) = (list_frame_ids(run), !self.frames.is_empty());
+        let (current, had_frames) = (run.list_frame_ids(), !self.frames.is_empty());
         self.frames.retain(|frame| current.contains(frame));
         if self.frames.is_empty() {
             self.generation_count += usize::from(had_frames && run.start_count > self.start_index);
             (self.frames, self.step_index, self.start_index) =
                 (current, run.steps.len(), run.start_count);
         }
-        self.frames.is_empty() || self.generation_count >= GENERATION_LIMIT
+        self.frames.is_empty()
+            || self.generation_count >= GENERATION_LIMIT && !self.descendants.has_frames(run)
     }
 }
 
 impl Completion {
+    fn new(run: &Run<'_>, requires_goals: bool) -> Self {
+        let properties = &run.semantics.transitions.get_layout().view_properties;
+        let is_goal = |&index: &usize| properties[index].kind == ViewPropertyKind::Progress;
+        Self {
+            missing: None,
+            has_unbounded_result: false,
+            open_goals: (0..properties.len())
+                .filter(|index| requires_goals && is_goal(index))
+                .collect(),
+            descendants: Descendants::new(run),
+            frames: Vec::new(),
+            step_index: 0,
+            start_index: 0,
+            generation_count: 0,
+        }
+    }
+
     /// Returns why `run` does not complete. Frames that replace one another in a cycle are no leak.
     fn advance_run(&mut self, run: &mut Run<'_>) -> Result<Option<End>, Violation> {
         let end = run.advance_until(self)?;
@@ -158,10 +158,7 @@ impl Completion {
 /// Advances `run` until nothing waits any more, or else judges what does.
 pub(super) fn complete_run(run: &mut Run<'_>, requires_goals: bool) -> Result<(), Violation> {
     let transitions = run.semantics.transitions;
-    let mut goal = Completion {
-        has_reached_goals: !requires_goals,
-        ..Completion::default()
-    };
+    let mut goal = Completion::new(run, requires_goals);
     goal.observe_state(run)?;
     if goal.missing.is_none() && list_frames(run).next().is_none() {
         return Ok(());
@@ -172,6 +169,7 @@ pub(super) fn complete_run(run: &mut Run<'_>, requires_goals: bool) -> Result<()
     let Some(mut end) = goal.advance_run(run)? else {
         return Ok(());
     };
+    run.lacks_goal = matches!(goal.missing, Some(MissingResult::Goal(_)));
     let is_endless = run.is_endless() && !run.has_all_starts();
     let has_timers =
         (run.state.nodes.iter()).any(|&id| !transitions.get_timers(id).timers.is_empty());

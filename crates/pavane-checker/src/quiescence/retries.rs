@@ -3,6 +3,7 @@
 //! The retries follow the continuation. They are no part of the scenario's workload, on which its
 //! invariants, monitors and goals may rely, so those do not apply to them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Retry;
@@ -13,9 +14,9 @@ use crate::machine::{Item, MessageKind};
 use crate::transitions::MessageId;
 use crate::violation::{Violation, ViolationKind};
 
-/// The most retries of one request.
-const ATTEMPT_LIMIT: u32 = 32;
-/// The delay of the first retry. Each further one doubles it.
+/// The most retries of one request, unless its target has more than half as many nodes.
+const ATTEMPT_LIMIT: usize = 32;
+/// The delay of the first retry. Each further one up to [`ATTEMPT_LIMIT`] doubles it.
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 
 /// Lists the records of refusals, each with its retry, in an order that is equal in every process.
@@ -30,19 +31,33 @@ fn list_refusals(run: &Run<'_>) -> Vec<(Vec<u8>, MessageId)> {
     refusals
 }
 
-fn has_open_request(run: &Run<'_>) -> bool {
+pub(super) fn has_refusal(run: &Run<'_>) -> bool {
+    !list_refusals(run).is_empty()
+}
+
+pub(super) fn has_open_request(run: &Run<'_>) -> bool {
     let transitions = run.semantics.transitions;
     let is_request = |&id| transitions.get_message(id).info.kind == MessageKind::Request;
     has_pending_request(run) || run.state.network.iter().any(is_request)
 }
 
-/// The clients wait neither for a response nor for their timer.
-struct IdleClients;
+/// The timer of the clients has fired.
+struct BackoffEnd;
 
-impl Goal for IdleClients {
+impl Goal for BackoffEnd {
     fn is_reached(&mut self, run: &mut Run<'_>) -> bool {
         run.depends_on_expiry = true;
-        run.retry_timer.is_none() && !has_open_request(run)
+        run.retry_timer.is_none()
+    }
+}
+
+/// A client has a request to retry, or all have their responses. One may wait for the retry of another.
+pub(super) struct NextRefusal;
+
+impl Goal for NextRefusal {
+    fn is_reached(&mut self, run: &mut Run<'_>) -> bool {
+        run.depends_on_expiry = true;
+        !has_open_request(run) || has_refusal(run)
     }
 }
 
@@ -65,15 +80,19 @@ fn describe_refusal(run: &Run<'_>, refusal: MessageId) -> Option<String> {
 /// Retries the requests that were refused before the state of `run`, until each has succeeded.
 pub(super) fn retry_requests(run: &mut Run<'_>) -> Result<(), Violation> {
     let transitions = run.semantics.transitions;
-    let (mut attempt_count, mut content_hashes) = (0, Vec::new());
+    let (mut attempt_counts, mut content_hashes) = (BTreeMap::new(), Vec::new());
     run.is_checked = false;
-    let (refusal, end) = loop {
+    let (refusal, attempt_count, end) = loop {
         let refusals = list_refusals(run);
-        let Some(&(_, refusal)) = refusals.first() else {
+        let counts = refusals
+            .iter()
+            .map(|(_, id)| (*id, *attempt_counts.entry(*id).or_insert(0)));
+        let Some((refusal, attempt_count)) = counts.min_by_key(|pair| pair.1) else {
             return Ok(());
         };
+        let node_count = transitions.get_message(refusal).info.destinations.len();
         content_hashes.push((run.hash_content(), run.steps.len()));
-        if attempt_count == ATTEMPT_LIMIT {
+        if attempt_count >= ATTEMPT_LIMIT.max(2 * node_count) {
             let (last, earlier) = content_hashes.split_last().expect("a hash was just added");
             let mut indices = earlier
                 .iter()
@@ -84,14 +103,18 @@ pub(super) fn retry_requests(run: &mut Run<'_>) -> Result<(), Violation> {
                 first_traversal: [step_index, indices.next().unwrap_or(last.1)],
                 traversal_count: 1,
             });
-            break (refusal, cycle.map_or(End::StepLimit(last.1), End::Cycle));
+            break (
+                refusal,
+                attempt_count,
+                cycle.map_or(End::StepLimit(last.1), End::Cycle),
+            );
         }
-        run.arm_retry_timer(FIRST_BACKOFF * (1 << attempt_count));
-        if let Some(end) = run.advance_until(&mut IdleClients)? {
-            break (refusal, end);
+        run.arm_retry_timer(FIRST_BACKOFF * (1 << attempt_count.min(ATTEMPT_LIMIT - 1)));
+        if let Some(end) = run.advance_until(&mut BackoffEnd)? {
+            break (refusal, attempt_count, end);
         }
-        attempt_count += 1;
-        for (request, refusal) in refusals {
+        for (request, refusal) in list_refusals(run) {
+            *attempt_counts.entry(refusal).or_default() += 1;
             let retry = Retry {
                 step_index: run.steps.len(),
                 refusal,
@@ -100,8 +123,8 @@ pub(super) fn retry_requests(run: &mut Run<'_>) -> Result<(), Violation> {
             retry.apply_to(&mut run.state);
             run.retries.push(retry);
         }
-        if let Some(end) = run.advance_until(&mut IdleClients)? {
-            break (refusal, end);
+        if let Some(end) = run.advance_until(&mut NextRefusal)? {
+            break (refusal, attempt_count, end);
         }
     };
     let request = (transitions.get_machine())

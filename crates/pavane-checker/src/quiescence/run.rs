@@ -7,8 +7,8 @@ use std::time::Duration;
 use super::clock::{Clock, Cycle, Deadline};
 use super::{Retry, TakenStep, rank_step};
 use crate::machine::{
-    ALL_PLACEMENTS, ActionKind, Budget, BudgetMask, IDLE_CLUSTER, PlacementMask, TimerInfo,
-    TimerKind,
+    ALL_PLACEMENTS, ActionKind, Budget, BudgetMask, IDLE_CLUSTER, PlacementMask, Readiness,
+    TimerInfo, TimerKind,
 };
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
 use crate::symmetry::iterate_bits;
@@ -90,6 +90,8 @@ pub(super) struct Run<'a> {
     pub is_checked: bool,
     /// The index of the first budget of `limit_starts` that a procedure which is not fair has exceeded.
     exceeded_budget: Option<usize>,
+    /// Whether the run has ended with all responses, but without a progress goal.
+    pub lacks_goal: bool,
     /// The timer after which the clients retry.
     pub retry_timer: Option<TimerInfo>,
     /// The number of timer and condition procedures that have started.
@@ -133,6 +135,7 @@ impl<'a> Run<'a> {
             ignores_bounded_waits: false,
             is_checked: true,
             exceeded_budget: None,
+            lacks_goal: false,
             retry_timer: None,
             start_count: 0,
             cycle: None,
@@ -263,6 +266,42 @@ impl<'a> Run<'a> {
         nodes.chain(hashes).fold(0, u128::wrapping_add)
     }
 
+    /// Lists the node and the id of each frame that must not remain.
+    pub fn list_frame_ids(&self) -> Vec<(u32, u64)> {
+        let (transitions, mut ids) = (self.semantics.transitions, Vec::new());
+        for (&state, node) in self.state.nodes.iter().zip(0..) {
+            if !transitions.get_details(state).frames.is_empty() {
+                let frames = &transitions.get_timers(state).frames;
+                ids.extend(frames.iter().map(|&frame| (node, frame)));
+            }
+        }
+        ids
+    }
+
+    /// Returns `step`, unless it delivers a retry to a node that has had more of its attempts than another
+    /// one that accepts it. Chance alone could miss the only node that serves it.
+    fn rotate_retry(&self, step: Step) -> Step {
+        let is_retry = |retry: &Retry| step.input == Input::Deliver(retry.request);
+        let Some(first) = self.retries.iter().find(|retry| is_retry(retry)) else {
+            return step;
+        };
+        let transitions = self.semantics.transitions;
+        let count_attempts = |other: &Step| {
+            let earlier = self.steps[first.step_index..].iter();
+            earlier.filter(|taken| taken.step == *other).count()
+        };
+        let nodes = &transitions.get_message(first.request).info.destinations;
+        let ready_nodes = nodes.iter().filter(|&&node| {
+            transitions.classify_message(self.state.nodes[node], first.request) == Readiness::Ready
+        });
+        let others = ready_nodes.map(|&node| Step {
+            node: node as u32,
+            ..step
+        });
+        let steps = [step].into_iter().chain(others);
+        steps.min_by_key(count_attempts).unwrap_or(step)
+    }
+
     /// Picks one of the mandatory steps that wait for no deadline.
     fn select_instant_step(&mut self) -> Option<Step> {
         let (transitions, seed) = (self.semantics.transitions, self.steps.len() as u64);
@@ -289,7 +328,7 @@ impl<'a> Run<'a> {
         if step_count > 1 {
             self.choice_index = self.steps.len() + 1;
         }
-        best.map(|(_, step)| step)
+        best.map(|(_, step)| self.rotate_retry(step))
     }
 
     fn is_excluded(&self, node: u32, timer: &TimerInfo) -> bool {

@@ -192,7 +192,7 @@ impl Plan {
         plan.resolve_procedures(scenario, &mut budgets)?;
         plan.resolve_faults(scenario, &mut budgets)?;
         if !scenario.counts_all_instances {
-            plan.resolve_repetitions(&mut budgets)?;
+            plan.resolve_repetitions(scenario, &mut budgets)?;
         }
         let create_property = |check: &crate::scenario::ViewCheck| ViewProperty {
             name: check.name.clone(),

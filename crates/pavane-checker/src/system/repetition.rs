@@ -10,19 +10,23 @@ use super::SystemMachine;
 use super::encoding::{Envelope, StateHeader, Transmission};
 use super::plan::{BudgetTable, Plan, get_procedure_key};
 use crate::machine::{NodeInput, Outcome};
-use crate::scenario::Disk;
+use crate::scenario::{Disk, Scenario};
 
 /// How the search starts such a procedure.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Repetition {
-    /// It sends nothing, so its ordinary start suffices.
+    /// Its ordinary start suffices, because it sends nothing, or is needed, because a drift limit orders it.
     Local,
     /// The search takes a further action, and only the fault-free continuation the ordinary start.
     Sending,
 }
 
 impl Plan {
-    pub(super) fn resolve_repetitions(&mut self, budgets: &mut BudgetTable) -> Result<(), String> {
+    pub(super) fn resolve_repetitions(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
         let has_second_processes = (self.groups.iter())
             .any(|(_, rule)| rule.has_failovers || rule.disks.contains(&Disk::Replaced));
         for part in self.parts.values() {
@@ -39,10 +43,15 @@ impl Plan {
             let has_single_steps = procedure.has_only_plain_receives
                 && !procedure.is_durable
                 && points.iter().all(|point| point.arrival == Arrival::Starts);
+            let is_ordered = matches!(kind, Some(TriggerKind::Timer(_)))
+                && scenario.drift_limit.is_some()
+                && !scenario.has_legacy_model;
             let repetition = match points.is_empty() {
                 _ if !has_single_steps => None,
                 true => Some(Repetition::Local),
-                false => (!has_second_processes).then_some(Repetition::Sending),
+                false if has_second_processes => None,
+                false if is_ordered => Some(Repetition::Local),
+                false => Some(Repetition::Sending),
             };
             self.unlimited_timers.insert(key, repetition);
         }

@@ -72,7 +72,8 @@ choreography! {
     }
 
     on timer end_lease at server: Server from self.lease {
-        emit server.(());
+        let peer: Server = server.(context.get_single_member::<Server>());
+        server.(()) -> peer._: ();
     }
 }
 

@@ -23,6 +23,7 @@ mod network;
 mod old_disks;
 mod own_messages;
 mod permanent_failures;
+mod progress;
 mod renamings;
 mod renewed_waits;
 mod replicated_channels;

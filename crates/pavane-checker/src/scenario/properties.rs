@@ -18,6 +18,7 @@ pub struct NodeView<'a> {
     kind_name: &'static str,
     /// The term, if the node stands for a whole group under `run_unreplicated`.
     unreplicated_term: Option<u64>,
+    is_replaced: bool,
 }
 
 impl<'a> NodeView<'a> {
@@ -27,6 +28,7 @@ impl<'a> NodeView<'a> {
         group_index: usize,
         kind_name: &'static str,
         unreplicated_term: Option<u64>,
+        is_replaced: bool,
     ) -> Self {
         Self {
             node,
@@ -35,6 +37,7 @@ impl<'a> NodeView<'a> {
             group_index,
             kind_name,
             unreplicated_term,
+            is_replaced,
         }
     }
 
@@ -79,6 +82,11 @@ impl<'a> NodeView<'a> {
             Some(_) => self.get_member(),
             None => Member::from_group(self.group_index),
         }
+    }
+
+    /// Whether this is a former process of the node, which [`Disk::Replaced`](super::Disk::Replaced) has left running.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced
     }
 
     /// Returns the name of the node's kind.

@@ -194,7 +194,9 @@ impl SystemMachine {
     pub(super) fn inspect_timers(&self, index: usize, state: &[u8]) -> NodeTimers {
         let (mut result, mut action_offset) = (NodeTimers::default(), 0);
         for (process_index, process) in list_processes(state).iter().enumerate() {
-            if process_index == 1 {
+            if super::failures::has_failed(process) {
+                continue;
+            } else if process_index == 1 {
                 action_offset = self.inspect_leaders(index, state).actions.len();
             }
             self.read_node(index, process, |header, node| {

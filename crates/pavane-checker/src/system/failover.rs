@@ -9,6 +9,7 @@ use pavane_core::{Delivery, Message, encode};
 
 use super::SystemMachine;
 use super::encoding::{Envelope, StateHeader};
+use super::failures::has_failed;
 use crate::machine::{ActionInfo, ActionKind, NodeInput, Outcome, Readiness, StateInfo};
 
 /// The relation of a node state to a deposed leader.
@@ -71,6 +72,9 @@ fn decode_reliable_message(bytes: &[u8]) -> Option<Message> {
 impl SystemMachine {
     /// Describes `state`. The actions of its deposed leader follow its own.
     pub(super) fn inspect_leaders(&self, index: usize, state: &[u8]) -> StateInfo {
+        if has_failed(state) {
+            return self.inspect_failed_node(index, state);
+        }
         let mut info = self.inspect_node(index, state);
         if let Some(deposed) = find_deposed_leader(state) {
             let other = self.inspect_node(index, &deposed.state);
@@ -146,6 +150,9 @@ impl SystemMachine {
         state: &[u8],
         bytes: &[u8],
     ) -> Readiness {
+        if has_failed(state) {
+            return Readiness::Never;
+        }
         let own = self.classify_envelope(index, state, bytes);
         let deposed = find_deposed_leader(state).filter(|_| own != Readiness::Ready);
         match deposed.map(|deposed| self.classify_at_deposed_leader(index, &deposed, bytes)) {

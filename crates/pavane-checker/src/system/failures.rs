@@ -63,7 +63,15 @@ impl Plan {
 
 impl SystemMachine {
     /// Returns the header of `node` after its failure. All failed nodes have one state, unless a property sees it.
-    pub(super) fn fail_node(&self, node: &mut Node) -> StateHeader {
+    /// The processes that it has replaced run on other machines, so they may fail too, or keep running.
+    pub(super) fn fail_node(
+        &self,
+        node: &mut Node,
+        mut old_processes: Vec<Vec<u8>>,
+    ) -> StateHeader {
+        if !old_processes.is_empty() && node.take_choice(2) == 0 {
+            old_processes.clear();
+        }
         if !self
             .scenario
             .view_checks
@@ -75,6 +83,7 @@ impl SystemMachine {
         }
         StateHeader {
             leadership: Leadership::Failed,
+            old_processes,
             ..StateHeader::default()
         }
     }

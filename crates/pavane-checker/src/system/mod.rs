@@ -40,7 +40,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 pub(crate) use self::channels::adapt_scenario_to_trace;
 pub(crate) use self::drift::{DriftLimit, TimerChange};
 pub(crate) use self::durations::{DurationRanges, DurationTable};
-use self::encoding::{Envelope, StateHeader, Transmission};
+use self::encoding::{Envelope, ProcessKind, StateHeader, Transmission};
 use self::plan::Plan;
 pub(crate) use self::setup::{compute_setup_refusal_site, start_setup};
 pub(crate) use self::timing::{RANKED_PLACEMENT, advance_choices};
@@ -219,7 +219,8 @@ impl SystemMachine {
         let kind = membership.list_groups()[group].kind;
         let is_unreplicated = kind.is_replicated() && !membership.is_replication_enabled();
         let term = is_unreplicated.then_some(u64::from(header.restart_count) + 1);
-        NodeView::new(node, index, group, kind.name, term)
+        let is_replaced = header.process_kind == ProcessKind::Replaced;
+        NodeView::new(node, index, group, kind.name, term, is_replaced)
     }
 }
 
@@ -238,10 +239,7 @@ impl Machine for SystemMachine {
     }
 
     fn inspect_state(&self, index: usize, state: &[u8]) -> StateInfo {
-        match failures::has_failed(state) {
-            true => self.inspect_failed_node(index, state),
-            false => self.inspect_processes(index, state),
-        }
+        self.inspect_processes(index, state)
     }
 
     fn inspect_message(&self, bytes: &[u8]) -> MessageInfo {
@@ -318,10 +316,7 @@ impl Machine for SystemMachine {
     }
 
     fn classify_message(&self, node: usize, state: &[u8], message: &[u8]) -> Readiness {
-        match failures::has_failed(state) {
-            true => Readiness::Never,
-            false => self.classify_at_processes(node, state, message),
-        }
+        self.classify_at_processes(node, state, message)
     }
 
     fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome> {
@@ -374,7 +369,11 @@ impl Machine for SystemMachine {
     }
 
     fn evaluate_views(&self, property: usize, views: &[&[u8]]) -> bool {
-        (self.scenario.view_checks[property].holds)(views)
+        let check = &self.scenario.view_checks[property];
+        match self.plan.has_process_views {
+            true => replacement::evaluate_process_views(check, views),
+            false => (check.holds)(views),
+        }
     }
 
     fn list_mentions(&self, item: Item<'_>) -> Vec<usize> {
@@ -463,10 +462,7 @@ impl Machine for SystemMachine {
     }
 
     fn list_timers(&self, node: usize, state: &[u8]) -> NodeTimers {
-        match failures::has_failed(state) {
-            true => NodeTimers::default(),
-            false => self.inspect_timers(node, state),
-        }
+        self.inspect_timers(node, state)
     }
 
     fn list_armed_timers(

@@ -70,6 +70,8 @@ pub(super) struct Plan {
     pub has_disk_faults: bool,
     /// Whether a state holds the durations of its armed timers.
     pub has_durations: bool,
+    /// Whether the view of a node also holds those of its replaced processes.
+    pub has_process_views: bool,
 }
 
 pub(super) fn get_procedure_key(part: &PartInfo) -> ProcedureKey {
@@ -175,6 +177,7 @@ impl Plan {
             has_old_disks: false,
             has_disk_faults: false,
             has_durations: false,
+            has_process_views: false,
         };
         let durable_names = system.list_durable_procedures();
         let create_rule = |part: &&PartInfo| {
@@ -214,6 +217,8 @@ impl Plan {
             default_start_budgets: plan.layout.default_start_budgets,
         };
         plan.has_durations = plan.layout.checks_quiescence && !scenario.omits_durations;
+        plan.has_process_views = !scenario.has_legacy_model
+            && (plan.groups.iter()).any(|(_, rule)| rule.disks.contains(&Disk::Replaced));
         Ok(plan)
     }
 

@@ -3,20 +3,73 @@
 //! Their states lie inside that of the current process. They take every step but a restart, their
 //! outputs leave, and each message to the node reaches any one process that can receive it.
 
-use pavane_core::encode;
+use borsh::{BorshDeserialize, BorshSerialize};
+use pavane_core::{decode, encode};
 
 use super::SystemMachine;
 use super::encoding::StateHeader;
-use crate::machine::{NodeInput, Outcome, Readiness, StateInfo};
+use crate::machine::{NodeInput, Outcome, Readiness, StateInfo, ViewPropertyKind};
+use crate::scenario::ViewCheck;
+use crate::violation::{Violation, ViolationKind};
 
 fn list_old_processes(state: &[u8]) -> Vec<Vec<u8>> {
     StateHeader::split_state(state).0.old_processes
 }
 
+/// The view of a node in a scenario with replacements.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ProcessViews {
+    current: Option<Vec<u8>>,
+    old: Vec<Vec<u8>>,
+}
+
+impl ProcessViews {
+    fn list_views(&self) -> impl Iterator<Item = &[u8]> {
+        self.current.iter().chain(&self.old).map(Vec::as_slice)
+    }
+
+    /// Whether the pair invariant `check` holds among the processes of this node.
+    fn satisfies_pairs(&self, check: &ViewCheck) -> bool {
+        self.list_views().enumerate().all(|(index, left)| {
+            let mut others = self.list_views().skip(index + 1);
+            others.all(|right| (check.holds)(&[left, right]) && (check.holds)(&[right, left]))
+        })
+    }
+}
+
+/// Evaluates `check` on the [`ProcessViews`] of some nodes. An old process can stop at any time, and a
+/// second view of one node could complete a majority, so a global invariant must also hold without them.
+pub(super) fn evaluate_process_views(check: &ViewCheck, views: &[&[u8]]) -> bool {
+    let decode_views = |bytes: &&[u8]| decode(bytes).expect("the checker encoded these views");
+    let nodes: Vec<ProcessViews> = views.iter().map(decode_views).collect();
+    let evaluate_views = |mut views: Vec<&[u8]>| {
+        views.sort_unstable();
+        (check.holds)(&views)
+    };
+    let holds_without_old = || {
+        evaluate_views(
+            nodes
+                .iter()
+                .flat_map(|node| node.current.as_deref())
+                .collect(),
+        )
+    };
+    let holds_with_old =
+        || evaluate_views(nodes.iter().flat_map(ProcessViews::list_views).collect());
+    match check.kind {
+        ViewPropertyKind::Pair | ViewPropertyKind::GroupPair => (nodes[0].list_views())
+            .all(|left| (nodes[1].list_views()).all(|right| (check.holds)(&[left, right]))),
+        ViewPropertyKind::Global => holds_without_old() && holds_with_old(),
+        ViewPropertyKind::Goal(_) => holds_without_old() || holds_with_old(),
+        ViewPropertyKind::Progress => holds_without_old(),
+    }
+}
+
 impl SystemMachine {
-    /// Describes `state`. The actions of its old processes follow its own, and the views are its own.
+    /// Describes `state`. The actions of its old processes follow its own.
     pub(super) fn inspect_processes(&self, index: usize, state: &[u8]) -> StateInfo {
         let mut info = self.inspect_leaders(index, state);
+        let mut old_views = Vec::new();
         for process in list_old_processes(state) {
             let other = self.inspect_node(index, &process);
             info.actions.extend(other.actions);
@@ -24,6 +77,24 @@ impl SystemMachine {
             info.goals |= other.goals;
             info.pending_request_count += other.pending_request_count;
             info.violation = info.violation.or(other.violation);
+            old_views.push(other.views);
+        }
+        if !self.plan.has_process_views {
+            return info;
+        }
+        for (property, check) in self.scenario.view_checks.iter().enumerate() {
+            let views = ProcessViews {
+                current: info.views[property].take(),
+                old: (old_views
+                    .iter_mut()
+                    .filter_map(|views| views[property].take()))
+                .collect(),
+            };
+            if check.kind.is_pairwise() && !views.satisfies_pairs(check) {
+                let violation = Violation::new(ViolationKind::Invariant, &check.name);
+                info.violation.get_or_insert(violation);
+            }
+            info.views[property] = views.list_views().next().map(|_| encode(&views));
         }
         info
     }

@@ -430,7 +430,8 @@ impl StepBuilder<'_> {
             }
             NodeAction::Fail(_) => {
                 self.end_pending_requests();
-                self.header = self.machine.fail_node(node);
+                let old_processes = std::mem::take(&mut self.header.old_processes);
+                self.header = self.machine.fail_node(node, old_processes);
             }
             NodeAction::Stop => self.header.leadership = Leadership::Stopped,
             NodeAction::Restart(Disk::Empty) => self.restart_node(node, Disk::Empty, None),

@@ -26,6 +26,7 @@ mod permanent_failures;
 mod progress;
 mod renamings;
 mod renewed_waits;
+mod replaced_processes;
 mod replicated_channels;
 mod reports;
 mod request_names;

@@ -67,10 +67,13 @@ fn is_commit_inherited(earlier: &Leadership, later: &Leadership) -> bool {
     *log_term <= commit_term || entry.index < log[0].index || log.contains(&entry)
 }
 
+/// Returns the replica of `node`, unless another process has taken its place in the group.
+pub fn get_current_replica<'a>(node: &NodeView<'a>) -> Option<&'a Replica> {
+    node.get_role().filter(|_| !node.is_replaced())
+}
+
 pub fn get_voter_generations(node: &NodeView) -> Option<(Member, Generations)> {
-    let replica = node
-        .get_role::<Replica>()
-        .filter(|replica| replica.is_voting())?;
+    let replica = get_current_replica(node).filter(|replica| replica.is_voting())?;
     Some((node.get_member(), (*replica.generations).clone()))
 }
 

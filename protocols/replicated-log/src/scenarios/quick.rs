@@ -4,7 +4,9 @@ use super::bounds::{
     Bounds, KIND, NONE, create_compacted_scenario, create_scenario, enable_timers,
 };
 use super::lost_disks::has_diverged;
-use super::properties::{are_replaced_processes_excluded, get_voter_generations};
+use super::properties::{
+    are_replaced_processes_excluded, get_current_replica, get_voter_generations,
+};
 use crate::replica::VotingStatus;
 use crate::{Elected, Replica};
 use pavane::checker::prelude::*;
@@ -145,7 +147,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_pair_invariant(
                 "the original peer of a voting replica knows its generation",
                 |node| {
-                    let replica = node.get_role::<Replica>()?;
+                    let replica = get_current_replica(node)?;
                     Some((node.get_member(), replica.is_voting(), (*replica.generations).clone()))
                 },
                 |(member, is_voting, own), (peer, _, known)| {

@@ -2,9 +2,10 @@
 
 use super::bounds::{Bounds, KIND, NONE, create_scenario};
 use super::catch_up::test_replica;
+use super::properties::get_current_replica;
 use super::witnesses::add_witnesses;
 use crate::replica::VotingStatus;
-use crate::{EntryId, Leader, Replica, Term};
+use crate::{EntryId, Leader, Term};
 use pavane::checker::prelude::*;
 use pavane::{Recovery, RecoveryId};
 
@@ -20,7 +21,7 @@ struct QuorumView {
 }
 
 fn get_quorum_view(node: &NodeView) -> Option<QuorumView> {
-    let (leader, replica) = (node.get_role::<Leader>()?, node.get_role::<Replica>()?);
+    let (leader, replica) = (node.get_role::<Leader>()?, get_current_replica(node)?);
     let last = match replica.voting_status {
         VotingStatus::Voting => Some(replica.get_last()),
         VotingStatus::Admitted(entry) => Some(entry),
@@ -98,7 +99,7 @@ fn create_rejoin(name: &str, size: usize, bounds: Bounds) -> Scenario {
 
 /// Returns the entry that a leader lets the witnesses drop, and the end of the log of an admitted full replica.
 fn get_stable_entry_and_log_end(node: &NodeView) -> Option<(EntryId, Option<EntryId>)> {
-    let (leader, replica) = (node.get_role::<Leader>()?, node.get_role::<Replica>()?);
+    let (leader, replica) = (node.get_role::<Leader>()?, get_current_replica(node)?);
     let last = (replica.is_admitted() && !replica.is_witness).then(|| replica.get_last());
     Some((leader.full_replicas.stable, last))
 }
@@ -126,7 +127,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_rejoin("superseded-acknowledgement", 3, write).add_pair_invariant(
             "a replica with an admitting entry knows the admission",
             |node| {
-                let replica = node.get_role::<Replica>()?;
+                let replica = get_current_replica(node)?;
                 Some((node.get_member(), replica.get_last(), (*replica.admissions).clone()))
             },
             |(member, _, own), (_, last, known)| *last < own.get_entry(*member) || known.get_entry(*member) >= own.get_entry(*member),
@@ -137,7 +138,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_takeover("superseded-in-recovery", 3, recovery).add_pair_invariant(
             "the others know of a recovery once its new process votes",
             |node| {
-                let replica = node.get_role::<Replica>()?;
+                let replica = get_current_replica(node)?;
                 let is_new_voter = replica.is_voting() && replica.restore_time_ms > 0;
                 Some((is_new_voter.then(|| node.get_member()), (*replica.admissions).clone()))
             },

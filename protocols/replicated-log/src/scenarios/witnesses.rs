@@ -6,7 +6,9 @@ use super::damage::allow_damage;
 use super::failed_minority::{create_failure_scenario, create_minority_scenario};
 use super::lost_disks::{create_lost_majority, has_diverged};
 use super::operator::{get_epochs, is_epoch_inherited};
-use super::properties::{are_replaced_processes_excluded, get_voter_generations};
+use super::properties::{
+    are_replaced_processes_excluded, get_current_replica, get_voter_generations,
+};
 use crate::messages::{EntriesAdopted, Generations};
 use crate::{EntryId, Leader, Replica};
 use pavane::checker::prelude::*;
@@ -14,7 +16,7 @@ use pavane::checker::prelude::*;
 /// Returns whether a replica is a witness that has dropped entries without a checkpoint, and its base if so.
 /// Otherwise it returns the last entry of a full replica that votes.
 fn get_coverage(node: &NodeView) -> Option<(bool, EntryId)> {
-    let replica = node.get_role::<Replica>()?;
+    let replica = get_current_replica(node)?;
     match replica.is_witness {
         true => (*replica.lacks_checkpoint).then(|| (true, replica.get_base())),
         false => replica.is_voting().then(|| (false, replica.get_last())),

@@ -106,12 +106,15 @@ impl SystemMachine {
             mask.load(Ordering::Relaxed),
             omission.get(),
             Vec::from_iter(group_reads),
+            self.has_exempt_permit.load(Ordering::Relaxed),
         ))
     }
 
     pub(super) fn merge_reads(&self, reads: &[u8]) {
-        let (mask, omission, group_reads): (u16, Option<String>, Vec<bool>) =
+        let (mask, omission, group_reads, has_exempt_permit): (u16, Option<String>, Vec<bool>, _) =
             pavane_core::decode(reads).expect("the checker encoded the reads");
+        self.has_exempt_permit
+            .fetch_or(has_exempt_permit, Ordering::Relaxed);
         self.applied_bounds.mask.fetch_or(mask, Ordering::Relaxed);
         if let Some(omission) = omission {
             self.applied_bounds.record_omission(|| omission);

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use pavane_core::{DEFAULT_MAILBOX_LIMIT, FrameId, FrameStatus, Member, encode};
 
@@ -48,7 +49,9 @@ impl SystemMachine {
     pub(crate) fn create_collector_probe(&self) -> Option<Scenario> {
         let mut rules = self.plan.procedures.values();
         let has_exempt_initiator = rules.any(|rule| rule.can_be_durable && rule.may_wait);
-        (has_exempt_initiator || !self.plan.layout.checks_quiescence).then(|| Scenario {
+        let has_exempt_frame =
+            has_exempt_initiator || self.has_exempt_permit.load(Ordering::Relaxed);
+        (has_exempt_frame || !self.plan.layout.checks_quiescence).then(|| Scenario {
             is_collector_probe: true,
             allows_deadlock: false,
             ..self.scenario.clone()
@@ -75,14 +78,16 @@ impl SystemMachine {
         states.any(|state| self.has_unreachable_initiator(&transitions, &state))
     }
 
-    /// Only an initiator holds a request, a key or a slot in a `limit`, so no code can observe the
-    /// collection of another frame.
+    /// Whether code could observe the collection of `status`. Only an initiator holds a request, a key or a
+    /// slot in a `limit`. A frame with a permit counts as one, because that ends with it too.
     pub(super) fn is_passive_initiator(&self, index: usize, status: &FrameStatus<'_>) -> bool {
         let members = [
             Member::from_node(index),
             Member::from_group(self.plan.layout.nodes[index].group),
         ];
-        status.is_passive && status.frame.is_some() && members.contains(&status.id.origin)
+        status.is_passive
+            && status.frame.is_some()
+            && (members.contains(&status.id.origin) || status.has_permit)
     }
 
     fn has_unreachable_initiator(&self, transitions: &Transitions, state: &GlobalState) -> bool {

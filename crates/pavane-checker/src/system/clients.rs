@@ -24,7 +24,7 @@ impl SystemMachine {
                 .is_some_and(|client| client.requests.len() > request.request_index as usize + 1)
     }
 
-    /// Returns the request in `input`, if connections can break and a further request or a monitor
+    /// Returns the request in `input`, if connections can break and a further request, a retry or a monitor
     /// can observe that. Linearizability cannot: an unknown outcome is like a pending request.
     pub(super) fn find_losable_request(&self, input: NodeInput<'_>) -> Option<ClientRequest> {
         let (NodeInput::Message(bytes), true) = (input, self.plan.has_losses) else {
@@ -41,7 +41,10 @@ impl SystemMachine {
         let arrival = self.create_occurrence(&request, None);
         let is_monitored = monitors
             .any(|monitor| !monitor.is_linearizability && (monitor.is_interested)(&arrival));
-        (self.can_overtake_request(&request) || is_monitored).then_some(request)
+        let is_retried = self.needs_retry(&request, RefusalKind::Unknown)
+            && request.request_index & ClientRequest::RETRY_BIT == 0
+            && !self.scenario.has_legacy_model;
+        (self.can_overtake_request(&request) || is_monitored || is_retried).then_some(request)
     }
 
     /// Whether the header of its procedure accepts `request` under some timing.

@@ -262,7 +262,12 @@ impl Plan {
         // A disk that is not intact has forgotten which messages its node has taken.
         let duplicate_limit =
             (limits.duplicates).unwrap_or((self.has_disk_faults || is_replicated).into());
+        // A message that can be lost with its sender needs a retransmission whenever that sender survives.
+        let has_final_losses = self.loss_budgets.is_some()
+            && self.groups.iter().any(|(_, rule)| rule.can_lose_disk())
+            && !scenario.has_legacy_model;
         let has_channels = duplicate_limit > 0
+            || has_final_losses
             || is_replicated
             || collection_limit > 0
             || names.iter().any(|name| has_node_parameter(scenario, name));

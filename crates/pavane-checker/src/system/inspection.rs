@@ -1,5 +1,7 @@
 //! The actions, views and frames of one process of a node.
 
+use std::sync::atomic::Ordering;
+
 use super::plan::get_procedure_key;
 use super::repetition::Repetition;
 use super::steps::NodeAction;
@@ -24,10 +26,14 @@ impl SystemMachine {
 
     /// Whether `frame` is a leak if it remains at node `index`.
     pub(super) fn must_end(&self, index: usize, frame: &pavane_core::FrameStatus<'_>) -> bool {
-        match self.scenario.is_collector_probe {
-            true => self.is_passive_initiator(index, frame),
-            false => self.plan.must_end(frame),
+        if self.scenario.is_collector_probe {
+            return self.is_passive_initiator(index, frame);
         }
+        let must_end = self.plan.must_end(frame);
+        if !must_end && frame.is_passive && frame.has_permit {
+            self.has_exempt_permit.store(true, Ordering::Relaxed);
+        }
+        must_end
     }
 
     /// Describes `state` without its deposed leader.

@@ -67,6 +67,8 @@ pub struct SystemMachine {
     pub(crate) applied_bounds: bounds::AppliedBounds,
     /// For each group, whether the code of a node has read its members or its size.
     group_reads: Vec<AtomicBool>,
+    /// Whether a state has a passive frame with a permit that would be no leak.
+    has_exempt_permit: AtomicBool,
 }
 
 fn get_gather_key(frame: FrameId) -> u64 {
@@ -109,6 +111,7 @@ impl SystemMachine {
             setup_traffic: Mutex::default(),
             is_tracing: false,
             applied_bounds: Default::default(),
+            has_exempt_permit: false.into(),
         };
         for field in volatile_fields {
             let first_nodes = machine
@@ -202,6 +205,15 @@ impl SystemMachine {
         self.find_gather(message).is_some() && !is_exposed
     }
 
+    /// Whether `member` can lose the durable messages that it would retransmit.
+    fn can_forget_messages(&self, member: pavane_core::Member) -> bool {
+        let group = (member.get_group_index())
+            .or_else(|| Some(self.plan.layout.nodes[member.get_node_index()?].group));
+        group.is_some_and(|group| self.plan.groups[group].1.can_lose_disk())
+            && self.plan.duplicate_budgets.is_some()
+            && !self.scenario.has_legacy_model
+    }
+
     /// Whether `member` is a node whose restart leaves a deposed leader.
     pub(crate) fn has_failovers(&self, member: pavane_core::Member) -> bool {
         member
@@ -276,10 +288,11 @@ impl Machine for SystemMachine {
                     && transmission == Transmission::First
                     && self.find_point(&message).is_some();
                 let can_be_lost = match header.frame.is_durable() {
-                    // Only a retransmission repairs the loss.
+                    // Only a retransmission repairs the loss, and only a sender that keeps its disk makes one.
                     true => {
                         is_remote
-                            && self.scenario.limits.duplicates > Some(0)
+                            && (self.scenario.limits.duplicates > Some(0)
+                                || self.can_forget_messages(header.sender))
                             && transmission != Transmission::Persistent
                     }
                     // A message to a replicated role passes through the router, even from that role.

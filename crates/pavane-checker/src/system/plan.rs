@@ -47,6 +47,14 @@ pub(super) struct RestartRule {
     pub failure_budgets: Option<BudgetMask>,
 }
 
+impl RestartRule {
+    /// Whether a node can fail for good, or restart with a disk that is not intact.
+    pub fn can_lose_disk(&self) -> bool {
+        self.failure_budgets.is_some()
+            || (self.disks.iter()).any(|disk| !matches!(disk, Disk::Intact | Disk::Proven))
+    }
+}
+
 /// A scenario with every name resolved.
 pub(super) struct Plan {
     pub layout: Layout,

@@ -1,17 +1,18 @@
 //! Runs one step of a real node, once for each sequence of choices.
 
+mod restarts;
+
 use pavane_core::exposure::hide_exposure;
 use pavane_core::{
     Action, ActionKind, Delivery, FrameId, Member, Message, Node, Output,
-    Readiness as CoreReadiness, Recovery, RecoveryId, Refusal, RefusalKind, Rejection, Timing,
-    encode,
+    Readiness as CoreReadiness, Recovery, Refusal, RefusalKind, Rejection, Timing, encode,
 };
 
 use super::SystemMachine;
 use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, ProcessKind, StateHeader, Transmission};
-use super::failover::{DeposedLeader, Leadership};
-use super::old_disks::{encode_blank_disk, encode_disk};
+use super::failover::Leadership;
+use super::old_disks::encode_disk;
 use super::outcomes::OutcomeIndex;
 use super::plan::get_procedure_key;
 use super::repetition::Repetition;
@@ -539,95 +540,6 @@ impl StepBuilder<'_> {
             }
         };
         self.end_request(request, Err(Refusal::new(RefusalKind::Unknown, cause)));
-    }
-
-    /// Keeps the state of `node` as the deposed leader, if its restart is a failover.
-    fn depose_leader(&mut self, node: &mut Node) {
-        if self.machine.has_failovers(Member::from_node(self.index)) {
-            let header = StateHeader {
-                restart_count: self.header.restart_count,
-                leadership: Leadership::Deposed,
-                ..StateHeader::default()
-            };
-            self.header.leadership = Leadership::Successor(DeposedLeader {
-                state: header.encode_state(node),
-                received: Vec::new(),
-                late_copies: Vec::new(),
-            });
-        }
-    }
-
-    fn replace_node(&mut self, node: &mut Node) {
-        let header = StateHeader {
-            restart_count: self.header.restart_count,
-            pending_requests: std::mem::take(&mut self.header.pending_requests),
-            process_kind: ProcessKind::Replaced,
-            durations: std::mem::take(&mut self.header.durations),
-            ..StateHeader::default()
-        };
-        self.header.old_processes.push(header.encode_state(node));
-        // The new machine has an empty disk, but has not lost one.
-        let disk = encode_blank_disk(node);
-        self.restart_node(node, Disk::Replaced, Some(&disk));
-    }
-
-    fn end_pending_requests(&mut self) {
-        for request in std::mem::take(&mut self.header.pending_requests) {
-            self.end_request(
-                &request,
-                Err(Refusal::new(RefusalKind::Unknown, "the node crashed")),
-            );
-        }
-    }
-
-    fn restart_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
-        let blocked = node
-            .list_frames()
-            .filter_map(|status| Some((status.part, status.frame?.get_site())));
-        let crash_points =
-            blocked.map(|(part, site)| super::describe::get_crash_point_id(part.procedure, site));
-        self.outcome.sites.extend(crash_points);
-        self.end_pending_requests();
-        self.header.restart_count += 1;
-        self.header.backup_count = 0;
-        self.header.unlimited_messages.clear();
-        if self.header.restart_count as usize >= self.machine.plan.get_group(self.index).1.limit {
-            self.header.setup_disks.clear();
-        }
-        self.boot_node(node, kind, disk);
-    }
-
-    fn boot_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
-        node.decode_disk(disk).expect("a node decodes its own disk");
-        // A follower reports the gauges of a replicated role that has only its durable fields.
-        node.list_gauges();
-        let restart_count = u64::from(self.header.restart_count);
-        let compute_nonce = |restart_count: u64| match self.machine.scenario.variant_index {
-            0 => restart_count + 1,
-            index => xxhash_rust::xxh3::xxh3_64(&encode(&(index, self.index, restart_count))),
-        };
-        self.recoveries = self.machine.list_recoveries(self.index, &self.header, kind);
-        let recovery = self.recoveries.get(self.recovery_index);
-        let mut recovery = *recovery.expect("the function of `map_recoveries` returns a recovery");
-        let kept_count = std::mem::take(&mut self.header.kept_recovery_count) + 1;
-        if self.keeps_recovery {
-            recovery.id =
-                RecoveryId::hash_parts(&compute_nonce(restart_count - u64::from(kept_count)));
-        }
-        if (self.machine.plan.get_group(self.index).1.disks).contains(&Disk::Proven) {
-            self.header.kept_recovery_count = if kind == Disk::Proven { kept_count } else { 0 };
-            let first_count = restart_count - u64::from(self.header.kept_recovery_count);
-            recovery
-                .continuity_id
-                .get_or_insert(RecoveryId::hash_parts(&compute_nonce(first_count)));
-        }
-        if let Err(error) = node.start_after_recovery(compute_nonce(restart_count), recovery) {
-            panic!("the node cannot start: {error}");
-        }
-        // Otherwise the count would only distinguish equivalent states.
-        if self.keeps_recovery && node.get_timing_reads().has_nonce {
-            self.header.kept_recovery_count = kept_count;
-        }
     }
 
     pub(super) fn handle_outputs(&mut self, node: &mut Node) {

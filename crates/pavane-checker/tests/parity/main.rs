@@ -10,6 +10,7 @@ mod coverage;
 mod durations;
 mod encodings;
 mod failover;
+mod fault_effects;
 mod groups;
 mod hinted_conditions;
 mod hints;

@@ -98,6 +98,8 @@ pub struct FrameStatus<'a> {
     pub wait: Wait,
     /// Whether the frame is durable, and is collected once no message can reach it.
     pub is_passive: bool,
+    /// Whether the frame holds a permit, which ends with it.
+    pub has_permit: bool,
     /// Whether flow control postpones its next step.
     pub is_paused: bool,
     /// The state; `None` if only messages that overtook its start are here.
@@ -140,6 +142,7 @@ impl RoleExecutor {
             part: entry.part,
             wait: entry.wait,
             is_passive: entry.is_passive(),
+            has_permit: !matches!(entry.permits, crate::credits::Permits::Empty),
             is_paused: self.is_paused(slot),
             frame: entry.frame.as_deref(),
         }

@@ -57,6 +57,10 @@ impl RoleExecutor {
         }
     }
 
+    pub fn list_unacknowledged_messages(&self) -> impl Iterator<Item = &crate::Message> {
+        self.services.channels.list_in_flight()
+    }
+
     /// Appends the durable fields: what a restart finds.
     pub fn encode_disk(&mut self, output: &mut Vec<u8>) {
         self.split_storage()

@@ -90,6 +90,12 @@ impl Node {
         timers
     }
 
+    /// Lists the durable messages that a retransmission would repeat.
+    pub fn list_unacknowledged_messages(&self) -> impl Iterator<Item = &Message> {
+        self.list_hosts()
+            .flat_map(|host| host.list_unacknowledged_messages())
+    }
+
     /// Returns whether the node has stored `message` and would answer a copy with a deferral.
     pub fn is_message_deferred(&self, message: &Message) -> bool {
         let Ok((host_index, Some(_))) = self.find_target(message) else {

@@ -1,0 +1,118 @@
+//! The steps that start a node, or end one of its processes.
+
+use pavane_core::{Member, Node, RecoveryId, Refusal, RefusalKind, encode};
+
+use super::StepBuilder;
+use crate::scenario::Disk;
+use crate::system::describe::get_crash_point_id;
+use crate::system::encoding::{Envelope, ProcessKind, StateHeader, Transmission};
+use crate::system::failover::{DeposedLeader, Leadership};
+use crate::system::old_disks::encode_blank_disk;
+
+impl StepBuilder<'_> {
+    /// Keeps the state of `node` as the deposed leader, if its restart is a failover.
+    pub(super) fn depose_leader(&mut self, node: &mut Node) {
+        if self.machine.has_failovers(Member::from_node(self.index)) {
+            let header = StateHeader {
+                restart_count: self.header.restart_count,
+                leadership: Leadership::Deposed,
+                ..StateHeader::default()
+            };
+            self.header.leadership = Leadership::Successor(DeposedLeader {
+                state: header.encode_state(node),
+                received: Vec::new(),
+                late_copies: Vec::new(),
+            });
+        }
+    }
+
+    pub(super) fn replace_node(&mut self, node: &mut Node) {
+        let header = StateHeader {
+            restart_count: self.header.restart_count,
+            pending_requests: std::mem::take(&mut self.header.pending_requests),
+            process_kind: ProcessKind::Replaced,
+            durations: std::mem::take(&mut self.header.durations),
+            ..StateHeader::default()
+        };
+        self.header.old_processes.push(header.encode_state(node));
+        // The new machine has an empty disk, but has not lost one.
+        let disk = encode_blank_disk(node);
+        self.restart_node(node, Disk::Replaced, Some(&disk));
+    }
+
+    pub(super) fn end_pending_requests(&mut self) {
+        for request in std::mem::take(&mut self.header.pending_requests) {
+            self.end_request(
+                &request,
+                Err(Refusal::new(RefusalKind::Unknown, "the node crashed")),
+            );
+        }
+    }
+
+    pub(super) fn restart_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
+        let blocked = node
+            .list_frames()
+            .filter_map(|status| Some((status.part, status.frame?.get_site())));
+        let crash_points = blocked.map(|(part, site)| get_crash_point_id(part.procedure, site));
+        self.outcome.sites.extend(crash_points);
+        self.end_pending_requests();
+        self.header.restart_count += 1;
+        self.header.backup_count = 0;
+        self.header.unlimited_messages.clear();
+        if self.header.restart_count as usize >= self.machine.plan.get_group(self.index).1.limit {
+            self.header.setup_disks.clear();
+        }
+        self.boot_node(node, kind, disk);
+    }
+
+    /// Retransmits the durable messages on the disk of `node` that it has sent to itself. Those in flight,
+    /// or their acknowledgements, have died with it, so this spends no budget of duplicates.
+    fn repeat_local_messages(&mut self, node: &Node) {
+        let (machine, member) = (self.machine, Member::from_node(self.index));
+        if machine.has_failovers(member) || machine.scenario.has_legacy_model {
+            return;
+        }
+        let messages = node.list_unacknowledged_messages();
+        for message in messages.filter(|message| message.header.receiver == member) {
+            self.outcome.messages.push(encode(&Envelope::Message {
+                message: message.clone(),
+                local_restart_count: Some(self.header.restart_count),
+                transmission: Transmission::Repeated,
+            }));
+        }
+    }
+
+    pub(super) fn boot_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
+        node.decode_disk(disk).expect("a node decodes its own disk");
+        // A follower reports the gauges of a replicated role that has only its durable fields.
+        node.list_gauges();
+        self.repeat_local_messages(node);
+        let restart_count = u64::from(self.header.restart_count);
+        let compute_nonce = |restart_count: u64| match self.machine.scenario.variant_index {
+            0 => restart_count + 1,
+            index => xxhash_rust::xxh3::xxh3_64(&encode(&(index, self.index, restart_count))),
+        };
+        self.recoveries = self.machine.list_recoveries(self.index, &self.header, kind);
+        let recovery = self.recoveries.get(self.recovery_index);
+        let mut recovery = *recovery.expect("the function of `map_recoveries` returns a recovery");
+        let kept_count = std::mem::take(&mut self.header.kept_recovery_count) + 1;
+        if self.keeps_recovery {
+            recovery.id =
+                RecoveryId::hash_parts(&compute_nonce(restart_count - u64::from(kept_count)));
+        }
+        if (self.machine.plan.get_group(self.index).1.disks).contains(&Disk::Proven) {
+            self.header.kept_recovery_count = if kind == Disk::Proven { kept_count } else { 0 };
+            let first_count = restart_count - u64::from(self.header.kept_recovery_count);
+            recovery
+                .continuity_id
+                .get_or_insert(RecoveryId::hash_parts(&compute_nonce(first_count)));
+        }
+        if let Err(error) = node.start_after_recovery(compute_nonce(restart_count), recovery) {
+            panic!("the node cannot start: {error}");
+        }
+        // Otherwise the count would only distinguish equivalent states.
+        if self.keeps_recovery && node.get_timing_reads().has_nonce {
+            self.header.kept_recovery_count = kept_count;
+        }
+    }
+}

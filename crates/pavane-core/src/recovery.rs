@@ -63,7 +63,7 @@ pub struct Recovery {
     pub witness_count: usize,
     /// Whether the node is one of them, and so must never run the replicated role. No start changes that.
     pub is_witness: bool,
-    /// The Unix time of the node's start, or 0 in the checker. In a replicated role, it is the latest
+    /// The Unix time of the node's start. Only the checker's variants have one. In a replicated role, it is the latest
     /// time at or after which a majority of the group had started. After a restore it is at least that
     /// of each earlier start in the same data directory.
     pub start_time_ms: u64,

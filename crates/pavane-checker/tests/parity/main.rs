@@ -36,6 +36,7 @@ mod role_copies;
 mod setup;
 mod setup_hints;
 mod signals;
+mod start_times;
 mod starts;
 #[path = "../choreographies/support.rs"]
 #[allow(dead_code)]

@@ -9,6 +9,25 @@ use crate::system::encoding::{Envelope, ProcessKind, StateHeader, Transmission};
 use crate::system::failover::{DeposedLeader, Leadership};
 use crate::system::old_disks::encode_blank_disk;
 
+/// The time before the first start of a node in a variant, in January 2026.
+const BASE_TIME_MS: u64 = 1_767_225_600_000;
+/// The differences between two starts of a node: a day, none, the least, a second, and a clock that was set back.
+const START_INTERVALS_MS: [i64; 5] = [86_400_000, 0, 1, 1_000, -3_600_000];
+
+/// Returns the [`Recovery::start_time_ms`](pavane_core::Recovery::start_time_ms) of node `index` after
+/// `restart_count` restarts. The main search has 0, which keeps the nodes symmetric.
+fn compute_start_time_ms(variant_index: u16, index: usize, restart_count: u64) -> u64 {
+    let Some(offset) = usize::from(variant_index).checked_sub(1) else {
+        return 0;
+    };
+    // The first variants give all starts one interval, and later ones mix them.
+    let stride = offset / START_INTERVALS_MS.len();
+    (0..=restart_count as usize).fold(BASE_TIME_MS, |time_ms, start_index| {
+        let interval_index = (offset + stride * (index + start_index)) % START_INTERVALS_MS.len();
+        time_ms.saturating_add_signed(START_INTERVALS_MS[interval_index])
+    })
+}
+
 impl StepBuilder<'_> {
     /// Keeps the state of `node` as the deposed leader, if its restart is a failover.
     pub(super) fn depose_leader(&mut self, node: &mut Node) {
@@ -99,6 +118,16 @@ impl StepBuilder<'_> {
         if self.keeps_recovery {
             recovery.id =
                 RecoveryId::hash_parts(&compute_nonce(restart_count - u64::from(kept_count)));
+        }
+        let (scenario, kind_name) = (
+            &self.machine.scenario,
+            self.machine.plan.get_group(self.index).0.name,
+        );
+        if !scenario.recovery_mappings.contains_key(kind_name) && !scenario.has_legacy_model {
+            let start_count =
+                restart_count - u64::from(kept_count) * u64::from(self.keeps_recovery);
+            recovery.start_time_ms =
+                compute_start_time_ms(scenario.variant_index, self.index, start_count);
         }
         if (self.machine.plan.get_group(self.index).1.disks).contains(&Disk::Proven) {
             self.header.kept_recovery_count = if kind == Disk::Proven { kept_count } else { 0 };

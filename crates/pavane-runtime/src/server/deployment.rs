@@ -37,9 +37,10 @@ pub(super) struct Deployment {
     pub request_pause_deadline: Option<Duration>,
 }
 
+/// An edit and an export keep the directory in use, and after a move it may have the last intact copy of an entry.
 fn describe_replacement(successor: &NodeEntry) -> String {
     format!(
-        "node `{}` was moved to {}, so it no longer runs here; its directory here can be deleted",
+        "node `{}` was moved to {}, so it no longer runs here. Keep its directory, which may hold the only copy of some data",
         successor.name, successor.address
     )
 }
@@ -215,7 +216,10 @@ impl Server {
         let membership = create_membership(&deployment.system, &manifest)?;
         deployment.failure = deployment.save_record(&self.entry, &manifest).err();
         if changed_indices.contains(&self.node_index) {
-            let message = describe_replacement(&manifest.nodes[self.node_index]);
+            let message = format!(
+                "{}. If that address is on this machine, start the node again",
+                describe_replacement(&manifest.nodes[self.node_index])
+            );
             deployment.failure = Some(ConfigError::from_message(
                 deployment.directory.get_root(),
                 message,

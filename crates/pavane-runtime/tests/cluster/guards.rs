@@ -320,7 +320,7 @@ pub async fn moved_node_does_not_start_on_another_machine() {
         wait_until(async || {
             let log = cluster.read_log(REPLICAS[0]);
             assert!(!log.contains("listening"), "{log}");
-            log.contains("no longer runs here")
+            log.contains("no longer runs here. Keep its directory")
         })
         .await;
         assert_eq!(cluster.wait_for_exit(REPLICAS[0]).await, Some(1));

@@ -68,7 +68,16 @@ pub(crate) fn recover_node(
         Ok((node, writer))
     };
     let Some(mut group) = group else {
-        return replay_log(false, history).map_err(|error| match error {
+        let mut result = replay_log(false, history);
+        // Such a log is only a manifest, which a power loss empties in an unsynced copy.
+        if matches!(&result, Err(NodeError::Storage(error)) if error.is_corruption())
+            && !history.has_durable_state()
+            && !directory.has_segments()?
+        {
+            directory.set_aside_files()?;
+            result = replay_log(false, history);
+        }
+        return result.map_err(|error| match error {
             NodeError::Storage(error) if error.is_corruption() => NodeError::Corrupt(error),
             error => error,
         });

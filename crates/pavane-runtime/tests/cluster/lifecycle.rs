@@ -108,8 +108,8 @@ pub async fn failed_write_stops_the_node_without_an_acknowledgement() {
 }
 
 pub async fn corrupt_data_stops_a_plain_node_and_empties_a_replica() {
-    let mut cluster = Cluster::start("", &[BACK, REPLICAS[0]]).await;
-    for name in [BACK, REPLICAS[0]] {
+    let mut cluster = Cluster::start("", &[FRONT, BACK, REPLICAS[0]]).await;
+    for name in [FRONT, BACK, REPLICAS[0]] {
         cluster.kill_node(name).await;
         for entry in std::fs::read_dir(cluster.directory.get_node_directory(name)).unwrap() {
             std::fs::write(entry.unwrap().path(), "damaged").unwrap();
@@ -129,6 +129,10 @@ pub async fn corrupt_data_stops_a_plain_node_and_empties_a_replica() {
             .join("corrupt-1")
             .is_dir()
     );
+    // It stores nothing.
+    cluster.start_node(FRONT).await;
+    let status = cluster.connect_client(FRONT).await.get_status().await;
+    assert_eq!(status.unwrap().problem, None);
 }
 
 pub async fn emptied_plain_node_refuses_until_the_loss_is_accepted() {

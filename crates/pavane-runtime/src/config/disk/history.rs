@@ -215,6 +215,11 @@ impl DiskHistory {
             .map_or(Ok(()), |permit| permit.remove_file())
     }
 
+    /// Returns whether any role of the node stores data.
+    pub fn has_durable_state(&self) -> bool {
+        self.durability.has_durable_state
+    }
+
     /// See [`pavane_core::NodeKind::has_unreplicated_data`].
     pub fn has_unreplicated_data(&self) -> bool {
         self.durability.has_unreplicated_data

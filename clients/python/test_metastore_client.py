@@ -264,7 +264,8 @@ class ClientTest(unittest.TestCase):
         shutil.rmtree(nodes)
         for path in self.data_directory.glob(record_pattern):
             # As in a snapshot, the record stays an original: bytes 52 to 60 are its id.
-            old_record = records[path.parent]
+            # Version 3 lacks the checksum in the last 8 bytes.
+            old_record = (3).to_bytes(4, "little") + records[path.parent][4:-8]
             path.write_bytes(old_record[:52] + path.read_bytes()[52:60] + old_record[60:])
         snapshot.rename(nodes)
         self.run_cluster_command("up")

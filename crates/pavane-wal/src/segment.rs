@@ -1,7 +1,7 @@
 //! Segment files: naming, allocation, the header block and verified reads.
 
 use std::fs::{File, OpenOptions};
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::os::unix::fs::OpenOptionsExt;
@@ -18,6 +18,7 @@ use crate::{Error, FORMAT_VERSION, READABLE_VERSIONS, Result};
 
 /// The first full block is the segment header.
 pub(crate) const FIRST_DATA_SECTOR: u32 = BLOCK_SECTOR_COUNT;
+const MAGIC: [u8; 8] = *b"PAVANWAL";
 /// Small enough that a sync does not queue long behind one prewrite.
 const PREWRITE_SECTOR_COUNT: u32 = 512;
 
@@ -34,7 +35,16 @@ pub(crate) fn parse_segment_sequence(path: &Path) -> Option<u64> {
 }
 
 fn encode_segment_header(version: u32, log_id: u64, sequence: u64) -> Vec<u8> {
-    borsh::to_vec(&(*b"PAVANWAL", version, log_id, sequence)).expect("encoding to memory")
+    borsh::to_vec(&(MAGIC, version, log_id, sequence)).expect("encoding to memory")
+}
+
+/// Returns the format version in the unverified header of the segment at `path`, if it has a header.
+pub(crate) fn read_claimed_version(path: &Path) -> Result<Option<u32>> {
+    let mut bytes = Vec::new();
+    (File::open(path).and_then(|file| file.take(SECTOR_BYTES as u64).read_to_end(&mut bytes)))
+        .add_context("read", path)?;
+    let fields = (bytes.get(get_body_range(1))).and_then(|body| body.strip_prefix(&MAGIC));
+    Ok(fields.and_then(|fields| Some(u32::from_le_bytes(*fields.first_chunk()?))))
 }
 
 fn get_position(sector_index: u32) -> u64 {

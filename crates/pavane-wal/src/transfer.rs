@@ -1,5 +1,6 @@
 //! Copying the records of one log into another, at the same offsets.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use crate::directory::{LockedDirectory, list_segments};
 use crate::error::IoContext;
 use crate::maintenance::delete_segment;
 use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::segment::read_claimed_version;
 use crate::{Directory, Error, Options, Recovery, Result, Writer};
 
 impl Directory {
@@ -33,6 +35,16 @@ impl Directory {
     /// Like [`Self::has_segments`] for the log at `path`. It takes no lock.
     pub fn has_segments_at(path: &Path) -> Result<bool> {
         Ok(!list_segments(path)?.is_empty())
+    }
+
+    /// Returns whether the log at `path` has segments of format version 1, that of releases 0.1.0 and 0.2.0, and
+    /// of no other. It takes no lock.
+    pub fn has_only_first_format(path: &Path) -> Result<bool> {
+        let mut versions = BTreeSet::new();
+        for (_, path) in list_segments(path)? {
+            versions.extend(read_claimed_version(&path)?);
+        }
+        Ok(versions == BTreeSet::from([1]))
     }
 
     /// Replaces the log with an empty one, whose first record gets the offset `start_offset`.

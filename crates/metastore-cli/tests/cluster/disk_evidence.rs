@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
+use crate::rollback::edit_record;
 use crate::support::{expect_success, wait_until};
 
 const NAMES: [&str; 3] = ["m1", "m2", "m3"];
@@ -108,9 +109,7 @@ fn graceful_stop_makes_the_recorded_offset_exact_after_a_reboot() {
             .map(|entry| entry.unwrap().path())
             .filter(|path| !path.is_symlink())
         {
-            let mut record = fs::read(&path).unwrap();
-            record[BOOT_ID_OFFSET] ^= 1;
-            fs::write(path, record).unwrap();
+            edit_record(&path, |record| record[BOOT_ID_OFFSET] ^= 1);
         }
     }
     for name in NAMES {

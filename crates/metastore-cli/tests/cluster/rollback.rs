@@ -7,6 +7,7 @@ use std::process::Command;
 use metastore::{CommitResponse, Condition, Write, read_log, renew_lease};
 use metastore_client::{StoreClient, StoreError};
 use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::support::{Cluster, call_gateway, expect_success, list_keys_by_shard};
 
@@ -28,6 +29,15 @@ pub fn create_snapshot(cluster: &Cluster, replicas: &[String]) {
     cluster.apply_action("resume", replicas);
 }
 
+/// Changes the fields of the progress record at `path` in place, and renews its checksum.
+pub fn edit_record(path: &Path, edit: impl FnOnce(&mut [u8])) {
+    let mut record = fs::read(path).unwrap();
+    let (fields, checksum) = record.split_last_chunk_mut().unwrap();
+    edit(fields);
+    *checksum = xxh3_64(fields).to_le_bytes();
+    fs::write(path, record).unwrap();
+}
+
 /// Makes the progress record of the node called `name` cover its directory, as after a rollback of both.
 pub fn roll_back_record(root: &Path, name: &str) {
     const LINEAGE_IDS_OFFSET: usize = 28;
@@ -39,11 +49,12 @@ pub fn roll_back_record(root: &Path, name: &str) {
     for entry in fs::read_dir(root.join(format!("markers/{name}.progress"))).unwrap() {
         let path = entry.unwrap().path();
         if !path.is_symlink() {
-            let mut record = fs::read(&path).unwrap();
-            record[LINEAGE_IDS_OFFSET..][..16].copy_from_slice(&lineage_id.to_le_bytes().repeat(2));
-            let end_offset = &mut record[END_OFFSET_OFFSET..][..8];
-            end_offset.copy_from_slice(&u64::from(end_offset != [0; 8]).to_le_bytes());
-            fs::write(path, record).unwrap();
+            edit_record(&path, |record| {
+                record[LINEAGE_IDS_OFFSET..][..16]
+                    .copy_from_slice(&lineage_id.to_le_bytes().repeat(2));
+                let end_offset = &mut record[END_OFFSET_OFFSET..][..8];
+                end_offset.copy_from_slice(&u64::from(end_offset != [0; 8]).to_le_bytes());
+            });
         }
     }
 }

@@ -1,11 +1,12 @@
 //! Reads the markers of release 0.5.0 and earlier, which a directory's first superblock replaces.
 
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use pavane_core::Recovery;
+use pavane_wal::Directory;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -166,7 +167,19 @@ impl NodeDisk {
                 && record_time < SystemTime::UNIX_EPOCH + Duration::from_millis(restore_time_ms)
         };
         Ok(self.progress.read_record_time()?.is_none_or(is_discarded)
-            && self.directory_generation.unwrap_or(0) >= self.node.min_data_generation)
+            && self.directory_generation.unwrap_or(0) >= self.node.min_data_generation
+            && self.has_early_files()?)
+    }
+
+    /// Returns whether the directory has something that no current release writes. Missing files prove nothing,
+    /// since an incomplete copy lacks them too.
+    fn has_early_files(&self) -> Result<bool, ConfigError> {
+        let path = self.get_path(".");
+        // Release 0.3.0 syncs its marker, and not that file.
+        Ok(has_file(&self.get_path(START_NAME))?
+            || self.has_legacy_marker()?
+            || Directory::has_only_first_format(&path)
+                .map_err(|error| ConfigError::from_io(&path, io::Error::other(error)))?)
     }
 
     /// Returns whether `init --data-moved` has declared the directory current, and it has not started since.

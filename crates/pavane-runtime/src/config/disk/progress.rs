@@ -3,11 +3,12 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::create_private_directory;
 use super::file_id::{create_anchor, read_anchored_id, read_boot_id, read_file_id};
@@ -15,8 +16,9 @@ use super::verdict::RecordFacts;
 use crate::config::files::{access_file, inherit_owner, list_paths};
 use crate::config::{ClusterId, ConfigError};
 
-/// Versions 1 and 2 end before `summary`. Version 1 has [file ids](read_file_id) without inode generations.
-const RECORD_VERSION: u32 = 3;
+/// Version 3 has no checksum, and the earlier ones also lack `summary`. Version 1 has [file ids](read_file_id)
+/// without inode generations.
+const RECORD_VERSION: u32 = 4;
 /// The least time between two renames of a record. Each costs a block of the file system's journal.
 const RENAME_INTERVAL: Duration = Duration::from_secs(1);
 const LINK_EXTENSION: &str = "link";
@@ -71,17 +73,37 @@ impl ProgressRecord {
         }
     }
 
-    /// Returns `None` if the file is missing or no whole record.
+    /// Returns `None` if the file is missing, empty or damaged.
     fn load(path: &Path) -> Result<Option<Self>, ConfigError> {
-        Ok(access_file(path, fs::read)?.and_then(Self::decode))
+        let Some(bytes) = access_file(path, fs::read)?.filter(|bytes| !bytes.is_empty()) else {
+            return Ok(None);
+        };
+        let record = Self::decode(bytes);
+        if record.is_none() {
+            tracing::warn!(path = %path.display(), "ignoring a damaged progress record");
+        }
+        Ok(record)
+    }
+
+    /// Returns the fields, followed by their XXH3 hash.
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = pavane_core::encode(self);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
     }
 
     fn decode(mut bytes: Vec<u8>) -> Option<Self> {
-        let version = u32::from_le_bytes(*bytes.first_chunk()?);
-        if version < RECORD_VERSION {
-            bytes.extend(pavane_core::encode(&StartSummary::default()));
+        match u32::from_le_bytes(*bytes.first_chunk()?) {
+            1 | 2 => bytes.extend(pavane_core::encode(&StartSummary::default())),
+            3 => {}
+            RECORD_VERSION => {
+                let (fields, checksum) = bytes.split_last_chunk()?;
+                let is_intact = xxh3_64(fields).to_le_bytes() == *checksum;
+                bytes.truncate(is_intact.then_some(fields.len())?);
+            }
+            _ => return None,
         }
-        (borsh::from_slice(&bytes).ok()).filter(|_| (1..=RECORD_VERSION).contains(&version))
+        borsh::from_slice(&bytes).ok()
     }
 }
 
@@ -253,7 +275,7 @@ impl Progress {
         // A record that outlasts its link in a power loss would count as a copy.
         File::open(&self.record_directory)?.sync_all()?;
         record.record_file_id = read_record_id(&path, RECORD_VERSION)?;
-        file.write_all_at(&pavane_core::encode(&record), 0)?;
+        file.write_all_at(&record.encode(), 0)?;
         file.sync_all()?;
         // After a failed deletion, `record_stop` must not rename the previous record over this one.
         (self.record, self.file) = (Some((path, record)), Some(file));
@@ -262,6 +284,10 @@ impl Progress {
             let old_path = old_name.get_path(&self.record_directory);
             _ = fs::remove_file(old_path.with_extension(LINK_EXTENSION));
             _ = fs::remove_file(old_path.with_extension(ANCHOR_EXTENSION));
+            // A copy that `cp -al` has made shares the file, and would keep an original record of its older log.
+            if fs::symlink_metadata(&old_path)?.nlink() > 1 {
+                File::create(&old_path)?.sync_all()?;
+            }
             fs::remove_file(old_path)?;
         }
         Ok(())
@@ -321,7 +347,7 @@ impl Progress {
             return Ok(());
         };
         change(record);
-        file.write_all_at(&pavane_core::encode(record), 0)
+        file.write_all_at(&record.encode(), 0)
             .and_then(|()| if needs_sync { file.sync_data() } else { Ok(()) })
             .map_err(|error| ConfigError::from_io(path, error))
     }
@@ -336,6 +362,21 @@ impl Drop for Progress {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn record_with_any_flipped_bit_is_ignored_and_one_of_version_3_is_read() {
+        let mut record = ProgressRecord::new(ClusterId(1), 2, 3, StartSummary::default());
+        let bytes = record.encode();
+        assert_eq!(ProgressRecord::decode(bytes.clone()).unwrap().end_offset, 3);
+        for bit_index in 0..8 * bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(ProgressRecord::decode(damaged).is_none(), "{bit_index}");
+        }
+        record.version = 3;
+        let decoded = ProgressRecord::decode(pavane_core::encode(&record));
+        assert_eq!(decoded.unwrap().end_offset, 3);
+    }
 
     #[test]
     fn later_record_of_release_0_4_0_outranks_a_renamed_one() {
@@ -363,8 +404,8 @@ mod tests {
             };
             progress.update_record(false, change_record).unwrap();
             let file = progress.file.take().unwrap();
-            let summary_bytes = pavane_core::encode(&StartSummary::default()).len() as u64;
-            file.set_len(file.metadata().unwrap().len() - summary_bytes)
+            let added_bytes = pavane_core::encode(&(StartSummary::default(), 0_u64)).len() as u64;
+            file.set_len(file.metadata().unwrap().len() - added_bytes)
                 .unwrap();
             file.set_modified(time).unwrap();
 

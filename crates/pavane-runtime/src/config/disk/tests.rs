@@ -277,6 +277,28 @@ fn missing_or_damaged_superblock_is_a_lost_disk() {
 }
 
 #[test]
+fn earlier_copy_with_hard_links_is_lost() {
+    let machine = Machine::create(REPLICA);
+    assert!(!machine.is_lost_at_start());
+    machine.run_shell("cp -al data copy");
+    assert!(!machine.is_lost_at_start());
+    machine.run_shell("mv data current; mv copy data");
+    assert!(machine.is_lost_at_start());
+    machine.run_shell("rm -r data; mv current data");
+    assert!(!machine.is_lost_at_start());
+}
+
+#[test]
+fn log_without_a_superblock_or_a_record_is_trusted_only_with_a_file_of_release_0_3_0() {
+    for (script, expected_loss) in [("", true), ("touch $N/start", false)] {
+        let machine = Machine::create(REPLICA);
+        assert!(!machine.is_lost_at_start());
+        machine.run_shell(&format!("rm -r $N/superblock data/markers; {script}"));
+        assert_eq!(machine.is_lost_at_start(), expected_loss);
+    }
+}
+
+#[test]
 fn directory_is_current_after_a_power_loss_while_its_superblock_is_replaced() {
     // Without the interruption, that record describes a copy, whose node may have synced more.
     for is_interrupted in [true, false] {

@@ -1,0 +1,23 @@
+# Three kinds of outdated copy passed as current
+
+**Found by** models that wrote none of the code, testing the operation of several machines and following leads from the code.
+
+**How it showed.** In each case the store served overwritten values, and reported no problem.
+
+| The copy | Cause | Fix |
+|---|---|---|
+| Was made with `cp -al` | A start unlinked the previous progress record, whose other link stayed an original with the old offset | The start first empties and syncs a record that has another link |
+| Lacked `superblock` and `cluster.json`, and `markers/` was gone | Missing files counted as the sign of release 0.3.0, which kept no record | That trust needs the `start` file or the marker of 0.3.0, or only segments of format 1 |
+| Was complete, and a bit of `end_offset` had flipped in two records | The record had no checksum. A flip in its time also made `restore` and `accept-loss` ask to correct the clock | Version 4 of the record ends with an XXH3 hash. A damaged one counts as missing, with a warning that names it |
+
+| Rejected | Reason |
+|---|---|
+| Trust a directory if `cluster.json` was migrated from an old version | Every upgraded cluster has such a manifest |
+| Read the format from the log's manifest | A start rewrites that before it stores the superblock |
+
+**Not covered.** A copy of 0.4.0 or 0.5.0 that lacks `lineage.json` and its progress record still looks like a directory of 0.3.0, until its first start with a later release.
+
+**Tests.** `earlier_copy_with_hard_links_is_lost`, `log_without_a_superblock_or_a_record_is_trusted_only_with_a_file_of_release_0_3_0` and
+`record_with_any_flipped_bit_is_ignored_and_one_of_version_3_is_read`. Three tests that forge a record now renew or omit its checksum.
+
+**Cost.** A hash of 94 bytes after each sync. A node with the only copy of its data and a damaged record needs `accept-loss`, which loses nothing.

@@ -399,7 +399,8 @@ async fn only_replica_reports_a_synced_tail_that_a_power_loss_has_destroyed() {
     commit_value(&cluster.create_client(), 1).await;
     cluster.run_pavane(&["kill", name]);
 
-    // The power loss discards the unsynced writes of the progress record.
+    // The power loss discards the restart proof, and the unsynced writes of the progress record.
+    cluster.run_pavane(&["down"]);
     for entry in fs::read_dir(cluster.get_directory().join("markers/shard-0-0.progress")).unwrap() {
         let path = entry.unwrap().path();
         if !path.is_symlink() {

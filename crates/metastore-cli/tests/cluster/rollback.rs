@@ -6,6 +6,7 @@ use std::process::Command;
 
 use metastore::{CommitResponse, Condition, Write, read_log, renew_lease};
 use metastore_client::{StoreClient, StoreError};
+use pavane::runtime::config::erase_restart_proof;
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,7 +39,8 @@ pub fn edit_record(path: &Path, edit: impl FnOnce(&mut [u8])) {
     fs::write(path, record).unwrap();
 }
 
-/// Makes the progress record of the node called `name` cover its directory, as after a rollback of both.
+/// Makes the progress record of the node called `name` cover its directory, as after a rollback of both
+/// and a reboot.
 pub fn roll_back_record(root: &Path, name: &str) {
     const LINEAGE_IDS_OFFSET: usize = 28;
     const END_OFFSET_OFFSET: usize = 69;
@@ -46,6 +48,8 @@ pub fn roll_back_record(root: &Path, name: &str) {
     let bytes = fs::read(root.join(format!("nodes/{name}/superblock"))).unwrap();
     let superblock: serde_json::Value = serde_json::from_slice(&bytes[8..]).unwrap();
     let lineage_id = superblock["lineage_id"].as_u64().unwrap();
+    let cluster_id = serde_json::from_value(superblock["cluster_id"].clone()).unwrap();
+    erase_restart_proof(cluster_id, name).unwrap();
     for entry in fs::read_dir(root.join(format!("markers/{name}.progress"))).unwrap() {
         let path = entry.unwrap().path();
         if !path.is_symlink() {

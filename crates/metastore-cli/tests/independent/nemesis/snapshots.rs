@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use pavane::runtime::config::ClusterDirectory;
+use pavane::runtime::config::{ClusterDirectory, erase_restart_proof};
 
 use super::disk::replace_directory;
 use crate::cluster::{Cluster, Node};
@@ -71,8 +71,11 @@ impl Cluster {
         replace_directory(&contents, &node.data_directory);
     }
 
-    /// Returns the data directory and the progress record to the snapshot, with their inodes.
+    /// Returns the data directory and the progress record to the snapshot, with their inodes. The machine reboots,
+    /// since the restart proof would expose the rollback.
     pub(super) fn restore_snapshot(&self, node: &Node) {
+        let manifest = ClusterDirectory::new(self.get_directory()).load_manifest();
+        erase_restart_proof(manifest.unwrap().cluster_id, &node.name).unwrap();
         for (name, directory) in self.list_state_directories(node) {
             let snapshot = self.get_snapshot_directory(node).join(name);
             link_files(&snapshot.join("inodes"), &directory);

@@ -129,7 +129,7 @@ impl ClusterDirectory {
             node: name.clone(),
         };
         let log_directory = Directory::lock(&self.get_node_directory(name), identity)?;
-        let mut disk = NodeDisk::load(self, manifest, node)?;
+        let mut disk = NodeDisk::load_for_start(self, manifest, node)?;
         disk.mark_if_empty()?;
         disk.use_permit(&log_directory, grant)?;
         disk.finish_restore(&log_directory, create_node)?;

@@ -68,7 +68,7 @@ impl DiskHistory {
         durability: Durability,
     ) -> Result<Self, ConfigError> {
         let mut history = Self {
-            disk: NodeDisk::load(directory, manifest, node)?,
+            disk: NodeDisk::load_for_start(directory, manifest, node)?,
             durability,
             verdict: None,
             acceptance: None,
@@ -152,8 +152,9 @@ impl DiskHistory {
         } else if !self.is_exported() {
             self.record_refusal(can_rejoin)?;
         }
-        if self.durability.has_peers {
-            recovery.continuity_id = Some(self.begin_restart_proof(proven_id)?);
+        if self.durability.has_durable_state || self.durability.has_peers {
+            let continuity_id = self.begin_restart_proof(proven_id)?;
+            recovery.continuity_id = self.durability.has_peers.then_some(continuity_id);
         }
         Ok(recovery)
     }
@@ -166,7 +167,7 @@ impl DiskHistory {
         let draw_id = || RecoveryId::hash_parts(&rand::random::<u64>());
         let id = proven_id.unwrap_or_else(draw_id);
         self.restart_proof = RestartProof::create(&self.disk, id)
-            .inspect_err(|error| tracing::warn!(%error, "cannot create the restart proof, so the next start must rejoin"))
+            .inspect_err(|error| tracing::warn!(%error, "cannot create the restart proof, so the next start has none"))
             .ok();
         self.update_restart_proof()?;
         Ok(self
@@ -176,7 +177,7 @@ impl DiskHistory {
     }
 
     fn update_restart_proof(&self) -> Result<(), ConfigError> {
-        (self.restart_proof.iter().filter(|_| self.is_active()))
+        (self.restart_proof.iter())
             .try_for_each(|proof| proof.record_offset(&self.disk, self.end_offset))
     }
 
@@ -225,14 +226,9 @@ impl DiskHistory {
         self.durability.has_unreplicated_data
     }
 
-    /// Returns whether the directory has been a current one, and no start has refused it since.
-    fn is_created(&self) -> bool {
-        self.disk.superblock.state == DirectoryState::Active
-    }
-
     /// Returns whether the directory is the current one.
     pub fn is_active(&self) -> bool {
-        self.disk.progress.is_recording() && self.is_created()
+        self.disk.is_active()
     }
 
     /// Returns whether the directory is an export, which no role may change.

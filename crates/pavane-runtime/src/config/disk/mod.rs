@@ -3,7 +3,7 @@
 //! - A directory is current only if the machine's [progress record](progress) covers its [superblock] and log.
 //! - It becomes current only through a [permit], an accepted loss, or its replica's admission to the group.
 //! - A restored directory becomes current only after it has [imported its image](restore).
-//! - A refused start never changes the record, so the current directory can still be put back.
+//! - A refused start changes the record only to undo its rollback, so the current directory can still be put back.
 
 mod commands;
 mod file_id;
@@ -128,6 +128,21 @@ impl NodeDisk {
             None => {}
         }
         Ok(disk)
+    }
+
+    /// Like [`Self::load`], for the process of `node`, which can read its restart proof.
+    fn load_for_start(
+        directory: &ClusterDirectory,
+        manifest: &Manifest,
+        node: &NodeEntry,
+    ) -> Result<Self, ConfigError> {
+        let mut disk = Self::load(directory, manifest, node)?;
+        disk.repair_progress_record().map(|()| disk)
+    }
+
+    /// Returns whether this process has made the directory the current one.
+    fn is_active(&self) -> bool {
+        self.progress.is_recording() && self.superblock.state == DirectoryState::Active
     }
 
     fn get_path(&self, file_name: &str) -> PathBuf {

@@ -163,13 +163,33 @@ impl RecordName {
     }
 }
 
+fn read_directory_id(directory: &Path) -> io::Result<u64> {
+    // It may be a symbolic link.
+    read_file_id(&directory.join("."), true)
+}
+
 fn read_modification_time(path: &Path) -> Result<Option<SystemTime>, ConfigError> {
     access_file(path, |path| fs::metadata(path)?.modified())
+}
+
+/// An original record, as a [restart proof](super::restart_proof) repeats it outside the file system.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct RecordMirror {
+    /// The [file id](read_file_id) of the directory of records, which a rollback keeps and a copy does not.
+    directory_id: u64,
+    start_number: u64,
+    pub record: ProgressRecord,
 }
 
 /// The progress records of one node.
 pub(super) struct Progress {
     record_directory: PathBuf,
+    /// See [`RecordMirror::directory_id`].
+    directory_id: u64,
+    /// The start number of `record`.
+    start_number: u64,
+    /// The next record gets a higher start number, also after a rollback of `record_directory`.
+    mirrored_start_number: u64,
     /// The records in `record_directory`, ascending.
     record_names: Vec<RecordName>,
     /// The time of the last rename, and whether the offset has changed since.
@@ -186,6 +206,9 @@ impl Progress {
     pub fn load(record_directory: PathBuf, cluster_id: ClusterId) -> Result<Self, ConfigError> {
         let mut progress = Self {
             record_names: list_record_names(&record_directory)?,
+            directory_id: access_file(&record_directory, read_directory_id)?.unwrap_or(0),
+            start_number: 0,
+            mirrored_start_number: 0,
             record_directory,
             rename_time: None,
             needs_rename: false,
@@ -215,6 +238,7 @@ impl Progress {
             };
             if is_latest {
                 (progress.record, progress.is_original) = (Some((path, record)), is_original);
+                progress.start_number = name.start_number;
             }
         }
         Ok(progress)
@@ -245,6 +269,25 @@ impl Progress {
         })
     }
 
+    /// Returns `None` unless the record is an original.
+    pub fn create_mirror(&self) -> Option<RecordMirror> {
+        Some(RecordMirror {
+            directory_id: self.directory_id,
+            start_number: self.start_number,
+            record: *self.get_record().filter(|_| self.is_original)?,
+        })
+    }
+
+    /// Returns whether the original record has returned to a state before `mirror`. Each later record outranks `mirror`.
+    pub fn compare_mirror(&mut self, mirror: &RecordMirror) -> bool {
+        self.mirrored_start_number = mirror.start_number;
+        self.create_mirror().is_some_and(|own| {
+            own.directory_id == mirror.directory_id
+                && (own.start_number, own.record.end_offset)
+                    < (mirror.start_number, mirror.record.end_offset)
+        })
+    }
+
     pub fn is_recording(&self) -> bool {
         self.file.is_some()
     }
@@ -257,8 +300,11 @@ impl Progress {
 
     fn create_record(&mut self, mut record: ProgressRecord) -> io::Result<()> {
         create_private_directory(&self.record_directory)?;
-        let start_number =
-            (self.record_names.last()).map_or(1, |last| last.start_number.saturating_add(1));
+        self.directory_id = read_directory_id(&self.record_directory)?;
+        let last_number = (self.record_names.last()).map_or(0, |last| last.start_number);
+        let start_number = last_number
+            .max(self.mirrored_start_number)
+            .saturating_add(1);
         let name = RecordName {
             start_number,
             rename_count: 0,
@@ -274,12 +320,13 @@ impl Progress {
         create_anchor(&path, &path.with_extension(ANCHOR_EXTENSION))?;
         // A record that outlasts its link in a power loss would count as a copy.
         File::open(&self.record_directory)?.sync_all()?;
+        record.version = RECORD_VERSION;
         record.record_file_id = read_record_id(&path, RECORD_VERSION)?;
         file.write_all_at(&record.encode(), 0)?;
         file.sync_all()?;
         // After a failed deletion, `record_stop` must not rename the previous record over this one.
         (self.record, self.file) = (Some((path, record)), Some(file));
-        self.is_original = true;
+        (self.is_original, self.start_number) = (true, start_number);
         for old_name in std::mem::replace(&mut self.record_names, vec![name]) {
             let old_path = old_name.get_path(&self.record_directory);
             _ = fs::remove_file(old_path.with_extension(LINK_EXTENSION));

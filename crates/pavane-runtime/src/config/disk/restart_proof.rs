@@ -1,9 +1,10 @@
 //! A file in shared memory that proves a replica's log current at its next start (journal/restart-proof.md).
 //!
-//! It outlives the process, but not the boot, and no snapshot of the data's file system includes it.
+//! It outlives the process, but not the boot, and no snapshot of the data's file system includes it. It repeats the
+//! progress record of each durable node, and so exposes a return to such a snapshot.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, BufReader};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 
@@ -13,14 +14,16 @@ use rustix::fs::OFlags;
 
 use super::NodeDisk;
 use super::file_id::read_boot_id;
+use super::progress::RecordMirror;
 use crate::config::{ClusterId, ConfigError};
 use crate::network::is_own_user;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Contents {
     continuity_id: RecoveryId,
-    /// See [`NodeDisk::hash_start`].
+    /// See [`NodeDisk::hash_start`]. It is 0 while the directory is not the current one.
     start_hash: u64,
+    mirror: Option<RecordMirror>,
     /// No output has depended on a later offset of the log.
     end_offset: u64,
 }
@@ -52,20 +55,47 @@ impl NodeDisk {
         )))
     }
 
-    /// Returns the [`Recovery::continuity_id`] of the last process, if a log that ends at `end_offset` has all its writes.
-    pub(super) fn verify_restart_proof(&self, end_offset: u64) -> Option<RecoveryId> {
+    fn load_restart_proof(&self) -> Option<Contents> {
         // Any user can create files in that directory.
-        let mut file = File::options()
+        let file = File::options()
             .read(true)
             .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32)
             .open(get_proof_path(self.cluster_id, &self.node.name))
             .ok()?;
-        let contents = Contents::deserialize_reader(&mut file).ok()?;
-        (file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw()
-            && self.progress.get_record()?.boot_id == read_boot_id()?
+        let is_own_file = is_own_user(file.metadata().ok()?.uid());
+        is_own_file.then(|| Contents::deserialize_reader(&mut BufReader::new(file)).ok())?
+    }
+
+    /// Returns the [`Recovery::continuity_id`] of the last process, if a log that ends at `end_offset` has all its writes.
+    pub(super) fn verify_restart_proof(&self, end_offset: u64) -> Option<RecoveryId> {
+        let contents = self.load_restart_proof()?;
+        (self.progress.get_record()?.boot_id == read_boot_id()?
             && contents.start_hash == self.hash_start()?
             && contents.end_offset <= end_offset)
             .then_some(contents.continuity_id)
+    }
+
+    /// Durably replaces a progress record that was rolled back with the one in the restart proof. A directory that
+    /// was rolled back with it is then outdated, also after a reboot.
+    pub(super) fn repair_progress_record(&mut self) -> Result<(), ConfigError> {
+        let Some(mirror) = self.load_restart_proof().and_then(|proof| proof.mirror) else {
+            return Ok(());
+        };
+        let summary = mirror.record.summary;
+        // A new record would void an acceptance that no start has used.
+        let is_accepted = (self.get_acceptance())
+            .is_some_and(|acceptance| acceptance.time_ms > summary.restore_time_ms);
+        if self.progress.compare_mirror(&mirror) && !is_accepted {
+            tracing::warn!(
+                node = %self.node.name,
+                synced_offset = mirror.record.end_offset,
+                "the restart proof shows that the progress record was rolled back"
+            );
+            self.progress.begin_recording(mirror.record)?;
+            self.progress.record_stop();
+            self.summary = summary;
+        }
+        Ok(())
     }
 }
 
@@ -94,7 +124,8 @@ impl RestartProof {
     pub fn record_offset(&self, disk: &NodeDisk, end_offset: u64) -> Result<(), ConfigError> {
         let contents = Contents {
             continuity_id: self.continuity_id,
-            start_hash: disk.hash_start().unwrap_or_default(),
+            start_hash: (disk.hash_start().filter(|_| disk.is_active())).unwrap_or_default(),
+            mirror: disk.progress.create_mirror(),
             end_offset,
         };
         (self.file.write_all_at(&pavane_core::encode(&contents), 0))

@@ -458,3 +458,64 @@ fn continuity_id_is_kept_only_with_the_original_and_current_directory() {
     ];
     assert_eq!(changes.map(is_continued), [false; 7]);
 }
+
+impl Machine {
+    /// Like a snapshot of the file system, it keeps the inodes.
+    fn run_and_roll_back(&self, action: impl FnOnce()) {
+        self.run_shell("cp -al data inodes; cp -a data contents");
+        action();
+        self.run_shell(
+            "for path in $N data/markers/a-0-0.progress; do \
+                 rm $path/*; cp -al inodes/${path#data/}/. $path; \
+                 for file in $path/*; do test -L $file || cat contents/${file#data/} > $file; done; \
+             done",
+        );
+    }
+}
+
+#[test]
+fn rollback_with_the_markers_is_lost_if_the_restart_proof_shows_later_writes() {
+    for durability in [REPLICA, Durability::UNREPLICATED] {
+        for (record_count, accepts_loss, has_proof) in [
+            (1, false, true),
+            (1, true, true),
+            (0, false, true),
+            (1, false, false),
+        ] {
+            let machine = Machine::create(durability);
+            machine.start_node(None, 1);
+            machine.run_and_roll_back(|| {
+                if accepts_loss {
+                    machine.accept_loss();
+                }
+                machine.start_node(None, record_count);
+            });
+            let erase_proof = || erase_restart_proof(machine.manifest.cluster_id, "a-0-0").unwrap();
+            if !has_proof {
+                erase_proof();
+            }
+            for _ in 0..2 {
+                let recovery = machine.start_node(None, 0).0;
+                assert_eq!(recovery.has_lost_disk, has_proof && record_count > 0);
+                erase_proof();
+            }
+        }
+    }
+}
+
+#[test]
+fn rollback_within_one_start_is_lost_unless_it_is_accepted_afterwards() {
+    for is_accepted in [false, true] {
+        let machine = Machine::create(REPLICA);
+        let mut history = machine.start_node(None, 1).1;
+        machine.run_and_roll_back(move || history.record_sync(100, false).unwrap());
+        if is_accepted {
+            machine.accept_loss();
+        }
+        for is_first in [true, false] {
+            let recovery = machine.start_node(None, 1).0;
+            assert_eq!(recovery.has_lost_disk, !is_accepted);
+            assert_eq!(recovery.accepts_loss, is_accepted && is_first);
+        }
+    }
+}

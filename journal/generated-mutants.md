@@ -20,8 +20,8 @@ Quorums, exchanged `match` arms and volatile procedures change the projection, s
 - The schemata are insertions into the source text without line breaks, so traces and errors keep their lines.
 - The selected index is a static of the crate `pavane`, which is set before the checker starts. A static in the user's
   crate would be watched, and would serialize all steps.
-- The generator has no types. An error of rustc inside a replacement makes that mutant unviable. Any other error moves the
-  innermost enclosing mutant to a build of its own, and the build is repeated.
+- The generator has no types. An error of rustc moves the innermost enclosing mutant to a build of its own, and the build is
+  repeated. Only [that build](bugs/viable-mutant-counts-as-unviable.md) shows that a mutant is unviable.
 
 ## How to run it
 

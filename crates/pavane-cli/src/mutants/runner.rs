@@ -225,9 +225,6 @@ impl<'a> Runner<'a> {
     }
 
     fn test_mutant(&self, index: usize) -> Result<MutantResult> {
-        if self.schemata.unviable.contains(&index) {
-            return Ok(Outcome::Unviable.into());
-        }
         if self.schemata.included.contains(&index) {
             return self.run_scenarios(&self.schemata.checker, index);
         }
@@ -307,7 +304,7 @@ pub fn test_mutants(
         "{name}: built {} at once in {:.0} s; {} need a build each",
         schemata.included.len(),
         start.elapsed().as_secs_f64(),
-        indices.len() - schemata.included.len() - schemata.unviable.len(),
+        indices.len() - schemata.included.len(),
     );
     let names = list_scenario_names(&schemata.checker, &settings.selection)?;
     let baselines = Mutex::new(Vec::new());

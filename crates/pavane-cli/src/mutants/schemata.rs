@@ -121,15 +121,10 @@ impl Instrumentation {
             .insert(file.path.clone(), text + &file.text[offset..]);
     }
 
-    /// Returns the mutants that may have caused `error`, and whether it is in the text of a replacement.
-    fn find_causes(
-        &self,
-        mutants: &[Mutant],
-        error: &Diagnostic,
-        root: &Path,
-    ) -> (Vec<usize>, bool) {
+    /// Returns the mutants that may have caused `error`.
+    fn find_causes(&self, mutants: &[Mutant], error: &Diagnostic, root: &Path) -> Vec<usize> {
         let Some(span) = error.spans.iter().find(|span| span.is_primary) else {
-            return (Vec::new(), false);
+            return Vec::new();
         };
         let path = normalize_path(&root.join(&span.file_name));
         let (start, end) = (span.byte_start as usize, span.byte_end as usize);
@@ -145,7 +140,7 @@ impl Instrumentation {
             _ => false,
         });
         if !replaced.is_empty() {
-            return (replaced, true);
+            return replaced;
         }
         let enclosing = select_mutants(&|mutant, [prefix, suffix]| {
             !matches!(mutant.schema, Schema::Result(_))
@@ -156,21 +151,18 @@ impl Instrumentation {
             .iter()
             .min_by_key(|&&index| mutants[index].range.len())
         {
-            return (vec![index], false);
+            return vec![index];
         }
-        let in_item =
-            select_mutants(&|mutant, _| mutant.get_item_lines().contains(&span.line_start));
-        (in_item, false)
+        select_mutants(&|mutant, _| mutant.get_item_lines().contains(&span.line_start))
     }
 }
 
 /// A checker with many mutants.
 pub struct Schemata<'a> {
     pub checker: Checker<'a>,
-    /// The indices of the mutants that `checker` can select.
+    /// The indices of the mutants that `checker` can select. Each of the others needs a build of its own:
+    /// a replacement of another type than the original compiles only by itself.
     pub included: BTreeSet<usize>,
-    /// Those of the mutants that do not compile. Each of the others needs a build of its own.
-    pub unviable: BTreeSet<usize>,
 }
 
 /// Builds the mutants with `indices`. Each failed build removes at least one mutant.
@@ -181,7 +173,6 @@ pub fn build_schemata<'a>(
 ) -> Result<Schemata<'a>> {
     let mut included = BTreeSet::from_iter(indices.iter().copied());
     included.retain(|&index| mutants[index].schema != Schema::Rebuild);
-    let mut unviable = BTreeSet::new();
     loop {
         let mut instrumentation = Instrumentation::new(mutants, &included);
         // Only a build with an overlay reports the reached mutants.
@@ -189,11 +180,7 @@ pub fn build_schemata<'a>(
         (instrumentation.overlay.entry(file.path.clone())).or_insert_with(|| file.text.clone());
         let error = match Checker::build(package, &instrumentation.overlay) {
             Ok(checker) => {
-                return Ok(Schemata {
-                    checker,
-                    included,
-                    unviable,
-                });
+                return Ok(Schemata { checker, included });
             }
             Err(error) => error,
         };
@@ -202,10 +189,8 @@ pub fn build_schemata<'a>(
         };
         let previous_count = included.len();
         for diagnostic in diagnostics {
-            let (causes, is_unviable) =
-                instrumentation.find_causes(mutants, diagnostic, &package.workspace_root);
+            let causes = instrumentation.find_causes(mutants, diagnostic, &package.workspace_root);
             included.retain(|index| !causes.contains(index));
-            unviable.extend(causes.into_iter().filter(|_| is_unviable));
         }
         if included.len() == previous_count {
             return Err(error);

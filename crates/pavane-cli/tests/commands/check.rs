@@ -126,9 +126,11 @@ fn assert_generated_mutants_are_classified(project: &Project) {
         ".limit_timeouts(1)",
         ".limit_timeouts(1).set_engine(Engine::Stateful)",
     );
-    // The mutant of `+` does not compile, and no scenario calls the function.
+    // No scenario calls these. The mutant of the first `+` does not compile, and the deletion of
+    // `+ 1` compiles only by itself, because it changes the type of the expression.
     let unused_code =
-        "pub fn add_suffix(text: String, suffix: &str) -> Option<String> { Some(text + suffix) }";
+        "pub fn add_suffix(text: String, suffix: &str) -> Option<String> { Some(text + suffix) }
+        pub fn sum_lengths(lengths: &[u64]) -> u64 { lengths.iter().map(|length| length + 1).sum() }";
     project.replace_text(
         "src/lib.rs",
         "impl Primary {",
@@ -145,6 +147,7 @@ fn assert_generated_mutants_are_classified(project: &Project) {
         (boundary_change, "unreached"),
         ("return `None`", "unreached"),
         ("replace `+` with `-` in `text + suffix`", "unviable"),
+        ("delete `+ 1` in `length + 1`", "survived"),
     ];
     let get_field = |report: &Value, change: &str, field: &str| {
         let mut mutants = report["mutants"].as_array().unwrap().iter();
@@ -172,7 +175,7 @@ fn assert_generated_mutants_are_classified(project: &Project) {
     fs::write(project.directory.join("survivors.toml"), explanation).unwrap();
     assert_contains(
         &project.run_pavane(&format!("{command} --resume"), 0).stdout,
-        "3 of 6 mutants caught, 3 explained, 0 unexplained",
+        "3 of 7 mutants caught, 4 explained, 0 unexplained",
     );
 }
 

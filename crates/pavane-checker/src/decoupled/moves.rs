@@ -13,11 +13,6 @@ use crate::transitions::{EncodedState, EventId, MessageId};
 use smallvec::SmallVec;
 use std::ops::Deref;
 
-/// Up to this many states, every step is run twice to detect nondeterminism.
-const REPEATED_STATE_COUNT: usize = 200_000;
-/// Beyond that, the steps of one state in this many are.
-const REPEAT_INTERVAL: u128 = 16;
-
 /// What a step does besides changing the state.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Effect {
@@ -301,9 +296,7 @@ impl Model<'_> {
         budgets: BudgetMask,
     ) -> MoveList {
         let cause = input.get_cause().expect("a loss is no move");
-        let is_repeated = (source as usize) < REPEATED_STATE_COUNT
-            || encoded.fingerprint.is_multiple_of(REPEAT_INTERVAL);
-        let outcomes = self.transitions.run_encoded(encoded, cause, is_repeated);
+        let outcomes = self.transitions.run_encoded(encoded, cause, true);
         let moves = outcomes
             .into_iter()
             .enumerate()

@@ -174,3 +174,42 @@ fn a_changed_parameter_is_a_violation() {
     let text = assert_fails(describe_system(), scenario, ViolationKind::Panic);
     assert!(text.contains("the parameter `Front.credit`"), "{text}");
 }
+
+mod late_steps {
+    use std::sync::atomic::{AtomicU64, Ordering};
+
+    use super::*;
+
+    const WIDTH: usize = 330;
+
+    static CALL_COUNT: AtomicU64 = AtomicU64::new(0);
+
+    choreography! {
+        protocol LateSteps;
+
+        role Server { value: u64 }
+
+        node server { Server }
+
+        on request descend() at server: Server {
+            let high: usize = server.(context.choose(WIDTH));
+            yield server;
+            let branch: usize = server.(high * WIDTH + context.choose(WIDTH));
+            yield server;
+            yield server;
+            if server.(branch == WIDTH * WIDTH - 2) {
+                server.{ self.value = CALL_COUNT.fetch_add(1, Ordering::Relaxed); }
+            }
+        }
+    }
+
+    #[test]
+    fn decoupled_search_repeats_the_steps_of_over_200_000_node_states() {
+        let scenario = Scenario::new("late")
+            .set_engine(Engine::Decoupled)
+            .add_nodes(nodes::server(), 1)
+            .add_request("server", descend::Request {})
+            .allow_deadlock();
+        assert_fails(describe_system(), scenario, ViolationKind::Nondeterminism);
+    }
+}

@@ -15,7 +15,7 @@ majority took "has not answered this command" for "dead".
 
 **Fix.** Under its locks, a command sends `ProbeDisk` to the answering replicas. Each rewrites and syncs one small file on a thread of its own, and answers with a proof once that sync
 and the log's earlier write have ended. `describe_exclusion` in majority.rs is the one predicate: a replica without a proof, or with damage, counts neither as a voter nor as a surviving disk.
-That also holds for `init` with new addresses. The fallback is refused if any replica has a leader, or gets an answer from the replaced one. A node reports a write that has
+That also holds for `init` with new addresses. The fallback is refused if any replica has a leader, or gets an answer from the replaced one. No replica is emptied while another one reports that the group is behind or has diverged. A node reports a write that has
 been pending for 10 s, and `status` does not advise `replace` beside damage or a leader.
 
 | Rejected | Reason |
@@ -24,9 +24,9 @@ been pending for 10 s, and `status` does not advise `replace` beside damage or a
 | Sync on the event loop | A node with a hung disk would stop answering, and a leader needs no disk to lead |
 | Make the pending write a problem for backups too | A leader with a stalled disk still commits |
 
-**Tests.** The first four of `move_guards.rs` in `metastore-cli`.
+**Tests.** The first five of `move_guards.rs` in `metastore-cli`.
 
 **Cost.** One synced file on each replica of the affected groups, for each command or restarted node. A command waits 10 s for a replica with a hung disk, also if it moves that one.
 A group in which no majority is free of damage allows no planned stop.
 
-**Open.** Damage that no read or scrub has found yet is unknown to the command. A group whose role reports that it is behind still counts as a majority.
+**Open.** Damage that no read or scrub has found yet is unknown to the command. The command recognizes a reported rollback by its wording.

@@ -10,7 +10,8 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 
 use crate::backups::compile_library;
-use crate::placement::{Machines, OPERATOR};
+use crate::placement::{Machines, OPERATOR, copy_path};
+use crate::rollback::roll_back_record;
 use crate::support::{call_gateway, expect_success, list_keys_by_shard, wait_until};
 
 const MINORITY: &str = "only 1 of the 3 replicas of group shard-0 would vote";
@@ -142,6 +143,48 @@ fn replica_with_the_last_intact_copy_of_an_entry_is_not_replaced() {
     machines.start_machines(&["m1"]);
     let response = call_gateway(&gateway, "read", &json!({"keys": keys}));
     assert!((response["items"].as_array().unwrap().iter()).all(|item| item["value"] == value));
+}
+
+#[test]
+fn replica_with_the_data_that_its_group_has_lost_is_not_replaced() {
+    let machines = start_with_spare_machines();
+    let names = ["m1", "m2", "m3"];
+    let get_path =
+        |index: usize| machines.get_path(&format!("{}/nodes/shard-0-{index}", names[index]));
+    let get_copy_path = |index: usize| machines.get_path(&format!("old-{index}"));
+    machines.stop_machines(&names);
+    (0..3).for_each(|index| copy_path(&get_path(index), &get_copy_path(index)));
+    machines.start_machines(&names);
+    machines.commit_keys(20);
+    machines.stop_machines(&names);
+    for (index, name) in names.into_iter().enumerate() {
+        fs::remove_dir_all(get_path(index)).unwrap();
+        copy_path(&get_copy_path(index), &get_path(index));
+        roll_back_record(&machines.get_path(name), &format!("shard-0-{index}"));
+        machines.start_machine(name);
+    }
+    let has_refusing_leader = |name: &str| {
+        machines.get_fields("is_leader")[name] == true
+            && machines
+                .get_text(name, "problem")
+                .contains("is behind the sequencer")
+    };
+    wait_until(|| {
+        ["shard-0-0", "shard-0-1", "shard-0-2"]
+            .into_iter()
+            .any(has_refusing_leader)
+    });
+    machines.run_pavane("m3", "kill shard-0-2");
+    wait_until(|| {
+        ["shard-0-0", "shard-0-1"]
+            .into_iter()
+            .any(has_refusing_leader)
+    });
+    machines.expect_refusal(
+        OPERATOR,
+        "move shard-0-2 --to m4 --no-start",
+        "that its group has lost",
+    );
 }
 
 #[test]

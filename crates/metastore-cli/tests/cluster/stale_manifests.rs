@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
@@ -249,4 +249,38 @@ fn directory_that_no_node_has_updated_assigns_no_fixed_port() {
         format_topology(&[1, 2, 3, 4]).replace("count = 1", "count = 2") + "first_port = 2000";
     assert_refused(machines.run_init(&topology), "start one node first");
     expect_success(machines.run_init_in("m1", &topology, &[]));
+}
+
+/// An open bug: only the commands compare an edited address with the running nodes.
+#[test]
+#[should_panic(expected = "the gateway has ended a running replica")]
+fn node_that_a_service_manager_starts_refuses_new_ports_of_running_nodes() {
+    let machines = Machines::start("");
+    machines.stop_machines(&["m1", "m2", "m3"]);
+    let topology =
+        format_topology(&[1, 2, 3]).replace("'127.0.0.2'", "'127.0.0.2'\nfirst_port = 1");
+    expect_success(machines.run_init(&topology));
+    for name in ["m2", "m3"] {
+        machines.start_machine(name);
+    }
+    machines.distribute_files("m1");
+    let mut gateway = Command::new(machines.get_path("m1/bin/gateway"))
+        .args(["--node", "gateway-0", "--data-dir"])
+        .arg(machines.get_path("m1"))
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let log_path = machines.get_path("m2/logs/shard-0-1.log");
+    let has_ended = || {
+        fs::read_to_string(&log_path)
+            .unwrap()
+            .contains("was moved to")
+    };
+    wait_until(|| has_ended() || gateway.try_wait().unwrap().is_some());
+    let has_refused = gateway.try_wait().unwrap().is_some();
+    _ = (gateway.kill(), gateway.wait());
+    // The directory of a test that panics is kept.
+    drop(machines);
+    assert!(has_refused, "the gateway has ended a running replica");
 }

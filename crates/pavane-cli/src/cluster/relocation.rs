@@ -74,6 +74,19 @@ fn can_copy_data(build: &Build, survey: &ClusterStatus, replicas: &[NodeReport])
             .all(|description| description.is_replicated && !description.has_unreplicated_data)
 }
 
+/// Fails if the other `replicas` report a loss, since the directory of `name` may have the lost data.
+fn verify_intact_history(replicas: &[NodeReport], name: &str) -> Result<()> {
+    let mut others = replicas.iter().filter(|replica| replica.name != name);
+    if let Some(other) = others.find(|replica| replica.reports_lost_history()) {
+        bail!(
+            "the directory of `{name}` would be outdated, but may have data that its group has lost; first resolve what node `{}` reports: {}",
+            other.name,
+            other.problem.as_deref().unwrap_or_default()
+        );
+    }
+    Ok(())
+}
+
 /// Records in `manifest` whether each node with another host than in `previous` has its data there.
 pub fn record_new_hosts(
     previous: &Cluster,
@@ -119,6 +132,7 @@ fn verify_new_addresses(
         }
         let is_empty = |replica: &NodeReport| empty_names.contains(&replica.name);
         if let Some(replica) = replicas.iter().find(|replica| is_empty(replica)) {
+            verify_intact_history(replicas, &replica.name)?;
             ensure!(
                 can_copy_data(build, survey, replicas)
                     && verify_majorities(replicas, is_empty).is_ok(),
@@ -273,6 +287,7 @@ impl MoveArguments {
                 "node `{name}` has the only copy of its data; stop it, \
                  change its machine's `host`, and run `pavane cluster export`"
             );
+            verify_intact_history(replicas, name)?;
             if let Err(error) = verify_majorities(replicas, is_moved) {
                 verify_surviving_disks(cluster, replicas, name).context(error)?;
                 // The group votes again only once all of its replicas run.

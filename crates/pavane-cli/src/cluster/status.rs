@@ -215,6 +215,17 @@ impl NodeReport {
         self.gauges.get("log_damaged_entries") > Some(&0)
     }
 
+    /// Whether it reports that its group, or one that its role compares itself with, lacks committed data.
+    pub fn reports_lost_history(&self) -> bool {
+        let phrases = [
+            "is lost or an older copy",
+            "have diverged",
+            "its group's leader lacks",
+        ];
+        (self.problem.as_ref())
+            .is_some_and(|text| phrases.iter().any(|phrase| text.contains(phrase)))
+    }
+
     /// Whether it has damage, and no attempt at a repair has failed yet.
     pub fn is_repairing(&self) -> bool {
         self.has_damage() && !(self.problem.as_ref()).is_some_and(|text| text.contains("damaged"))

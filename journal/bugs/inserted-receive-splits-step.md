@@ -24,11 +24,12 @@ inserted receive follows one. `project/repair.rs` tries three repairs, and the p
 | Receive a binding before its first use | Rejected: that use can be inside the step. A receive far from its send would also count as evidence of an arm, which it is not |
 | Move the rest of the step up instead | Chosen. It is a change of the source that keeps each name's order, so the later passes need no new case |
 | Count every action as an access | Rejected: a send after the last write may wait, as it would in the network. It would refuse the deposit that writes and then notifies a name that was bound elsewhere |
+| Count only code that mentions state | Not enough: the first version let a label lie between a send and the write that records it, so the receiver could react before that write. A send now counts as the earlier access |
 | Assume that every caller of a `procedure` accesses state around the call | Rejected: it refused seven programs of the language's own tests, whose callers do not. Callers in the same block are analyzed. For others, the procedure exports flags, as it does for timeouts |
 | Always undo a merge that splits a step | Not enough. In `read; if b.(c) { write; count } else { write }`, 0.6.0 ran `read` and `write` in one step, and undoing the merge would silently separate them. Both forms' steps are verified, so this is an error |
 
 **Which programs were affected.** No shipped protocol or example: old and new compiler give equal fingerprints and no error for every `choreography!` block under `protocols/`, `examples/` and `crates/` that
-is not the body of a macro. Stored frames therefore still open. Of about 1,000 random programs, in which nearly every expression reads `self`, 45 get another projection and 69 are refused. All of those compile
+is not the body of a macro. Stored frames therefore still open. Of about 1,000 random programs, in which nearly every expression reads `self`, 45 got another projection and 69 were refused by that first version. All of those compile
 with the `yield` that the error proposes, which the generator now inserts.
 
 **Tests.** `crates/pavane-compiler/tests/compiler/atomicity.rs`. In `pavane-conformance`, `list_step_predecessors` derives from each random program, without the compiler, which logged expressions are adjacent in a step, and three concurrent

@@ -9,7 +9,7 @@ use super::merge::{MergeOptions, Moves, merge_identical_statements};
 use super::steps::{OuterAccesses, Position, Steps, list_continuations};
 use super::view::View;
 use crate::ast::Trigger;
-use crate::program::{ActionId, ActionKind, BodyId, Call, NameId, Procedure};
+use crate::program::{ActionId, ActionKind, BodyId, Call, MessageId, NameId, Procedure};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
@@ -19,7 +19,10 @@ pub(super) struct Split {
     pub body: BodyId,
     pub name: NameId,
     pub position: Position,
-    pub receive: ActionId,
+    pub message: MessageId,
+    /// Whether the only earlier accesses are sends to the sender of `message`, which may need them to
+    /// send it. No projection could then keep the step whole, so the split is no error.
+    pub is_round_trip: bool,
     /// All critical positions of the name.
     pub critical_positions: Rc<BTreeSet<Position>>,
 }
@@ -82,16 +85,25 @@ impl<'a> Verifier<'a> {
             }
             let forms = self.list_steps(body, name);
             let list_splits = |outer| {
-                let positions = Rc::new(self.list_critical_positions(moves, &forms, outer));
-                let splitting = receives
-                    .iter()
-                    .filter(|(position, _)| positions.contains(position));
-                Vec::from_iter(splitting.map(|&(position, receive)| Split {
-                    body,
-                    name,
-                    position,
-                    receive,
-                    critical_positions: positions.clone(),
+                let list_positions = |exempt_receiver| {
+                    self.list_critical_positions(moves, &forms, outer, exempt_receiver)
+                };
+                let (positions, mut positions_by_sender) =
+                    (Rc::new(list_positions(None)), BTreeMap::new());
+                let splitting =
+                    (receives.iter()).filter(|(position, _)| positions.contains(position));
+                Vec::from_iter(splitting.map(|&(position, message)| {
+                    let sender = procedure[message].sender;
+                    let other_positions = (positions_by_sender.entry(sender))
+                        .or_insert_with(|| list_positions(Some(sender)));
+                    Split {
+                        body,
+                        name,
+                        position,
+                        message,
+                        is_round_trip: !other_positions.contains(&position),
+                        critical_positions: positions.clone(),
+                    }
                 }))
             };
             // The callers are analyzed only if they make a difference.
@@ -101,7 +113,8 @@ impl<'a> Verifier<'a> {
             (verification.splits).extend(list_splits(self.find_outer_accesses(body, name)));
             if body == Procedure::ROOT_BODY {
                 let cases = OuterAccesses::CASES.into_iter();
-                let cases = cases.filter(|&case| !list_splits(case).is_empty());
+                let cases = cases
+                    .filter(|&case| list_splits(case).iter().any(|split| !split.is_round_trip));
                 (verification.split_flags).insert(name, cases.map(OuterAccesses::get_flag).sum());
             }
         }
@@ -272,15 +285,16 @@ impl<'a> Verifier<'a> {
         moves: &Moves,
         (source_steps, merged_steps): &(Steps, Option<Steps>),
         outer: OuterAccesses,
+        exempt_receiver: Option<NameId>,
     ) -> BTreeSet<Position> {
-        let mut positions = source_steps.list_critical_positions(outer);
+        let mut positions = source_steps.list_critical_positions(outer, exempt_receiver);
         let mut holders = source_steps.list_positions_with_temporaries();
         holders.retain(
             |position| matches!(position, Position::Action(action) if moves.has_moved(*action)),
         );
         positions.extend(holders);
         if let Some(merged_steps) = merged_steps {
-            let merged_positions = merged_steps.list_critical_positions(outer);
+            let merged_positions = merged_steps.list_critical_positions(outer, exempt_receiver);
             positions.extend(source_steps.edges.keys().filter(|&&position| {
                 merged_positions.contains(&resolve_position(&self.get_merged().1, position))
             }));
@@ -306,10 +320,10 @@ fn resolve_position(moves: &Moves, position: Position) -> Position {
 }
 
 /// Lists the positions after which the name can reach an inserted receive before its next source action.
-fn list_inserted_receives(view: &View) -> Vec<(Position, ActionId)> {
+fn list_inserted_receives(view: &View) -> Vec<(Position, MessageId)> {
     let procedure = view.procedure;
     let mut receives = HashMap::new();
-    let find_receive = |receives: &HashMap<usize, ActionId>, nodes: &[usize]| {
+    let find_receive = |receives: &HashMap<usize, MessageId>, nodes: &[usize]| {
         nodes.iter().find_map(|node| receives.get(node).copied())
     };
     // The end of a loop is visited before its start.
@@ -318,7 +332,9 @@ fn list_inserted_receives(view: &View) -> Vec<(Position, ActionId)> {
         for (&node, entry) in view.nodes.iter().rev() {
             let receive = match view.get_own_action(node) {
                 Some(action) if !procedure.is_inserted(action) => None,
-                Some(action) if procedure[action].kind.can_block() => Some(action),
+                Some(action) if procedure[action].kind.can_block() => {
+                    procedure[action].kind.get_received_message()
+                }
                 _ => find_receive(&receives, &entry.successors),
             };
             receives.extend(receive.map(|receive| (node, receive)));

@@ -236,7 +236,9 @@ fn project_with_repairs(
                 errors,
                 has_new_repairs,
             }) => {
-                split_errors = errors;
+                if !errors.is_empty() {
+                    split_errors = errors;
+                }
                 if !has_new_repairs {
                     break;
                 }
@@ -298,11 +300,15 @@ fn run_passes(
                 splits,
                 split_flags,
             } = verifier.verify_body(procedure, &moves, body, &graph);
-            if !splits.is_empty() {
-                let errors = (splits.iter()).map(|split| repair::describe_split(procedure, split));
+            let has_new_repairs = repairs.add_repairs(procedure, &moves, &splits);
+            let refused_splits = splits.iter().filter(|split| !split.is_round_trip);
+            let errors = Vec::from_iter(
+                refused_splits.map(|split| repair::describe_split(procedure, split)),
+            );
+            if has_new_repairs || !errors.is_empty() {
                 return Err(Failure::Split {
-                    errors: errors.collect(),
-                    has_new_repairs: repairs.add_repairs(procedure, &moves, &splits),
+                    errors,
+                    has_new_repairs,
                 });
             }
             projection.split_flags.extend(split_flags);

@@ -46,10 +46,12 @@ impl Repairs {
             for split in &splits {
                 has_hoisted |= self.hoist_step(&steps, split);
             }
-            let is_unconditional = |split: &&Split| !steps.edges[&split.position].is_empty();
+            // Delegation can fail, so it is tried only instead of an error.
+            let needs_delegation =
+                |split: &&Split| !split.is_round_trip && !steps.edges[&split.position].is_empty();
             if has_hoisted
                 || sends_activation
-                    && splits.iter().any(is_unconditional)
+                    && splits.iter().any(needs_delegation)
                     && self.delegating_names.insert(name)
             {
                 has_changed = true;
@@ -205,8 +207,7 @@ fn collect_actions(statement: &Statement, actions: &mut Vec<ActionId>) {
 
 /// Returns the error for a split that no repair removes.
 pub(super) fn describe_split(procedure: &Procedure, split: &Split) -> Diagnostic {
-    let message = procedure[split.receive].kind.get_received_message();
-    let message = &procedure[message.expect("the action is a receive")];
+    let message = &procedure[split.message];
     let (name, ident) = (
         procedure.describe_name(split.name),
         &procedure[split.name].ident,

@@ -2,12 +2,13 @@
 //!
 //! A name goes from one action to the next without blocking, unless a choice of another name decides
 //! which action that is. A position on such a path is *critical* if another step could observe an
-//! interruption there: the name accesses the state of its role both before and after it.
+//! interruption there: the name accesses the state of its role both before and after it. A send
+//! counts as an earlier access, because its receiver could react before the rest of the step has run.
 
 use super::graph::NodeKind;
 use super::view::{END, View};
 use crate::local_code::analyze_code;
-use crate::program::{ActionId, ActionKind, Effect, Procedure, RegionKind, VariableId};
+use crate::program::{ActionId, ActionKind, Effect, NameId, Procedure, RegionKind, VariableId};
 use crate::source_text::format_tokens;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -132,8 +133,13 @@ impl<'a> Steps<'a> {
         }
     }
 
-    /// Lists the accesses to the role's state, and again with the actions that an interruption would skip.
-    fn list_accesses(&self, outer: OuterAccesses) -> [Vec<Position>; 2] {
+    /// Lists the accesses to the role's state with the sends, except those to `exempt_receivers`. Lists
+    /// them again with the actions that an interruption would skip instead.
+    fn list_accesses(
+        &self,
+        outer: OuterAccesses,
+        exempt_receivers: &BTreeSet<NameId>,
+    ) -> [Vec<Position>; 2] {
         let mut accesses = self.select_actions(|action| {
             self.scope_failures.contains(&action) || accesses_state(self.procedure, action)
         });
@@ -144,24 +150,36 @@ impl<'a> Steps<'a> {
                 && !matches!(self.procedure[action].kind, ActionKind::Arm { .. })
         }));
         later_accesses.extend(outer.has_later.then_some(Position::Exit));
+        accesses.extend(self.select_actions(|action| {
+            matches!(self.procedure[action].kind, ActionKind::Send { message, .. }
+                if !exempt_receivers.contains(&self.procedure[message].receiver))
+        }));
         [accesses, later_accesses]
     }
 
     /// Lists the positions between two accesses of one step, of which `outer` are around the part.
-    pub fn list_critical_positions(&self, outer: OuterAccesses) -> BTreeSet<Position> {
-        let [accesses, later_accesses] = self.list_accesses(outer);
+    /// A send to `exempt_receiver` is no access.
+    pub fn list_critical_positions(
+        &self,
+        outer: OuterAccesses,
+        exempt_receiver: Option<NameId>,
+    ) -> BTreeSet<Position> {
+        let [accesses, later_accesses] =
+            self.list_accesses(outer, &BTreeSet::from_iter(exempt_receiver));
         self.list_positions_between(accesses, later_accesses)
     }
 
     /// Returns the accesses around each call and `par`, of which `outer` are around the part.
     pub fn list_call_accesses(&self, outer: OuterAccesses) -> BTreeMap<Position, OuterAccesses> {
-        let [accesses, later_accesses] = self.list_accesses(outer);
         let calls = self.select_actions(|action| {
             matches!(
                 self.procedure[action].kind,
                 ActionKind::Call(_) | ActionKind::Par(_)
             )
         });
+        // A participant may need the message before it can send a label or binding.
+        let participants = calls.iter().flat_map(|call| self.list_participants(*call));
+        let [accesses, later_accesses] = self.list_accesses(outer, &participants.collect());
         let earlier = self.list_positions_between(accesses, calls.clone());
         let preceded =
             BTreeSet::from_iter(earlier.iter().flat_map(|position| &self.edges[position]));
@@ -173,6 +191,19 @@ impl<'a> Steps<'a> {
             };
             (call, accesses)
         }))
+    }
+
+    fn list_participants(&self, call: Position) -> Vec<NameId> {
+        let Position::Action(action) = call else {
+            return Vec::new();
+        };
+        match &self.procedure[action].kind {
+            ActionKind::Call(call) => call.participants.clone(),
+            ActionKind::Par(bodies) => (bodies.iter())
+                .flat_map(|&body| self.procedure[body].participants.iter().copied())
+                .collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// Lists the positions between a declaration and a use of variables that a frame cannot store.

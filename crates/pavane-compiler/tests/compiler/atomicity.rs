@@ -106,16 +106,33 @@ fn the_same_question_mark_statement_can_begin_both_arms() {
 
 #[test]
 fn an_identical_statement_still_moves_if_no_other_step_can_observe_the_label() {
-    for first in ["a.(1) -> b._: u32;", "a.{ read(); } yield a;"] {
+    for first in ["let x: u32 = a.(1);", "a.{ read(); } yield a;"] {
         let body = format!(
             "if b.(c) {{ {first} a.{{ write(1); }} }} else {{ {first} a.{{ write(2); }} }}"
         );
         let states = list_states(REQUEST_HEADER, &body);
         assert!(
-            states[0].contains("send _#") || states[0].contains("read()"),
+            states[0].contains("let x") || states[0].contains("read()"),
             "{states:#?}"
         );
     }
+}
+
+#[test]
+fn a_send_stays_in_one_step_with_a_later_access() {
+    let send = "a.(1) -> b.request: u32;";
+    for body in [
+        format!("if b.(c) {{ {send} a.{{ write(1); }} }} else {{ {send} a.{{ write(2); }} }}"),
+        format!("{send} let c: C = b.(member); a.{{ write(1); }} a.(1) -> c._: u32;"),
+    ] {
+        assert_atomic(REQUEST_HEADER, &body, "send request", "write(");
+    }
+}
+
+#[test]
+fn a_step_may_end_between_a_request_and_the_binding_that_answers_it() {
+    let body = "a.(1) -> b.key: u32; let c: C = b.(find_owner(key)); a.(self.read()) -> c._: u32;";
+    assert!(list_states(REQUEST_HEADER, body)[1].contains("on binding"));
 }
 
 #[test]
@@ -158,6 +175,11 @@ fn a_split_without_a_repair_is_an_error_until_a_yield_ends_the_step() {
         (
             REQUEST_HEADER,
             "a.{ read(); } YIELD if b.(c) { a.{ write(); } a.{ count(); } } else { a.{ write(); } }",
+        ),
+        // The receiver of a send could react before the rest of the step.
+        (
+            REQUEST_HEADER,
+            "let d: B = a.(member); a.(1) -> d._: u32; YIELD let c: C = b.(member); a.(self.record()) -> c._: u32;",
         ),
         // The next iteration continues the step.
         (

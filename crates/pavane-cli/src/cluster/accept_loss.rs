@@ -5,6 +5,7 @@ use std::fs::File;
 
 use anyhow::{Result, bail, ensure};
 use pavane_runtime::config::{NodeEntry, PermitScope};
+use pavane_wal::Directory;
 
 use super::bootstrap::list_durable_nodes;
 use super::certificates::is_on_this_machine;
@@ -56,6 +57,30 @@ fn verify_no_remote_permit(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()
          which `init` or `export` ran. If its permits/ is empty, deleted or lost for good, pass --no-permits-left",
         summarize_items(names.into_iter(), ", ")
     );
+    Ok(())
+}
+
+/// Fails if the only copy of some data is corrupt. Its node would refuse to start, and discarding the intact rest of
+/// that log is for the operator to decide.
+fn verify_only_copies(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    let builds = cluster.inspect_build().descriptions;
+    for node in nodes {
+        let has_peers = (cluster.manifest.nodes.iter())
+            .any(|other| other.name != node.name && other.is_same_group(node));
+        let has_only_copy = (builds.get(&node.kind))
+            .is_some_and(|build| build.has_unreplicated_data || build.is_replicated && !has_peers);
+        let path = cluster.directory.get_node_directory(&node.name);
+        ensure!(
+            !(has_only_copy
+                && path.try_exists()?
+                && Directory::has_segments_at(&path)?
+                && Directory::find_end_offset(&path)?.is_none()),
+            "nothing was changed: node `{}` has the only copy of its data, and its log is corrupt. Restore a backup, or move {} \
+             away and repeat this command, which continues without all data of that node",
+            node.name,
+            path.display()
+        );
+    }
     Ok(())
 }
 
@@ -143,6 +168,7 @@ impl AcceptLossArguments {
         if !self.no_permits_left {
             verify_no_remote_permit(cluster, &nodes)?;
         }
+        verify_only_copies(cluster, &nodes)?;
         cluster.directory.sync_shared_files()?;
         for node in nodes {
             cluster

@@ -160,12 +160,14 @@ pub fn deliver_permits(cluster: &Cluster, timeout: Duration) -> Result<()> {
     let names =
         (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::AnyBoot)?;
     if names.is_empty() {
+        record_delivered_images(&cluster)?;
         verify_no_waiting_node(&cluster, &survey)?;
         return print_line("This directory has no unused permit");
     }
     loop {
         let pending = offer_permits(&cluster, PermitScope::AnyBoot)?;
         if pending.is_empty() {
+            record_delivered_images(&cluster)?;
             return print_line(format_args!(
                 "Bootstrapped {}",
                 format_count(names.len(), "node")
@@ -180,6 +182,14 @@ pub fn deliver_permits(cluster: &Cluster, timeout: Duration) -> Result<()> {
         );
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+fn record_delivered_images(cluster: &Cluster) -> Result<()> {
+    if (cluster.manifest.origin.as_ref()).is_some_and(|origin| !origin.pending_nodes.is_empty()) {
+        let _lock = crate::files::lock_directory(cluster.directory.get_root())?;
+        cluster.directory.record_delivered_images()?;
+    }
+    Ok(())
 }
 
 fn verify_no_waiting_node(cluster: &Cluster, survey: &ClusterStatus) -> Result<()> {

@@ -109,3 +109,84 @@ fn backups_during_durable_transfers_restore_each_transfer_exactly_once() {
         );
     }
 }
+
+const REGISTER_SOURCE: &str = "use pavane::prelude::*;
+choreography! {
+    protocol Registers;
+    role Register[] { has_lost_disk: bool, value: Cell<u64> }
+    node register { Register }
+    on start inspect_disk at register: Register {
+        register.{ self.has_lost_disk = context.get_recovery().has_lost_disk; }
+    }
+    on request get_value() -> (bool, u64) at register: Register {
+        return register.((self.has_lost_disk, *self.value));
+    }
+    on request set_value(value: u64) -> bool at register: Register {
+        register.{ self.value.set(value); }
+        return register.(true);
+    }
+}";
+
+#[test]
+fn nodes_with_the_only_copy_lose_nothing_unnoticed_in_a_backup_or_restore() {
+    let project = Project::create("saved_registers");
+    let topology =
+        "group = [{ kind = 'register', count = 3, runtime = { allow_lost_disk = true } }]
+        machine = [{ name = 'a', host = '127.0.0.1' }]";
+    fs::write(project.directory.join("topologies/local.toml"), topology).unwrap();
+    fs::write(project.directory.join("src/lib.rs"), REGISTER_SOURCE).unwrap();
+    let get_value = |project: &Project, name| project.call_node(name, "get_value", &json!({}));
+    project.run_cluster_commands(&["up --topology topologies/local.toml"]);
+    project.run_shell("cp -aL data/bin stateless");
+
+    // Only one node runs the build that makes the field durable.
+    project.replace_text("src/lib.rs", "bool, value:", "bool, durable value:");
+    project.declare_compatibility("topologies/local.toml");
+    project.run_cluster_commands(&[
+        "init --topology topologies/local.toml",
+        "restart register-0",
+    ]);
+    project.call_node("register-0", "set_value", &json!({ "value": 42 }));
+    project.run_cluster_commands(&["backup rollout"]);
+    let copy = project.restore_copy("rollout");
+    assert_eq!(get_value(&copy, "register-0"), json!([false, 42]));
+    drop(copy);
+    let output = project.run_pavane(
+        "cluster restore rollout --executables stateless --data-dir refused",
+        2,
+    );
+    assert_contains(
+        &output.stderr,
+        "data of node `register-0`, whose kind has no durable state",
+    );
+
+    project.run_cluster_commands(&["restart", "kill register-1"]);
+    project.run_shell("rm -r data/nodes/register-1");
+    project.run_cluster_commands(&["up", "backup lost", "down"]);
+
+    // The machine starts before `bootstrap` has sent the images.
+    project.run_pavane("cluster restore lost --data-dir operator", 0);
+    let provision_machine = || {
+        project.run_shell("rm -r data; mkdir data; cp -aL operator/bin operator/cluster.json data");
+        project.run_cluster_commands(&["up --machine a"]);
+    };
+    provision_machine();
+    assert_contains(
+        &project.get_node("register-0")["problem"].to_string(),
+        "bootstrap",
+    );
+    project.run_pavane("cluster bootstrap --data-dir operator", 0);
+    project.run_cluster_commands(&["status --wait"]);
+    assert_eq!(get_value(&project, "register-0"), json!([false, 42]));
+    assert_eq!(get_value(&project, "register-1"), json!([true, 0]));
+
+    project.run_cluster_commands(&["down"]);
+    project.run_shell("rm data/nodes/register-0/manifest");
+    let output = project.run_pavane("cluster accept-loss --no-permits-left --data-dir data", 2);
+    assert_contains(&output.stderr, "its log is corrupt");
+
+    // After the restore, a reimaged machine waits for no image.
+    provision_machine();
+    project.run_cluster_commands(&["status --wait"]);
+    assert_eq!(get_value(&project, "register-0"), json!([true, 0]));
+}

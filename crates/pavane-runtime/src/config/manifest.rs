@@ -157,7 +157,7 @@ impl Manifest {
             version: MANIFEST_VERSION,
             cluster_id: previous
                 .map_or_else(|| ClusterId(rand::random()), |manifest| manifest.cluster_id),
-            origin: previous.and_then(|manifest| manifest.origin),
+            origin: previous.and_then(|manifest| manifest.origin.clone()),
             tls: topology.tls,
             parameters: topology.parameters.clone(),
             parameters_by_kind: topology

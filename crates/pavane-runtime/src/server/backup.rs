@@ -168,6 +168,9 @@ impl Server {
 
     /// The result includes the write in progress.
     fn hold_records(&mut self, hold_id: u64, timeout_ms: u64) -> Result<Range<u64>, String> {
+        if !self.storage.get_status().is_active {
+            return Err("it has lost its disk".to_owned());
+        }
         if self.backups.hold.is_some() {
             return Err("another backup holds it".to_owned());
         }

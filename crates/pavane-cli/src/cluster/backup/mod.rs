@@ -11,10 +11,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::backup::Source;
 use pavane_runtime::config::NodeEntry;
-use pavane_runtime::control::ControlClient;
+use pavane_runtime::control::{ControlClient, ControlRequest};
 
 use super::build_directories::BuildDirectories;
-use super::status::{NodeReport, NodeState, list_problems};
+use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::survey::ClusterStatus;
 use super::{Cluster, DirectoryArgument, summarize_items};
 use crate::files::{create_private_directory, lock_directory, read_bytes, save_file, sync_path};
@@ -53,14 +53,26 @@ fn describe_missing_data(node: &NodeEntry, reports: &[NodeReport]) -> String {
     )
 }
 
+/// Lists the nodes that serve from a lost disk, as `allow_lost_disk` lets them. A restore would make that disk current.
+fn list_lost_disks(cluster: &Cluster, survey: &ClusterStatus) -> Result<Vec<String>> {
+    let mut nodes = cluster.list_answering_nodes(survey);
+    nodes.retain(|node| cluster.manifest.get_settings(&node.kind).allow_lost_disk);
+    let responses = StatusClient::new(cluster)?.send_requests(&nodes, &ControlRequest::Describe)?;
+    // A node that does not answer now refuses its hold if its disk is lost.
+    let lost_nodes = (nodes.iter().zip(responses))
+        .filter(|(_, response)| response.as_ref().is_ok_and(|node| !node.has_current_disk));
+    Ok(lost_nodes.map(|(node, _)| node.name.clone()).collect())
+}
+
 /// Returns the sources of a backup, and the nodes that it omits since their protocol tolerates a lost disk.
 fn plan_sources<'a>(
     cluster: &'a Cluster,
     survey: &ClusterStatus,
 ) -> Result<(Vec<SourcePlan<'a>>, Vec<&'a NodeEntry>)> {
     let manifest = &cluster.manifest;
-    let mut builds = cluster.inspect_build().descriptions;
-    builds.extend((survey.builds.iter()).map(|(build, node)| (node.kind.clone(), build.clone())));
+    survey.verify_descriptions()?;
+    let installed = cluster.inspect_build().descriptions;
+    let lost_names = list_lost_disks(cluster, survey)?;
     let (mut plans, mut omitted_nodes, mut remaining_reports) =
         (Vec::new(), Vec::new(), &survey.reports[..]);
     let mut add_plan = |source, holder, followers| {
@@ -76,7 +88,15 @@ fn plan_sources<'a>(
         let reports = (remaining_reports.split_off(..nodes.len())).expect("each node has a report");
         let kind = &nodes[0].kind;
         let describe_group = || describe_missing_data(&nodes[0], reports);
-        let build = builds.get(kind).with_context(describe_group)?;
+        // During a rollout, any of these may have stored the data of a node. A node that is down may have run the installed one.
+        let running = survey.builds.iter().filter(|(_, node)| node.kind == *kind);
+        let has_absent_node = !reports.iter().all(NodeReport::has_answered);
+        let builds = Vec::from_iter(
+            (running.map(|(build, _)| build))
+                .chain(installed.get(kind).filter(|_| has_absent_node)),
+        );
+        ensure!(!builds.is_empty(), describe_group());
+        let has_unreplicated_data = builds.iter().any(|build| build.has_unreplicated_data);
         let select_replicas = |is_leader| {
             let is_selected = move |report: &NodeReport| {
                 report.has_answered() && report.is_leader == Some(is_leader)
@@ -84,16 +104,12 @@ fn plan_sources<'a>(
             (nodes.iter().zip(reports))
                 .filter_map(move |(node, report)| is_selected(report).then_some(node))
         };
-        if build.is_replicated {
+        if builds.iter().any(|build| build.is_replicated) {
             let leader = select_replicas(true).next().with_context(describe_group)?;
             add_plan(Source::Entries, leader, select_replicas(false).collect());
         }
-        for (node, report) in nodes
-            .iter()
-            .zip(reports)
-            .filter(|_| build.has_unreplicated_data)
-        {
-            if report.state == NodeState::Serving {
+        for (node, report) in nodes.iter().zip(reports).filter(|_| has_unreplicated_data) {
+            if report.state == NodeState::Serving && !lost_names.contains(&node.name) {
                 add_plan(Source::Records, node, Vec::new());
                 continue;
             }
@@ -106,7 +122,13 @@ fn plan_sources<'a>(
             ensure!(
                 manifest.get_settings(kind).allow_lost_disk
                     && 2 * omitted_count <= manifest.list_nodes(kind).count(),
-                describe_missing_data(node, std::slice::from_ref(report))
+                match lost_names.contains(&node.name) {
+                    true => format!(
+                        "no node can supply the data of `{}`, which has lost its disk",
+                        node.name
+                    ),
+                    false => describe_missing_data(node, std::slice::from_ref(report)),
+                }
             );
         }
     }
@@ -185,7 +207,7 @@ fn write_backup(cluster: &Cluster, survey: &ClusterStatus, root: &Path) -> Resul
     index.save(root)?;
     for NodeEntry { name, .. } in omitted_nodes {
         eprintln!(
-            "warning: node `{name}` does not serve, and has `allow_lost_disk`, so it is restored with a lost disk"
+            "warning: node `{name}` does not serve or has lost its disk, and has `allow_lost_disk`, so it is restored with a lost disk"
         );
     }
     print_line(format_args!(

@@ -185,12 +185,15 @@ impl RestoreArguments {
                 .create_restored(cluster.manifest, is_scalable, start_time_ms))
             .map_err(anyhow::Error::msg)?;
         let time_ms = get_restore_time_ms(previous.as_ref().unwrap_or(&cluster), saved.time_ms)?;
-        let Cluster { manifest, .. } = &cluster;
+        saved.verify_durable_kinds(&cluster.manifest, &build)?;
         if !self.allow_incomplete {
-            saved.verify_completeness(manifest, &build)?;
+            saved.verify_completeness(&cluster.manifest, &build)?;
         }
-        let mut nodes = list_durable_nodes(&manifest.nodes, &build);
+        let entries = cluster.manifest.nodes.clone();
+        let mut nodes = list_durable_nodes(&entries, &build);
         nodes.retain(|node| !saved.is_lost(node));
+        cluster.manifest.record_pending_images(&nodes);
+        let Cluster { manifest, .. } = &cluster;
         let images = write_images(&cluster, &nodes, &saved).context("nothing was restored")?;
 
         // Certificates name their hosts.

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pavane_runtime::backup::{Source, convert_node_directory};
+use pavane_runtime::backup::{ImageChunk, Source, convert_node_directory};
 use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry};
 
 use crate::cluster::backup::index::{BackupIndex, get_data_path};
@@ -33,6 +33,18 @@ pub struct SavedCluster {
 }
 
 impl ImagePart {
+    /// Returns false if the saved node had never written.
+    fn has_data(&self) -> Result<bool> {
+        Ok(match self {
+            Self::File(path) => {
+                let mut empty_frame = Vec::new();
+                ImageChunk::Records(0, Vec::new()).write_frame(&mut empty_frame)?;
+                path.metadata()?.len() > empty_frame.len() as u64
+            }
+            Self::NodeDirectory(path) => pavane_wal::Directory::find_end_offset(path)? != Some(0),
+        })
+    }
+
     pub fn write_chunks(&self, output: &mut impl Write) -> Result<()> {
         let (Self::File(path) | Self::NodeDirectory(path)) = self;
         let result = match self {
@@ -175,6 +187,24 @@ impl SavedCluster {
             "nothing was restored: a backup of release 0.5.0 or earlier needs a topology without `witnesses`. Restore it \
              with one, start and back up that cluster, and restore the new backup with `witnesses`"
         );
+        Ok(())
+    }
+
+    /// Fails if the backup has data of a node that stores nothing in `build`, and so would get no image.
+    pub fn verify_durable_kinds(&self, manifest: &Manifest, build: &Build) -> Result<()> {
+        for node in &manifest.nodes {
+            let is_stateless = list_durable_nodes(std::slice::from_ref(node), build).is_empty();
+            let parts = self.parts.get(&node.name).filter(|_| is_stateless);
+            for part in parts.into_iter().flatten() {
+                let parameters = manifest.get_parameters(&node.kind);
+                ensure!(
+                    parameters.get_or("Node", "drop_unknown_fields", false) || !part.has_data()?,
+                    "nothing was restored: the backup has data of node `{}`, whose kind has no durable state in this build. \
+                     Select the saved build with --executables, or set the parameter `drop_unknown_fields` to discard that data",
+                    node.name
+                );
+            }
+        }
         Ok(())
     }
 

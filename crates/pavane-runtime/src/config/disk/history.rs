@@ -54,6 +54,8 @@ pub(crate) struct DiskHistory {
     /// See [`crate::config::Origin::max_start_time_ms`].
     min_start_time_ms: u64,
     witness_count: usize,
+    /// See [`crate::config::Origin::pending_nodes`].
+    is_image_pending: bool,
     /// See [`Recovery::lost_log_end`].
     pub(super) lost_log_end: Option<(u64, u64)>,
     restart_proof: Option<RestartProof>,
@@ -75,6 +77,7 @@ impl DiskHistory {
             end_offset: 0,
             min_start_time_ms: manifest.get_min_start_time_ms(),
             witness_count: manifest.count_witnesses(node),
+            is_image_pending: manifest.is_image_pending(node),
             lost_log_end: None,
             restart_proof: None,
         };
@@ -236,9 +239,10 @@ impl DiskHistory {
         matches!(self.verdict, Some(Verdict::Exported | Verdict::Disabled))
     }
 
-    /// Returns whether the directory holds the image of a restore, which a permit would let it import.
+    /// Returns whether the directory holds or will receive the image of a restore, which a permit would let it import.
     pub fn is_awaiting_import(&self) -> Result<bool, ConfigError> {
-        Ok(self.verdict == Some(Verdict::Uncreated) && self.disk.find_image()?.is_some())
+        Ok(self.verdict == Some(Verdict::Uncreated)
+            && (self.is_image_pending || self.disk.find_image()?.is_some()))
     }
 
     /// Returns a request if a permit would make the directory current.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::file_id::{create_anchor, read_anchored_id, read_boot_id};
 use crate::config::checksummed_file::{decode_checksummed, encode_checksummed};
-use crate::config::files::{has_entries, list_paths};
+use crate::config::files::{has_entries, has_file, list_paths};
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, NodeEntry, allow_missing};
 
 /// Version 1 has no padding.
@@ -291,6 +291,18 @@ impl ClusterDirectory {
         }
         names.sort();
         Ok(names)
+    }
+
+    /// Removes the nodes whose permits were issued here, and are gone, from [`crate::config::Origin::pending_nodes`].
+    /// A machine that later gets this manifest does not wait for their images.
+    pub fn record_delivered_images(&self) -> Result<(), ConfigError> {
+        let (path, mut manifest) = (self.get_permit_directory(), self.load_manifest()?);
+        let (Some(origin), true) = (&mut manifest.origin, has_file(&path)?) else {
+            return Ok(());
+        };
+        let paths = list_paths(&path)?;
+        (origin.pending_nodes).retain(|name| paths.contains(&path.join(name)));
+        self.save_manifest(&manifest)
     }
 
     /// Returns the lock that one of the nodes here holds while it delivers the permits, unless there are none.

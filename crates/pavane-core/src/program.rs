@@ -112,14 +112,14 @@ pub trait Frame: Debug + 'static {
     }
 
     /// Returns whether the frame may start a call or `par` with other names after the loop or statement
-    /// that it is blocked in.
-    fn has_later_calls(&self) -> bool {
+    /// that it is blocked in. With `is_iterating`, its own loop runs, and not one that it waits for.
+    fn has_later_calls(&self, _is_iterating: bool) -> bool {
         false
     }
 
-    /// Lists the names that the frame still addresses, with their parts, except those that act in each
-    /// iteration of its loop.
-    fn list_skipped_names(&self) -> Vec<(PartId, crate::Name)> {
+    /// Lists the names that the frame still addresses, with their parts. With `is_iterating`, it omits
+    /// those that get a message from it in each iteration of its loop.
+    fn list_skipped_names(&self, _is_iterating: bool) -> Vec<(PartId, crate::Name)> {
         Vec::new()
     }
 

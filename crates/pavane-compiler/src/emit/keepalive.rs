@@ -19,6 +19,27 @@ impl PartEmitter<'_> {
             .filter(|&id| self.graph.is_participant(self.part.name, id))
     }
 
+    /// Returns whether `name` receives a message of this part in each iteration of the loop `id`, so
+    /// that it cannot run ahead.
+    fn receives_in_each_iteration(&self, name: NameId, id: LoopId) -> bool {
+        let (repeated, mut visited) = (&self.graph.loops[&id], BTreeSet::new());
+        let is_receive = |node| {
+            let action = self.graph.get_action(node).map(|id| &self.procedure[id]);
+            let message = action.filter(|action| action.name == name);
+            (message.and_then(|action| action.kind.get_received_message()))
+                .is_some_and(|message| self.procedure[message].sender == self.part.name)
+        };
+        let mut pending = vec![repeated.start];
+        while let Some(node) = pending.pop() {
+            if repeated.is_on_cycle(node) && !is_receive(node) && visited.insert(node) {
+                pending.extend(&self.graph.nodes[node].successors);
+            }
+        }
+        self.graph.is_participant(name, id)
+            && self.graph.get_counter(id, name) == id
+            && !visited.contains(&repeated.end)
+    }
+
     /// Lists the points that some path reaches without a receive of this part.
     pub(super) fn list_first_points(&self) -> Vec<u16> {
         let (mut visited, mut messages) = (BTreeSet::new(), BTreeSet::new());
@@ -49,14 +70,17 @@ impl PartEmitter<'_> {
     }
 
     /// Returns whether one of `calls` may follow the loop that repeats `state`, or one that it waits for.
-    fn has_later_calls(&self, state: usize, calls: &[usize]) -> bool {
+    /// With `is_iterating`, the former loop is the one that runs.
+    fn has_later_calls(&self, state: usize, calls: &[usize], is_iterating: bool) -> bool {
         let action = self.part.get_state(state).get_action();
         let node = action.map_or(0, |action| self.graph.action_nodes[&action]);
         let loops = self.graph.list_loops(node);
         let start = loops.first().map_or(node, |id| self.graph.loops[id].start);
         let own_loop = self.find_repeating_loop(state).filter(|_| {
-            calls.contains(&node)
-                || !action.is_some_and(|id| matches!(self.procedure[id].kind, ActionKind::Call(_)))
+            is_iterating
+                && (calls.contains(&node)
+                    || !action
+                        .is_some_and(|id| matches!(self.procedure[id].kind, ActionKind::Call(_))))
         });
         (calls.iter().rev()).any(|&call| {
             call > start && own_loop.is_none_or(|id| !self.graph.loops[&id].is_on_cycle(call))
@@ -81,7 +105,7 @@ impl PartEmitter<'_> {
     }
 
     pub(super) fn emit_keepalive_methods(&self) -> TokenStream {
-        let (mut loop_states, mut calling_states, mut arms) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut loop_states, mut calling_arms, mut arms) = (Vec::new(), Vec::new(), Vec::new());
         let calls = self.list_shared_calls();
         for &state in &self.part.states {
             let (path, repeating_loop) = (
@@ -92,17 +116,18 @@ impl PartEmitter<'_> {
             if !self.procedure.can_be_volatile() {
                 continue;
             }
-            let is_skipped = |name| {
-                repeating_loop.is_none_or(|id| {
-                    !self.graph.is_participant(name, id) || self.graph.get_counter(id, name) != id
-                })
-            };
             let names = self.part.vertices[state]
                 .live
                 .iter()
                 .filter_map(|&local| match local {
-                    Local::Fact(Fact::Name(name)) if is_skipped(name) => {
-                        Some((self.get_ident(local), self.emit_skipped_name(name)?))
+                    Local::Fact(Fact::Name(name)) => {
+                        let mut statement = self.emit_skipped_name(name)?;
+                        if repeating_loop
+                            .is_some_and(|id| self.receives_in_each_iteration(name, id))
+                        {
+                            statement = code!(if !_is_iterating { #statement });
+                        }
+                        Some((self.get_ident(local), statement))
                     }
                     _ => None,
                 });
@@ -111,7 +136,11 @@ impl PartEmitter<'_> {
                 (!idents.is_empty())
                     .then(|| code!(#path { #(#idents,)* .. } => { #(#statements)* })),
             );
-            calling_states.extend(self.has_later_calls(state, &calls).then(|| path.clone()));
+            if self.has_later_calls(state, &calls, true) {
+                calling_arms.push(code!(#path { .. } => true,));
+            } else if self.has_later_calls(state, &calls, false) {
+                calling_arms.push(code!(#path { .. } => !_is_iterating,));
+            }
         }
         let is_in_loop = (!loop_states.is_empty()).then(|| {
             code!(
@@ -121,18 +150,18 @@ impl PartEmitter<'_> {
             )
         });
         let list_skipped_names = (!arms.is_empty()).then(|| code! {
-            fn list_skipped_names(&self) -> ::std::vec::Vec<(pavane_core::PartId, pavane_core::Name)> {
+            fn list_skipped_names(&self, _is_iterating: bool) -> ::std::vec::Vec<(pavane_core::PartId, pavane_core::Name)> {
                 let mut skipped_names = ::std::vec::Vec::new();
                 match self { #(#arms)* _ => {} }
                 skipped_names
             }
         });
-        let has_later_calls = (!calling_states.is_empty()).then(|| {
-            code!(
-                fn has_later_calls(&self) -> bool {
-                    ::core::matches!(self, #(#calling_states { .. })|*)
+        let has_later_calls = (!calling_arms.is_empty()).then(|| {
+            code! {
+                fn has_later_calls(&self, _is_iterating: bool) -> bool {
+                    match self { #(#calling_arms)* _ => false }
                 }
-            )
+            }
         });
         code!(#is_in_loop #has_later_calls #list_skipped_names)
     }

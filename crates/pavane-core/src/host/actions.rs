@@ -212,7 +212,8 @@ impl RoleExecutor {
                     },
                 );
             }
-            if entry.is_abandonable() && !entry.id.is_durable() {
+            if entry.is_abandonable() && !entry.id.is_durable() && !self.has_enclosing_timeout(slot)
+            {
                 add_action(
                     ActionKind::Abandon,
                     Target::Frame {

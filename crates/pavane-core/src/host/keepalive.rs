@@ -38,19 +38,19 @@ impl RoleExecutor {
         if entry.frame.as_ref().is_some_and(|frame| frame.is_in_loop()) {
             entry.keepalive_time = now;
             let callers = self.list_waiting_callers(slot);
-            self.note_running_loop(&callers, now);
+            self.note_running_loop(&callers, Some(slot), now);
             for caller in callers {
-                self.send_keepalives(caller, 0);
+                self.send_keepalives(caller, caller == slot, 0);
             }
         }
     }
 
-    fn send_keepalives(&mut self, slot: usize, hop_count: u64) {
+    fn send_keepalives(&mut self, slot: usize, is_iterating: bool, hop_count: u64) {
         let entry = &self.entries.slots[slot];
         let names = entry
             .frame
             .iter()
-            .flat_map(|frame| frame.list_skipped_names());
+            .flat_map(|frame| frame.list_skipped_names(is_iterating));
         let create_message = |(part, name): (PartId, Name)| {
             let header = Header {
                 sender: self.services.member,
@@ -93,11 +93,17 @@ impl RoleExecutor {
         {
             self.entries.slots[slot].keepalive_time = now;
             slots.extend(self.list_waiting_callers(slot).split_off(1));
-            self.note_running_loop(&slots, now);
+            self.note_running_loop(&slots, None, now);
             slots
                 .into_iter()
-                .for_each(|slot| self.send_keepalives(slot, hop_count + 1));
+                .for_each(|slot| self.send_keepalives(slot, false, hop_count + 1));
         }
+    }
+
+    /// Returns whether a `within` around the call at `slot` ends its wait, so that it is not abandoned.
+    pub(super) fn has_enclosing_timeout(&self, slot: usize) -> bool {
+        let mut callers = self.list_callers(slot).skip(1);
+        callers.any(|caller| !self.entries.slots[caller].timeouts.is_empty())
     }
 
     /// Like [`Self::list_callers`], and continues with each frame that waits for a keyed instance.
@@ -122,10 +128,15 @@ impl RoleExecutor {
         Vec::from_iter(handles.filter_map(|handle| self.entries.resolve_handle(handle)))
     }
 
-    fn list_addressed_names(&self, slots: impl Iterator<Item = usize>) -> Vec<Name> {
-        let frames = slots.flat_map(|slot| &self.entries.slots[slot].frame);
+    fn list_addressed_names(
+        &self,
+        slots: impl Iterator<Item = usize>,
+        iterating_slot: Option<usize>,
+    ) -> Vec<Name> {
+        let frames =
+            slots.filter_map(|slot| Some((slot, self.entries.slots[slot].frame.as_ref()?)));
         frames
-            .flat_map(|frame| frame.list_skipped_names())
+            .flat_map(|(slot, frame)| frame.list_skipped_names(Some(slot) == iterating_slot))
             .map(|(_, name)| name)
             .collect()
     }
@@ -144,9 +155,12 @@ impl RoleExecutor {
             .slots
             .iter()
             .filter(|(_, entry)| entry.id == frame);
-        let callers = entries.flat_map(|(slot, _)| self.list_callers(slot));
-        let innermost_loop = callers.filter(is_in_loop).take(1);
-        self.list_addressed_names(innermost_loop.flat_map(|slot| self.list_waiting_callers(slot)))
+        let mut callers = entries.flat_map(|(slot, _)| self.list_callers(slot));
+        let innermost_loop = callers.find(is_in_loop);
+        let slots = innermost_loop
+            .iter()
+            .flat_map(|&slot| self.list_waiting_callers(slot));
+        self.list_addressed_names(slots, innermost_loop)
     }
 
     /// See [`Node::trace_keepalive`](crate::Node::trace_keepalive).
@@ -161,6 +175,7 @@ impl RoleExecutor {
                     .iter()
                     .copied()
                     .chain(self.list_waiting_callers(slot).split_off(1)),
+                None,
             ),
         );
         slots

@@ -23,8 +23,13 @@ pub(super) struct LaterCalls {
 }
 
 impl RoleExecutor {
-    /// Records that a loop runs in the frames at `slots`, or that they await the end of one.
-    pub(super) fn note_running_loop(&mut self, slots: &[usize], now: Duration) {
+    /// Records that the frames at `slots` await the end of a running loop, which is that of `iterating_slot` if it is local.
+    pub(super) fn note_running_loop(
+        &mut self,
+        slots: &[usize],
+        iterating_slot: Option<usize>,
+        now: Duration,
+    ) {
         let (calls, deadline) = (
             &mut self.later_calls,
             now.saturating_add(self.settings.abandon_timeout),
@@ -36,12 +41,13 @@ impl RoleExecutor {
                 instance.deadline > now
             });
         }
-        for entry in slots.iter().map(|&slot| &self.entries.slots[slot]) {
+        for &slot in slots {
+            let entry = &self.entries.slots[slot];
             if !entry.id.is_durable()
                 && entry
                     .frame
                     .as_ref()
-                    .is_some_and(|frame| frame.has_later_calls())
+                    .is_some_and(|frame| frame.has_later_calls(Some(slot) == iterating_slot))
             {
                 let instance = calls.instances.entry(FrameId {
                     path: 0,

@@ -174,6 +174,11 @@ impl RoleExecutor {
                     }
                 }
                 None if entry.id.is_durable() => self.add_suspect(slot, now),
+                None if self.has_enclosing_timeout(slot) => {
+                    let deadline = now.saturating_add(self.settings.abandon_timeout);
+                    self.entries.slots[slot].abandon_deadline = deadline;
+                    self.deadlines.add_deadline(slot, deadline);
+                }
                 None => {
                     if !self.keep_for_later_call(slot, now) {
                         self.wake_frame(step_context, slot, Wake::Abandon);

@@ -98,6 +98,55 @@ choreography! {
         loop { let b: Peer = a.(get_peer(context, 1)); call time_out() at a with b; sleep a.(DELAY); }
     }
 
+    /// The inner loop runs in a call, in a `par`, or behind another name.
+    on request scan_in_outer_loop(variant: u8) at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        while a.(self.value < 1) {
+            a.{ self.value += 1; }
+            a.(variant) -> b.variant: u8;
+            match b.(variant) {
+                0 => { call run_loop() at b; }
+                1 => { par { call run_loop() at b; } and { sleep b.(DELAY); } }
+                _ => { let d: Peer = b.(get_peer(context, 2)); call run_loop() at d; d.(()) -> b._: (); }
+            }
+            b.(()) -> a._: ();
+        }
+    }
+
+    /// The message of `a` waits for a frame that `b` starts after an inner loop, in the same iteration.
+    on request scan_before_repeated_call() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        while a.(self.value < 1) {
+            a.{ self.value += 1; }
+            par { call run_loop() at b; } and { sleep b.(DELAY); }
+            call report() at a with b;
+            b.(()) -> a._: ();
+        }
+    }
+
+    /// `a` leaves the loop at once.
+    on request produce_items() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        while a.(self.value < ITERATION_COUNT) {
+            a.{ self.value += 1; }
+            a.(()) -> b._: ();
+            sleep b.(DELAY);
+        }
+        b.(()) -> a._: ();
+    }
+
+    procedure answer_late(delay_count: u32) at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        a.(delay_count) -> b.delay_count: u32;
+        sleep b.(DELAY * delay_count);
+        b.(()) -> a._: ();
+    }
+
+    on request call_within(delay_count: u32) -> bool at a: Peer {
+        within a.(DELAY * ITERATION_COUNT) { call answer_late(delay_count) at a; } else { return a.(false); }
+        return a.(true);
+    }
+
     /// `a` acts in each iteration, and waits for a message that is withheld.
     on request miss_iteration() at a: Peer {
         let b: Peer = a.(get_peer(context, 1));
@@ -203,4 +252,28 @@ fn a_loop_keeps_no_late_message_of_its_own_calls() {
     cluster.run_for(10 * ABANDON_TIMEOUT);
     let frame_count = cluster.count_frames()[0];
     assert!((10..20).contains(&frame_count), "{frame_count}");
+}
+
+#[test]
+fn an_inner_loop_keeps_alive_the_names_and_messages_of_an_outer_one() {
+    for variant in 0..3 {
+        let responses = run_request(scan_in_outer_loop::Request { variant }).0;
+        assert_eq!(responses, [true], "{variant}");
+    }
+    assert_eq!(run_request(scan_before_repeated_call::Request {}).0, [true]);
+}
+
+#[test]
+fn a_loop_keeps_alive_a_name_that_has_run_ahead() {
+    assert_eq!(run_request(produce_items::Request {}).0, [true]);
+}
+
+#[test]
+fn a_call_lasts_as_long_as_the_within_around_it() {
+    for (delay_count, expected) in [(ITERATION_COUNT - 5, true), (ITERATION_COUNT + 5, false)] {
+        let mut cluster = Cluster::start(describe_system(), nodes::peer(), 2);
+        cluster.send_request(0, call_within::Request { delay_count });
+        cluster.run_for(5 * ABANDON_TIMEOUT);
+        assert_eq!(cluster.responses, [Ok(pavane::encode(&expected).into())]);
+    }
 }

@@ -3,7 +3,7 @@
 use crate::codec::create_error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::{any::TypeId, io};
 
 /// Advances the input past one value.
 pub(crate) type Decoder = fn(&mut &[u8]) -> io::Result<()>;
@@ -32,6 +32,9 @@ pub(crate) enum Kind {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Code {
     pub rust_name: &'static str,
+    pub type_id: Option<TypeId>,
+    /// The nodes of the other definitions with this `rust_name`.
+    pub namesakes: Vec<usize>,
     /// The encoder of the value that an added field has in older data.
     pub encode_default: Option<fn(&mut Vec<u8>)>,
     pub previous_name: Option<&'static str>,
@@ -40,6 +43,13 @@ pub(crate) struct Code {
     pub has_discriminant_tags: bool,
     /// The node of the previous type, and the conversion from it.
     pub migration: Option<(usize, Migrator)>,
+}
+
+impl Code {
+    pub fn set_type<T: ?Sized>(&mut self) {
+        self.rust_name = std::any::type_name::<T>();
+        self.type_id = Some(super::get_type_id::<T>());
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -62,9 +72,9 @@ impl TypeNode {
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TypeGraph {
     pub nodes: Vec<TypeNode>,
-    /// By [`Code::rust_name`].
+    /// By [`Code::type_id`].
     #[borsh(skip)]
-    pub decoders: BTreeMap<&'static str, Decoder>,
+    pub decoders: BTreeMap<TypeId, Decoder>,
     /// The arguments of the `legacy_types` attributes.
     #[borsh(skip)]
     pub legacy_ids: BTreeSet<u32>,
@@ -126,7 +136,7 @@ impl TypeGraph {
     }
 
     pub fn find_decoder(&self, index: usize) -> Option<Decoder> {
-        self.decoders.get(self.nodes[index].code.rust_name).copied()
+        self.decoders.get(&self.nodes[index].code.type_id?).copied()
     }
 
     /// Returns whether a node is a `Timer` or `Timers`.

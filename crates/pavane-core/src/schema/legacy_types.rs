@@ -72,7 +72,7 @@ impl TypeGraph {
     /// Returns whether an id declares the legacy type `old` of `stored` equal to node `new`.
     pub(super) fn is_declared_legacy_type(&self, stored: &Self, old: usize, new: usize) -> bool {
         !self.legacy_ids.is_empty()
-            && self.is_legacy_type(stored, old, new)
+            && (self.is_legacy_type(stored, old, new) || !self.nodes[new].code.namesakes.is_empty())
             && (self.legacy_ids).contains(&self.compute_legacy_id(stored, old, new))
     }
 

@@ -10,6 +10,7 @@ mod keys;
 mod legacy;
 mod legacy_types;
 mod library_types;
+mod namesakes;
 mod role;
 mod unnamed_fields;
 mod versions;
@@ -24,6 +25,7 @@ pub(crate) use versions::Decisions;
 
 use crate::{Data, decode, encode_into};
 use graph::{Code, Kind, TypeGraph, TypeNode};
+use namesakes::get_type_id;
 use std::collections::BTreeSet;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::{borrow::Borrow, io, marker::PhantomData, sync::OnceLock};
@@ -78,9 +80,8 @@ const CUSTOM_CONTAINER: &str = "Durable";
 #[derive(Debug, Default)]
 pub struct SchemaHasher {
     hash: u64,
-    /// The Rust name and the node of each visited definition. The names depend on the version of
-    /// rustc, so only their indices are hashed.
-    definitions: Vec<(&'static str, usize)>,
+    /// The node of each visited definition. A back reference hashes its index here.
+    definitions: Vec<usize>,
     graph: TypeGraph,
     /// The nodes that the innermost description has added so far.
     children: Vec<usize>,
@@ -91,14 +92,22 @@ pub struct SchemaHasher {
 impl SchemaHasher {
     /// Calls `describe` at the first occurrence of `T`, and adds a back reference at later ones.
     pub fn add_definition<T: ?Sized>(&mut self, describe: impl FnOnce(&mut Self)) {
-        let name = std::any::type_name::<T>();
-        if let Some(index) = self.definitions.iter().position(|listed| listed.0 == name) {
+        let is_same =
+            |&listed: &usize| self.graph.nodes[listed].code.type_id == Some(get_type_id::<T>());
+        if let Some(index) = self.definitions.iter().position(is_same) {
             self.hash_text(&format!("#{index}"));
-            return self.children.push(self.definitions[index].1);
+            return self.children.push(self.definitions[index]);
         }
         let index = self.add_node(Kind::Struct, "", |_| {});
-        self.graph.nodes[index].code.rust_name = name;
-        self.definitions.push((name, index));
+        let nodes = &mut self.graph.nodes;
+        nodes[index].code.set_type::<T>();
+        for &listed in &self.definitions {
+            if nodes[listed].code.rust_name == nodes[index].code.rust_name {
+                nodes[listed].code.namesakes.push(index);
+                nodes[index].code.namesakes.push(listed);
+            }
+        }
+        self.definitions.push(index);
         self.graph.nodes[index].children = self.collect_children(describe);
         self.hash_text("}");
     }
@@ -123,9 +132,9 @@ impl SchemaHasher {
 
     fn describe_type<T: Schema + ?Sized>(&mut self) -> usize {
         let index = self.collect_node(T::describe_schema);
-        let rust_name = &mut self.graph.nodes[index].code.rust_name;
-        if rust_name.is_empty() {
-            *rust_name = std::any::type_name::<T>();
+        let code = &mut self.graph.nodes[index].code;
+        if code.type_id.is_none() {
+            code.set_type::<T>();
         }
         index
     }
@@ -157,7 +166,7 @@ impl SchemaHasher {
 
     fn add_leaf<T: Data>(&mut self, name: &str) {
         self.add_named(name, |_| {});
-        self.get_last_node().code.rust_name = std::any::type_name::<T>();
+        self.get_last_node().code.set_type::<T>();
         TypeProbe::<T>::add_decoder(self);
     }
 
@@ -295,7 +304,7 @@ pub struct TypeProbe<T: ?Sized>(PhantomData<T>);
 impl<T: Data> TypeProbe<T> {
     /// Lets conversions copy the values of `T`.
     pub fn add_decoder(hasher: &mut SchemaHasher) {
-        (hasher.graph.decoders).insert(std::any::type_name::<T>(), decode_type::<T>);
+        (hasher.graph.decoders).insert(get_type_id::<T>(), decode_type::<T>);
     }
 }
 

@@ -125,6 +125,20 @@ impl RoleSchema {
         })
     }
 
+    /// Fails if a field of `types`, which a record up to version 5 holds, may have the layout of a namesake.
+    pub(crate) fn verify_namesakes(&self, types: &StoredTypes) -> Result<(), Mismatch> {
+        for (field, bytes) in types {
+            if let Ok((index, _)) = self.find_target(types, field)
+                && let Ok(stored) = TypeGraph::decode_stored(bytes)
+                && let Some(cause) =
+                    (self.hasher.graph).describe_namesakes(&stored, self.targets[index].root)
+            {
+                return Err(Mismatch::Changed(field.clone(), cause));
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the field `name`, whose type `describe` adds.
     pub fn add_field(
         &mut self,

@@ -33,7 +33,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it. Version 4 extends
 /// [`Section::Schemas`], the tables of the node and the changes of a [`crate::Logged`], and adds
 /// [`Section::Fragment`]. Version 5 adds the build of the stored frames, and the deltas of a `Logged`.
-const FORMAT_VERSION: u8 = 5;
+/// Version 6 tells apart the types of one name in a schema.
+const FORMAT_VERSION: u8 = 6;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
 /// The `byte_limit` of a chunk with a whole value. Adding it to a length does not overflow.
 const UNLIMITED_CHUNK_BYTES: usize = usize::MAX / 2;

@@ -30,6 +30,9 @@ pub(super) struct SchemaSection {
     /// Whether version 0.5.0 or earlier wrote it.
     #[borsh(skip)]
     is_legacy: bool,
+    /// Whether its writer gave one schema to all types of one name.
+    #[borsh(skip)]
+    has_merged_namesakes: bool,
 }
 
 impl SchemaSection {
@@ -50,6 +53,7 @@ impl SchemaSection {
             consumed_types,
             decision_hashes,
             is_legacy: version < 5,
+            has_merged_namesakes: version < 6,
         })
     }
 }
@@ -197,6 +201,7 @@ impl Routes {
             consumed_types: &self.consumed_types | &schema.consumed_types,
             decision_hashes: Some(decision_hashes.collect()),
             is_legacy: false,
+            has_merged_namesakes: false,
         };
         encode_into(&(super::Section::Schemas, &section), output);
         *self = Self::new(
@@ -230,6 +235,12 @@ impl Routes {
         );
         let mut previous = std::mem::replace(self, routes);
         error.map_or(Ok(()), Err)?;
+        if section.has_merged_namesakes
+            && let Err(mismatch) = schema.verify_namesakes(&self.types)
+        {
+            self.has_mismatch = true;
+            return Err(mismatch.to_string());
+        }
         if section.is_legacy {
             let result = schema.verify_legacy_enums(&self.types);
             self.has_mismatch = result.is_err();

@@ -21,6 +21,7 @@ mod legacy_enums;
 mod legacy_types;
 mod migrated_keys;
 mod names;
+mod namesakes;
 mod parameters;
 mod record_sizes;
 mod types;

@@ -42,3 +42,11 @@ impl HostCallEvent {
         })
     }
 }
+
+impl crate::Context<'_> {
+    /// Returns a random number that is constant in this process, or `None` in the checker.
+    #[doc(hidden)]
+    pub fn get_process_nonce(&self) -> Option<u64> {
+        (!self.environment.is_checked()).then_some(self.environment.config.seed)
+    }
+}

@@ -104,7 +104,8 @@ choreography! {
         return caller.(HostReply { name: request.name, payload });
     }
 
-    /// Passes the result `payload` to the call `id`, unless that has a result or has ended.
+    /// Passes the result `payload` to the call `id`, unless that has a result or has ended. The response
+    /// follows the step in which the caller takes the result, and so the record of that step.
     on request complete_host_call(
         /// The id of the call.
         id: Vec<u8>,
@@ -116,12 +117,23 @@ choreography! {
                 result.get_or_insert(payload);
             }
         }
+        wait caller.(!matches!(self.calls.get(&id), Some(Some(_)))) timeout (self.host_call_timeout) else {
+            refuse caller.(Refusal::new(RefusalKind::Unknown, "the caller is paused, so its result is not stored yet"));
+        }
     }
 }
 
 impl HostCaller {
     fn allocate_id(&mut self, context: &Context) -> Vec<u8> {
         self.call_count += 1;
-        crate::encode(&(context.get_boot_nonce(), self.call_count))
+        let mut id = crate::encode(&(context.get_boot_nonce(), self.call_count));
+        // The nonce of a replicated role is its term, which each new cluster repeats.
+        id.extend(
+            context
+                .get_process_nonce()
+                .into_iter()
+                .flat_map(u64::to_le_bytes),
+        );
+        id
     }
 }

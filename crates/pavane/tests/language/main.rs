@@ -28,6 +28,7 @@ mod fairness;
 mod flow;
 mod gathers;
 mod group_loops;
+mod host_calls;
 mod identifiers;
 mod interruptions;
 mod items;

@@ -1,0 +1,87 @@
+//! The ids of host calls, and the moment at which a completion is confirmed.
+
+use pavane::__private::{Membership, Mode, Node, NodeConfig, Output};
+use pavane::host::{HostCall, HostReply, HostRequest, PendingCall, call_host};
+use pavane::prelude::*;
+use pavane::{Call, NodeKind};
+
+#[pavane::data]
+struct DrawNumber;
+
+impl HostCall for DrawNumber {
+    const NAME: &'static str = "draw_number";
+    type Output = u8;
+}
+
+choreography! {
+    protocol Lottery;
+    use protocol pavane::host::HostCalls;
+
+    role Log {}
+    role Server { include host: pavane::host::HostCaller, durable number: Cell<u8> }
+    node server { Server }
+    node replica { Log, replicated Server }
+
+    on start lead at log: Log { log.{ context.get_port_mut().start_role(1); } }
+
+    on condition commit at log: Log when (context.get_port().has_batch()) {
+        log.{ context.get_port_mut().take_batch(); context.get_port_mut().commit_batch(1); }
+    }
+
+    durable on request draw() at server: Server {
+        let reply: HostReply = call call_host(HostRequest::new(&DrawNumber)) at server;
+        server.{ *self.number = reply.decode_output::<DrawNumber>(); }
+    }
+}
+
+fn send_request<C: Call>(node: &mut Node, request: C) {
+    let index = (node.list_requests().iter()).position(|info| info.name == C::NAME);
+    node.handle_request(0, index.unwrap(), &pavane::encode(&request));
+}
+
+/// Starts the only node of a new cluster, and returns it with its first call.
+fn start_call(kind: NodeKind, seed: u64) -> (Node, PendingCall<DrawNumber>) {
+    let membership = Membership::new(&describe_system(), &[(kind.name, 1)]).unwrap();
+    let config = NodeConfig {
+        membership: membership.into(),
+        node_index: 0,
+        parameters: Default::default(),
+        seed,
+        mode: Mode::Production,
+        volatile_fields: Vec::new(),
+    };
+    let mut node = Node::new(&kind, config);
+    node.start(seed).unwrap();
+    send_request(&mut node, draw::Request {});
+    node.run_ready();
+    if let Some(write) = node.take_write() {
+        node.handle_synced(write.offset + write.bytes.len() as u64);
+    }
+    let call = std::iter::from_fn(|| node.poll_output()).find_map(|output| match output {
+        Output::Event(event) => PendingCall::from_event(&event),
+        _ => None,
+    });
+    (node, call.unwrap())
+}
+
+#[test]
+fn completion_is_confirmed_only_once_its_result_is_stored() {
+    let (mut node, call) = start_call(nodes::server(), 1);
+    send_request(&mut node, call.create_completion(&7));
+    assert!(node.poll_output().is_none());
+    node.run_ready();
+    assert_eq!(*node.get_role::<Server>().unwrap().number, 7);
+    let write = node.take_write().unwrap();
+    assert!(node.poll_output().is_none());
+    node.handle_synced(write.offset + write.bytes.len() as u64);
+    let outputs = std::iter::from_fn(|| node.poll_output());
+    let responses =
+        outputs.filter(|output| matches!(output, Output::Response { result: Ok(_), .. }));
+    assert_eq!(responses.count(), 2);
+}
+
+#[test]
+fn calls_of_a_replicated_role_have_other_ids_in_another_cluster() {
+    let [first, second] = [1, 2].map(|seed| start_call(nodes::replica(), seed).1.id);
+    assert_ne!(first, second);
+}

@@ -36,7 +36,7 @@ impl BuildRecord {
     }
 
     /// Returns the record in the executable at `path`, unless it is missing or has none.
-    fn read_executable(path: &Path) -> Option<Self> {
+    pub(crate) fn read_executable(path: &Path) -> Option<Self> {
         let mut command = Command::new(path);
         let output = command
             .arg("--print-build-record")

@@ -361,6 +361,9 @@ fn embedded_node_has_the_installed_id_only_with_all_its_inputs() {
     };
     let installed_id = get_build_id(&project, &[]);
     assert_eq!(run_recorded_host(0).stdout, installed_id);
+    // So `rollback` can return to this build.
+    let directory = pavane_runtime::config::ClusterDirectory::new(project.directory.join("data"));
+    assert!(directory.has_served("server-0", &directory.get_root().join("bin/server")));
 
     // Cargo's own output has no record, so nothing shows its features, `--cfg` options or generated code.
     let plain_path = get_target_directory().join("release/service");

@@ -142,18 +142,19 @@ impl Server {
         self.node.set_clock(move || start_time.elapsed());
         self.announce_placement();
         let suspension_file = self.suspension_file.clone();
-        let mut needs_service_record = self.control.owns_process;
+        let mut service_record = self.identify_served_executable();
         loop {
             suspension_file.record_panic(|| self.run_turn())?;
             // A follower serves from its leader's first message, before it has read any entry.
             let is_proven =
                 |port: &pavane_core::ReplicatedStateMachine| port.get_applied_index() > 0;
-            if needs_service_record
-                && self.is_serving()
-                && self.node.get_port().is_none_or(is_proven)
+            if let Some(text) = service_record
+                .take_if(|_| self.is_serving() && self.node.get_port().is_none_or(is_proven))
             {
-                needs_service_record = false;
-                if let Err(error) = self.deployment.directory.record_service(&self.entry.name) {
+                let directory = &self.deployment.directory;
+                if let Err(error) =
+                    text.and_then(|text| directory.record_service(&self.entry.name, &text))
+                {
                     self.log_warning(format_args!(
                         "cannot record that this build serves: {error}"
                     ));

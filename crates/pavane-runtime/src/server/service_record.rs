@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use crate::build_record::BuildRecord;
 use crate::config::ClusterDirectory;
 
 /// Returns a text that differs for each other file, and after each write to this one.
@@ -15,14 +16,35 @@ fn identify_executable(path: &Path) -> io::Result<String> {
     Ok(format!("{} {seconds}.{nanoseconds:09}\n", metadata.ino()))
 }
 
+const OWN_EXECUTABLE: &str = "/proc/self/exe";
+
+impl super::Server {
+    /// Returns the text of this node's service record, unless it stands for no installed executable.
+    ///
+    /// An embedded node stands for the one of its build. If plain Cargo has built its host, it stands for
+    /// the one with which it was declared compatible at its start.
+    pub(super) fn identify_served_executable(&self) -> Option<io::Result<String>> {
+        if self.control.owns_process {
+            return Some(identify_executable(Path::new(OWN_EXECUTABLE)));
+        }
+        let path = (self.deployment.directory.get_root().join("bin")).join(&self.entry.kind);
+        let text = identify_executable(&path);
+        let (installed, own) = (
+            BuildRecord::read_executable(&path)?.identity,
+            &self.deployment.build.identity,
+        );
+        let is_unrecorded = BuildRecord::read_executable(Path::new(OWN_EXECUTABLE)).is_none();
+        (own.id == installed.id || is_unrecorded && own.is_compatible(&installed)).then_some(text)
+    }
+}
+
 impl ClusterDirectory {
     fn get_service_record_path(&self, name: &str) -> PathBuf {
         self.get_root().join(format!("markers/{name}.served"))
     }
 
-    /// Records that the node called `name` serves in this process. It needs no sync, since each start repeats it.
-    pub(super) fn record_service(&self, name: &str) -> io::Result<()> {
-        let text = identify_executable(Path::new("/proc/self/exe"))?;
+    /// Records that the node called `name` serves with the executable `text`. It needs no sync, since each start repeats it.
+    pub(super) fn record_service(&self, name: &str, text: &str) -> io::Result<()> {
         let path = self.get_service_record_path(name);
         (DirBuilder::new().recursive(true).mode(0o700)).create(path.with_file_name(""))?;
         let mut options = File::options();

@@ -48,6 +48,8 @@ pub struct Layout {
     pub default_start_budgets: BudgetMask,
     /// Whether [`Machine::can_timer_expire`] restricts the actions.
     pub has_clock: bool,
+    /// Whether a state can have [`NodeTimers::interruptible_frames`].
+    pub tracks_interruptions: bool,
 }
 
 impl Layout {
@@ -209,6 +211,17 @@ impl TimerInfo {
 /// The key and the range of durations of each timer that a step arms.
 pub type ArmedTimers = Vec<(u64, [Duration; 2])>;
 
+/// A durable frame that the interruption of a `within` or `scope` would leave to the collector.
+#[derive(Clone, Debug)]
+pub struct InterruptibleFrame {
+    /// The hash of its id.
+    pub id: u64,
+    /// The hash of the id of its instance.
+    pub instance: u64,
+    /// Like an element of [`StateInfo::frames`].
+    pub description: String,
+}
+
 /// The timers of one state of one node.
 #[derive(Clone, Debug, Default)]
 pub struct NodeTimers {
@@ -216,6 +229,10 @@ pub struct NodeTimers {
     pub timers: Vec<TimerInfo>,
     /// The hashes of the ids of [`StateInfo::frames`].
     pub frames: Vec<u64>,
+    /// The further frames that must not remain, unless an interruption explains them.
+    pub interruptible_frames: Vec<InterruptibleFrame>,
+    /// The hashes of the ids of the instances in which this node has interrupted a region.
+    pub interrupted_instances: Vec<u64>,
     /// Whether a frame is inside a loop, and so sends keepalives.
     pub has_loop: bool,
     /// Whether a request, or a frame that must end, waits without a deadline of its own or in a loop.

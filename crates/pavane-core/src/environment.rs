@@ -85,6 +85,10 @@ pub struct Observations {
     pub started_timeouts: Vec<(crate::PartId, crate::FrameId, u8, Duration)>,
     /// The procedure's part, the key and the duration of each `Timer` that was set.
     pub started_timers: Vec<(crate::PartId, Vec<u8>, Duration)>,
+    /// The frames that have left a `within` or `scope` involuntarily.
+    pub interrupted_frames: Vec<crate::FrameId>,
+    /// The frames that have called `Context::watch_leader`.
+    pub watching_frames: Vec<crate::FrameId>,
     /// Whether the step has called `Timer::create_timers`, whose reads do not count as its own.
     pub has_sampled_timers: bool,
     /// The procedure's part and the key of each `Timer` that has got the deadline of another one, by an

@@ -51,7 +51,8 @@ pub(super) fn has_pending_request(run: &Run<'_>) -> bool {
 fn list_frames<'a>(run: &'a Run<'_>) -> impl Iterator<Item = &'a str> {
     let frames =
         (run.state.nodes.iter()).flat_map(|&id| &run.semantics.transitions.get_details(id).frames);
-    frames.map(String::as_str)
+    let further = (run.list_uninterrupted_frames()).map(|(_, frame)| &frame.description);
+    frames.chain(further).map(String::as_str)
 }
 
 /// Returns a request that no node has accepted yet, if the scenario requires progress. It is refused,

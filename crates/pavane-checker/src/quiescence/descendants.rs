@@ -35,7 +35,7 @@ impl Descendants {
             self.follow_step(run, taken);
         }
         self.step_count = run.steps.len();
-        !self.frames.is_empty()
+        (run.list_frame_ids().iter()).any(|frame| self.frames.contains(frame))
     }
 
     fn follow_step(&mut self, run: &Run<'_>, taken: &TakenStep<'_>) {
@@ -55,7 +55,11 @@ impl Descendants {
             }
             input => (input.get_message()).is_some_and(|id| self.messages.contains(&id)),
         };
-        let get_frames = |id: StateId| &transitions.get_timers(id).frames;
+        let get_frames = |id: StateId| {
+            let timers = transitions.get_timers(id);
+            let further = timers.interruptible_frames.iter().map(|frame| frame.id);
+            Vec::from_iter(timers.frames.iter().copied().chain(further))
+        };
         let (before, after) = (get_frames(taken.source), get_frames(taken.transition.state));
         for frame in before.iter().filter(|frame| !after.contains(frame)) {
             is_descendant |= self.frames.remove(&(node, *frame));

@@ -7,8 +7,8 @@ use std::time::Duration;
 use super::clock::{Clock, Cycle, Deadline};
 use super::{Retry, TakenStep, rank_step};
 use crate::machine::{
-    ALL_PLACEMENTS, ActionKind, Budget, BudgetMask, IDLE_CLUSTER, PlacementMask, Readiness,
-    TimerInfo, TimerKind,
+    ALL_PLACEMENTS, ActionKind, Budget, BudgetMask, IDLE_CLUSTER, InterruptibleFrame,
+    PlacementMask, Readiness, TimerInfo, TimerKind,
 };
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
 use crate::symmetry::iterate_bits;
@@ -275,7 +275,25 @@ impl<'a> Run<'a> {
                 ids.extend(frames.iter().map(|&frame| (node, frame)));
             }
         }
+        ids.extend(
+            self.list_uninterrupted_frames()
+                .map(|(node, frame)| (node, frame.id)),
+        );
         ids
+    }
+
+    /// Lists the frames that only an interruption would excuse, and whose instances have had none.
+    pub fn list_uninterrupted_frames(&self) -> impl Iterator<Item = (u32, &'a InterruptibleFrame)> {
+        let transitions = self.semantics.transitions;
+        let nodes = (self.state.nodes.iter())
+            .filter(|_| transitions.get_layout().tracks_interruptions)
+            .map(|&id| transitions.get_timers(id));
+        let frames = nodes.clone().zip(0..).flat_map(|(timers, node)| {
+            (timers.interruptible_frames.iter()).map(move |frame| (node, frame))
+        });
+        frames.filter(move |(_, frame)| {
+            (nodes.clone()).all(|timers| !timers.interrupted_instances.contains(&frame.instance))
+        })
     }
 
     /// Returns `step`, unless it delivers a retry to a node that has had more of its attempts than another

@@ -25,7 +25,7 @@ pub(super) const COLLECTION_TEXT: &str = "starts a sweep of the collector";
 const SCHEDULE_COUNT: u64 = 256;
 const SCHEDULE_STEP_LIMIT: usize = 400;
 
-fn get_instance_id(frame: FrameId) -> FrameId {
+pub(super) fn get_instance_id(frame: FrameId) -> FrameId {
     FrameId { path: 0, ..frame }
 }
 

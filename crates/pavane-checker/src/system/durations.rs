@@ -12,14 +12,17 @@ use pavane_core::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::armed_timers::take_durations;
+use super::channels::get_instance_id;
 use super::encoding::StateHeader;
 use super::failover::Leadership;
+use super::inspection::describe_frame;
 use super::steps::NodeAction;
 use super::timing::{StepResult, enumerate_choices, enumerate_outcomes, visit_timings};
 use super::waits::encode_frame_content;
 use super::{SystemMachine, get_gather_key};
 use crate::machine::{
-    ArmedTimers, NodeInput, NodeTimers, Outcome, PlacementMask, TimerInfo, TimerKind,
+    ArmedTimers, InterruptibleFrame, NodeInput, NodeTimers, Outcome, PlacementMask, TimerInfo,
+    TimerKind,
 };
 
 /// The shortest and the longest duration of each statement or field that has armed a timer.
@@ -194,6 +197,11 @@ impl SystemMachine {
     pub(super) fn inspect_timers(&self, index: usize, state: &[u8]) -> NodeTimers {
         let (mut result, mut action_offset) = (NodeTimers::default(), 0);
         for (process_index, process) in list_processes(state).iter().enumerate() {
+            let instances = StateHeader::split_state(process)
+                .0
+                .history
+                .interrupted_instances;
+            (result.interrupted_instances).extend(instances.into_iter().map(get_gather_key));
             if super::failures::has_failed(process) {
                 continue;
             } else if process_index == 1 {
@@ -207,6 +215,15 @@ impl SystemMachine {
                         self.must_end(index, &status)
                             .then(|| get_gather_key(status.id)),
                     );
+                    if self.plan.layout.tracks_interruptions
+                        && self.plan.needs_interruption(&status)
+                    {
+                        result.interruptible_frames.push(InterruptibleFrame {
+                            id: get_gather_key(status.id),
+                            instance: get_gather_key(get_instance_id(status.id)),
+                            description: describe_frame(&status),
+                        });
+                    }
                     contents.insert(status.id, encode_frame_content(&status));
                 }
                 let actions = self.list_actions(index, &header, node);

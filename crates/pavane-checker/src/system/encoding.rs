@@ -12,6 +12,7 @@ use pavane_core::{
 use super::SystemMachine;
 use super::armed_timers::ArmedDurations;
 use super::failover::Leadership;
+use super::frame_history::FrameHistory;
 use crate::machine::Item;
 
 /// A request on its way to a node, or accepted and unanswered.
@@ -53,6 +54,7 @@ pub(super) struct StateHeader {
     pub setup_disks: Vec<Vec<u8>>,
     /// Empty unless the search decides deadlocks.
     pub durations: ArmedDurations,
+    pub history: FrameHistory,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -278,6 +280,7 @@ impl SystemMachine {
         }
         self.canonicalize_messages(&mut header.unlimited_messages);
         header.durations.sort_keys();
+        header.history.sort_frames();
         for disk in &mut header.setup_disks {
             *disk = self.canonicalize_disk(index, disk);
         }

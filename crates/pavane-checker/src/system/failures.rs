@@ -64,11 +64,9 @@ impl Plan {
 impl SystemMachine {
     /// Returns the header of `node` after its failure. All failed nodes have one state, unless a property sees it.
     /// The processes that it has replaced run on other machines, so they may fail too, or keep running.
-    pub(super) fn fail_node(
-        &self,
-        node: &mut Node,
-        mut old_processes: Vec<Vec<u8>>,
-    ) -> StateHeader {
+    pub(super) fn fail_node(&self, node: &mut Node, header: StateHeader) -> StateHeader {
+        let (mut old_processes, mut history) = (header.old_processes, header.history);
+        history.watching_frames.clear();
         if !old_processes.is_empty() && node.take_choice(2) == 0 {
             old_processes.clear();
         }
@@ -84,6 +82,7 @@ impl SystemMachine {
         StateHeader {
             leadership: Leadership::Failed,
             old_processes,
+            history,
             ..StateHeader::default()
         }
     }

@@ -153,7 +153,7 @@ impl Plan {
     }
 
     /// A change of leader expires the timeouts of the frames that wait for its group. Unless the
-    /// scenario limits them, the procedures of such a group's role share one timeout.
+    /// scenario limits them, the procedures of such a group's role and the frames that watch a leader share one timeout.
     fn resolve_early_timeouts(
         &mut self,
         scenario: &Scenario,
@@ -165,7 +165,7 @@ impl Plan {
                 .iter()
                 .any(|(name, limit)| *limit >= least_limit && self.find_procedure(name) == Ok(key))
         };
-        let mut keys = Vec::new();
+        let (mut keys, mut can_change_leader) = (Vec::new(), false);
         for (kind, rule) in &self.groups {
             let list_keys = |is_replicated| {
                 let programs = kind
@@ -178,15 +178,18 @@ impl Plan {
             };
             // Any procedure of the log that starts by itself may be an election.
             if !rule.disks.is_empty()
+                || rule.failure_budgets.is_some()
                 || list_keys(false).any(|key| is_listed(&limits.starts, 1, key))
             {
+                can_change_leader |= is_replicated(kind);
                 keys.extend(
                     list_keys(true).filter(|&key| !is_listed(&limits.procedure_timeouts, 0, key)),
                 );
             }
         }
-        if limits.timeouts.is_none() && !keys.is_empty() {
+        if limits.timeouts.is_none() && can_change_leader {
             let mask = budgets.add_budget("timeouts at a change of leader", 1)?;
+            self.leader_change_budgets = mask;
             for (_, rule) in self
                 .procedures
                 .iter_mut()

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use super::encoding::StateHeader;
 use super::plan::get_procedure_key;
 use super::repetition::Repetition;
 use super::steps::NodeAction;
@@ -9,6 +10,15 @@ use super::{SystemMachine, describe, get_gather_key, timing};
 use crate::machine::{ActionInfo, ActionKind, StateInfo};
 use crate::scenario::{Disk, Goal};
 use crate::violation::{Violation, ViolationKind};
+
+pub(super) fn describe_frame(status: &pavane_core::FrameStatus<'_>) -> String {
+    let (part, site) = (
+        status.part,
+        status.frame.map_or(0, |frame| frame.get_site()),
+    );
+    let location = describe::locate_site(part.procedure, site);
+    format!("{}.{} at {location}", part.procedure.name, part.name)
+}
 
 impl SystemMachine {
     /// Runs the user code that a node evaluates between steps. `node` has just listed its actions.
@@ -46,7 +56,7 @@ impl SystemMachine {
             let mut infos = Vec::from_iter(
                 actions
                     .iter()
-                    .map(|action| self.inspect_action(index, action)),
+                    .map(|action| self.inspect_action(index, &header, action)),
             );
             if has_hints {
                 let pairs = infos
@@ -71,18 +81,6 @@ impl SystemMachine {
             let frames = node
                 .list_frames()
                 .filter(|frame| self.must_end(index, frame));
-            let describe_frame = |status: pavane_core::FrameStatus<'_>| {
-                let (part, site) = (
-                    status.part,
-                    status.frame.map_or(0, |frame| frame.get_site()),
-                );
-                format!(
-                    "{}.{} at {}",
-                    part.procedure.name,
-                    part.name,
-                    describe::locate_site(part.procedure, site)
-                )
-            };
             StateInfo {
                 actions: infos,
                 views: scenario
@@ -99,12 +97,12 @@ impl SystemMachine {
                 } else {
                     header.pending_requests.len()
                 },
-                frames: frames.map(describe_frame).collect(),
+                frames: frames.map(|status| describe_frame(&status)).collect(),
             }
         })
     }
 
-    fn inspect_action(&self, node: usize, action: &NodeAction) -> ActionInfo {
+    fn inspect_action(&self, node: usize, header: &StateHeader, action: &NodeAction) -> ActionInfo {
         use pavane_core::ActionKind as Core;
         let restarts = &self.plan.get_group(node).1;
         let create = |kind, budgets| ActionInfo {
@@ -138,6 +136,8 @@ impl SystemMachine {
             Some(Repetition::Sending) => Some(self.plan.continuation_budgets),
             _ => rule.start_budgets,
         };
+        let is_watching =
+            (action.frame).is_some_and(|frame| header.history.watching_frames.contains(&frame));
         let info = match (action.kind, start_budgets) {
             (Core::StartOnCondition | Core::StartOnTimer, Some(budgets)) => create(
                 ActionKind::Start {
@@ -145,6 +145,9 @@ impl SystemMachine {
                 },
                 budgets,
             ),
+            (Core::Timeout, _) if is_watching && !rule.has_timeout_limit => {
+                create(ActionKind::Timeout, self.plan.leader_change_budgets)
+            }
             (Core::Timeout, _) => create(ActionKind::Timeout, rule.timeout_budgets),
             // An earlier timer can block it, so a state with a sleep must count as quiescent.
             (Core::Sleep, _) if self.plan.layout.has_clock => create(ActionKind::Timeout, 0),

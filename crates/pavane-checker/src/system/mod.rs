@@ -11,6 +11,7 @@ mod encoding;
 mod failover;
 mod failures;
 mod faults;
+mod frame_history;
 mod gathers;
 mod host_calls;
 mod inspection;

@@ -22,6 +22,8 @@ pub(super) struct ProcedureRule {
     /// `None` for a condition procedure without a limit, whose start is mandatory.
     pub start_budgets: Option<BudgetMask>,
     pub timeout_budgets: BudgetMask,
+    /// Whether `limit_timeouts_in` names it.
+    pub has_timeout_limit: bool,
     /// The procedures whose enabled start prevents a start of this one on the same node.
     pub earlier_timers: Vec<ProcedureKey>,
     pub is_fair: bool,
@@ -68,6 +70,8 @@ pub(super) struct Plan {
     /// The budget of 0 of the ordinary starts under [`Repetition::Sending`], if there are any.
     pub continuation_budgets: BudgetMask,
     pub abandon_budgets: BudgetMask,
+    /// The default budget of the timeouts that a change of leader expires, if the scenario has it.
+    pub leader_change_budgets: BudgetMask,
     pub collection_budgets: BudgetMask,
     /// `None` if the network delivers each durable message once, so that nodes need no channels.
     pub duplicate_budgets: Option<BudgetMask>,
@@ -178,6 +182,7 @@ impl Plan {
             unlimited_timers: BTreeMap::new(),
             continuation_budgets: 0,
             abandon_budgets: 0,
+            leader_change_budgets: 0,
             collection_budgets: 0,
             has_losses: false,
             duplicate_budgets: None,
@@ -221,9 +226,17 @@ impl Plan {
                     .progress_deadline
                     .unwrap_or(DEFAULT_PROGRESS_DEADLINE)
             }),
+            tracks_interruptions: false,
             has_clock: scenario.drift_limit.is_some(),
             default_start_budgets: plan.layout.default_start_budgets,
         };
+        plan.layout.tracks_interruptions = plan.layout.checks_quiescence
+            && !(scenario.has_legacy_model || scenario.is_collector_probe)
+            && plan.parts.values().any(|part| {
+                let rule = &plan.procedures[&get_procedure_key(part)];
+                rule.can_be_durable
+                    && (rule.is_interruptible || !part.procedure.region_sites.is_empty())
+            });
         plan.has_durations = plan.layout.checks_quiescence && !scenario.omits_durations;
         plan.has_process_views = !scenario.has_legacy_model
             && (plan.groups.iter()).any(|(_, rule)| rule.disks.contains(&Disk::Replaced));
@@ -329,17 +342,25 @@ impl Plan {
         }
     }
 
-    /// Whether `status` is a leak if it remains at quiescence. The node collects every passive
-    /// frame then, but one that no interruption explains is a durable instance that did not finish.
+    /// Whether `status` is a leak if it remains at quiescence, in any execution.
     pub fn must_end(&self, status: &FrameStatus<'_>) -> bool {
+        let is_garbage = status.is_passive && status.frame.is_none();
+        !self.procedures[&get_procedure_key(status.part)].may_wait
+            && !is_garbage
+            && !self.needs_interruption(status)
+    }
+
+    /// Whether `status` is a leak unless its instance has been interrupted. The node collects every passive
+    /// frame, but one that no interruption explains is a durable instance that did not finish.
+    pub fn needs_interruption(&self, status: &FrameStatus<'_>) -> bool {
         let rule = &self.procedures[&get_procedure_key(status.part)];
         let region_sites = status.part.procedure.region_sites;
-        let is_in_region =
-            (status.frame).is_some_and(|frame| region_sites.contains(&frame.get_site()));
-        let is_interruptible =
-            (rule.is_interruptible || is_in_region) && !status.id.is_root(status.part.id);
-        let is_garbage = status.is_passive && (status.frame.is_none() || is_interruptible);
-        !rule.may_wait && !is_garbage
+        let is_interruptible = (status.frame)
+            .is_some_and(|frame| rule.is_interruptible || region_sites.contains(&frame.get_site()));
+        is_interruptible
+            && status.is_passive
+            && !rule.may_wait
+            && !status.id.is_root(status.part.id)
     }
 
     fn validate_names(&self, scenario: &Scenario) -> Result<(), String> {
@@ -459,7 +480,9 @@ impl Plan {
             .for_each(|rule| rule.timeout_budgets = total);
         for (name, limit) in &limits.procedure_timeouts {
             let own = budgets.add_budget(format!("timeouts in {name}"), *limit)?;
-            self.get_rule(name)?.timeout_budgets = if has_own_limits { own } else { own | total };
+            let rule = self.get_rule(name)?;
+            rule.timeout_budgets = if has_own_limits { own } else { own | total };
+            rule.has_timeout_limit = true;
         }
         for (earlier, later) in &limits.timer_orders {
             let earlier_key = self.find_procedure(earlier)?;

@@ -252,6 +252,9 @@ impl SystemMachine {
             if self.plan.has_durations && !step.is_deposed() {
                 step.header.durations.record_step(node);
             }
+            if !step.is_deposed() {
+                step.header.history.record_step(&self.plan, node);
+            }
             step.outcome.state = step.header.encode_state(node);
         });
         let is_current_process =
@@ -431,8 +434,7 @@ impl StepBuilder<'_> {
             }
             NodeAction::Fail(_) => {
                 self.end_pending_requests();
-                let old_processes = std::mem::take(&mut self.header.old_processes);
-                self.header = self.machine.fail_node(node, old_processes);
+                self.header = (self.machine).fail_node(node, std::mem::take(&mut self.header));
             }
             NodeAction::Stop => self.header.leadership = Leadership::Stopped,
             NodeAction::Restart(Disk::Empty) => self.restart_node(node, Disk::Empty, None),

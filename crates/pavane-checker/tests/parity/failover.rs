@@ -10,7 +10,7 @@ use crate::support::{assert_engines_agree, assert_passes};
 choreography! {
     protocol Failover;
 
-    role Front { has_timed_out: bool }
+    role Front { has_timed_out: bool, is_answered: bool }
     role Counter { durable value: Cell<u8> }
     role Log {}
 
@@ -47,6 +47,32 @@ choreography! {
         first.(()) -> front._: ();
         let second: Counter = front.(context.get_single_member::<Counter>());
         second.{ self.value.set(2); }
+    }
+
+    /// Another instance awaits the answer.
+    on request watch(is_watching: bool) at front: Front {
+        spawn send_query() at front;
+        front.{ if is_watching { context.watch_leader(context.get_single_member::<Counter>()); } }
+        wait front.(self.is_answered) timeout (Duration::from_secs(3600)) else {
+            front.{ self.has_timed_out = true; }
+        }
+    }
+
+    procedure send_query() at front: Front {
+        let counter: Counter = front.(context.get_single_member::<Counter>());
+        counter.(()) -> front._: ();
+        front.{ self.is_answered = true; }
+    }
+
+    on request ping_twice() at front: Front {
+        par { let first: bool = call try_ping() at front; } and { let second: bool = call try_ping() at front; }
+        front.{ self.has_timed_out = !first && !second; }
+    }
+
+    procedure try_ping() -> bool at front: Front {
+        let counter: Counter = front.(context.get_single_member::<Counter>());
+        counter.(()) -> front._: () timeout (Duration::from_secs(3600)) else { return front.(false); }
+        return front.(true);
     }
 
     durable on request ping() at front: Front {
@@ -98,18 +124,50 @@ fn the_outputs_of_a_deposed_leader_never_leave() {
 #[test]
 fn a_durable_message_to_a_deposed_leader_reaches_its_successor_once() {
     let scenario = create_nodes().add_request("front", increment::Request {});
-    assert_passes(describe_system(), scenario.clone().require_progress(&[]));
+    // The retry after a lost response would be a second increment.
+    let without_retry = (scenario.clone().allow_refusals("increment")).add_progress_goal(
+        "the counter is incremented",
+        |node| Some(*node.get_role::<Counter>()?.value),
+        |values| values == [1],
+    );
+    assert_passes(describe_system(), without_retry);
+    let without_losses = scenario.clone().allow_losses(0);
+    assert_passes(describe_system(), without_losses.require_progress(&[]));
     assert_engines_agree(describe_system(), &scenario);
+}
+
+fn forbid_timeouts(request: impl pavane::Call) -> Scenario {
+    create_nodes()
+        .add_request("front", request)
+        .add_node_invariant("no timeout expires", |node| {
+            node.get_role::<Front>()
+                .is_none_or(|front| !front.has_timed_out)
+        })
 }
 
 #[test]
 fn a_leader_change_expires_a_timeout_early() {
-    let scenario = create_nodes()
-        .add_request("front", ping::Request {})
-        .add_node_invariant("no timeout expires", |node| {
-            node.get_role::<Front>()
-                .is_none_or(|front| !front.has_timed_out)
-        });
+    let scenario = forbid_timeouts(ping::Request {});
+    assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Invariant);
+}
+
+#[test]
+fn a_leader_change_expires_a_wait_that_watches_the_leader() {
+    let create_scenario =
+        |is_watching| forbid_timeouts(watch::Request { is_watching }).allow_deadlock();
+    assert_passes(describe_system(), create_scenario(false));
+    assert_all_engines_fail(
+        describe_system(),
+        &create_scenario(true),
+        ViolationKind::Invariant,
+    );
+}
+
+/// The default budget is one timeout, however many frames await the leader.
+#[test]
+#[should_panic(expected = "passed")]
+fn a_leader_change_expires_every_timeout_that_awaits_it() {
+    let scenario = forbid_timeouts(ping_twice::Request {}).allow_deadlock();
     assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Invariant);
 }
 

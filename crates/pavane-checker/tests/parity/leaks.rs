@@ -29,6 +29,17 @@ choreography! {
         call transfer() at source;
     }
 
+    durable on request call_transfer() at source: Source {
+        within source.(TIMEOUT) { call withhold_message() at source; }
+    }
+
+    /// Only the sink waits for ever, so no region around it expires.
+    procedure withhold_message() at source: Source {
+        let sink: Sink = source.(context.get_single_member::<Sink>());
+        source.(()) -> sink._: ();
+        source.(None)? -> sink._: ();
+    }
+
     on request spawn_transfer() at source: Source {
         spawn transfer() at source;
     }
@@ -72,6 +83,12 @@ fn a_region_elsewhere_does_not_hide_a_spawned_instance() {
 #[test]
 fn a_region_does_not_hide_a_name_that_is_bound_after_it() {
     let scenario = create_scenario(withhold_after_region::Request {});
+    assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
+}
+
+#[test]
+fn a_region_that_was_not_interrupted_hides_nothing() {
+    let scenario = create_scenario(call_transfer::Request {});
     assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
 }
 

@@ -22,6 +22,7 @@ mod limits;
 mod local_roles;
 mod network;
 mod old_disks;
+mod open_bugs;
 mod own_messages;
 mod permanent_failures;
 mod progress;

@@ -214,6 +214,9 @@ impl Context<'_> {
 
     /// States that the step has left a `within` or `scope` involuntarily.
     pub fn note_interruption(&mut self) {
+        if self.environment.is_checked() {
+            (self.environment.observations.interrupted_frames).push(self.frame);
+        }
         if self.services.step_lineage.is_some() {
             self.services.effects.push(Effect::Interruption);
         }

@@ -18,6 +18,10 @@ impl Context<'_> {
     /// Expires the timeout of the `wait` that ends this step as soon as the replicated `member` has a new
     /// leader. Use it where another frame receives the awaited answer. The checker fires timeouts at any time.
     pub fn watch_leader(&mut self, member: Member) {
+        if self.environment.is_checked() {
+            let frame = self.get_name().frame;
+            self.environment.observations.watching_frames.push(frame);
+        }
         self.services.awaited_groups.groups.push((member, None));
     }
 

@@ -50,6 +50,7 @@ impl StepBuilder<'_> {
             restart_count: self.header.restart_count,
             pending_requests: std::mem::take(&mut self.header.pending_requests),
             process_kind: ProcessKind::Replaced,
+            history: self.header.history.clone(),
             durations: std::mem::take(&mut self.header.durations),
             ..StateHeader::default()
         };

@@ -16,6 +16,9 @@ an unfinished activation of the same directory.
 |---|---|
 | Store the time of the restore only after the superblock | A [restored node](restored-node-skips-its-image.md) needs it in the unfinished record |
 
+**Regressions.** A model that reviewed the fix found two for users other than root: `init` failed on `nodes/lost+found`, and a restored node failed to sync the unreadable parent of its linked directory.
+Both are now skipped, and each has a test in `config/disk/tests/interruptions.rs`.
+
 **Tests.** `unreadable_file_of_an_earlier_release_fails_the_start`, `interrupted_upgrade_keeps_the_restore_or_acceptance_of_the_earlier_release`, the sweeps of `tests/first_start/`,
 and `unreadable_directory_is_an_error` for `restore`.
 

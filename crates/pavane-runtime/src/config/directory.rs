@@ -88,7 +88,8 @@ impl ClusterDirectory {
         } else {
             let mut node_paths = Vec::new();
             for path in list_paths(&self.root.join("nodes"))? {
-                if has_entries(&path)? {
+                // Only root can list that directory of a volume.
+                if !path.ends_with("lost+found") && has_entries(&path)? {
                     node_paths.push(path);
                 }
             }

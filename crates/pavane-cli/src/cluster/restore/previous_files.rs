@@ -72,7 +72,7 @@ pub fn set_aside_files(root: &Path, time_ms: u64, keeps_certificates: bool) -> R
     }
     let mut paths = vec!["permits".into()];
     for name in list_names(&root.join("nodes"))? {
-        paths.push(Path::new("nodes").join(name));
+        paths.extend((name != "lost+found").then(|| Path::new("nodes").join(name)));
     }
     paths.push("markers".into());
     paths.extend((!keeps_certificates).then(|| "tls".into()));

@@ -241,7 +241,16 @@ impl NodeDisk {
     /// Makes the node's files durable. The log syncs only its last segments, and a tool such as `rsync` syncs nothing.
     fn sync_node_files(&self) -> Result<(), ConfigError> {
         sync_files(&self.get_path("."))?;
-        sync_path(&self.get_path(".."))
+        sync_path(&self.directory.get_root().join("nodes"))?;
+        match sync_path(&self.get_path("..")) {
+            // The node's directory may be a link into one that this user cannot read.
+            Err(ConfigError::Io { error, .. })
+                if error.kind() == io::ErrorKind::PermissionDenied =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     fn read_facts(&self, end_offset: u64, durability: Durability) -> DiskFacts {

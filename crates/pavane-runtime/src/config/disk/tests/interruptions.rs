@@ -200,3 +200,30 @@ fn copy_of_an_export_is_durable_before_it_requests_its_permit_as_root() {
         "cmp admin/cluster.json data/cluster.json; cmp admin/nodes/a-0-0/superblock $N/superblock",
     );
 }
+
+#[test]
+fn recovered_files_of_a_volume_are_no_node() {
+    let machine = Machine::create(REPLICA);
+    machine.run_shell("rm data/cluster.json; mkdir -p data/nodes/lost+found/recovered");
+    assert!(machine.directory.find_manifest().unwrap().is_none());
+}
+
+#[test]
+fn node_whose_directory_links_below_an_unreadable_one_imports_its_image() {
+    let machine = Machine::create(REPLICA);
+    machine
+        .run_shell("mkdir -p data/nodes volume/node; ln -s $PWD/volume/node $N; chmod 311 volume");
+    machine.write_image();
+    // A thread without capabilities obeys the modes of files, also as root.
+    let mut capabilities = rustix::thread::capabilities(None).unwrap();
+    capabilities.effective = rustix::thread::CapabilitySet::empty();
+    let end_offset = std::thread::scope(|scope| {
+        let start_node = || {
+            rustix::thread::set_capabilities(None, capabilities).unwrap();
+            machine.start_and_get_offset().1
+        };
+        scope.spawn(start_node).join().unwrap()
+    });
+    machine.run_shell("chmod 700 volume");
+    assert_eq!(end_offset, IMAGE_RECORD.len() as u64);
+}

@@ -45,6 +45,8 @@ EXPIRED_OR_FULL_STATUS_CODES = frozenset({410, 507})
 MAX_FORK_DELAY_SECONDS = 30.0
 # The least time between two requests for the list of gateways.
 DISCOVERY_INTERVAL_SECONDS = 3.0
+# The longest time for which a response is not covered by the saved watermark.
+SAVE_INTERVAL_SECONDS = 1.0
 
 # The policy and its constants are those of crates/metastore-client/src/balancer.
 REQUESTS_PER_PROBE = 64
@@ -445,11 +447,25 @@ class _WatermarkFile:
         # A watermark, and whether the store lacked it at the last verification.
         self.record = self._last_record = self._read_record()
         self._save_time = -math.inf
+        # The process in which a delayed save is pending. A child or a copy does not inherit that thread.
+        self._saving_process_id: int | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_saving_process_id": None}
 
     def update_record(self, watermark: str, is_lost: bool) -> None:
+        """Save the record now, or within `SAVE_INTERVAL_SECONDS`."""
         self.record = watermark, is_lost
-        if abs(time.monotonic() - self._save_time) >= 1:
+        if abs(time.monotonic() - self._save_time) >= SAVE_INTERVAL_SECONDS or sys.is_finalizing():
             self.save_record()
+        elif self.record != self._last_record and self._saving_process_id != os.getpid():
+            self._saving_process_id = os.getpid()
+            _get_workers().start_task(self._save_after_interval)
+
+    def _save_after_interval(self) -> None:
+        time.sleep(SAVE_INTERVAL_SECONDS)
+        self._saving_process_id = None
+        self.save_record()
 
     def save_record(self) -> None:
         """Save `record`, unless another client has saved a watermark that it may not cover."""
@@ -696,7 +712,8 @@ class _TlsConnection(HTTPConnection):
         wrap_socket = partial(
             self._tls_context.wrap_socket,
             self.sock,
-            server_hostname=self.host,
+            # A certificate names an absolute host without its final dot.
+            server_hostname=self.host.removesuffix("."),
             do_handshake_on_connect=False,
         )
         self.sock = _OPENSSL_GUARD.run_operation(wrap_socket)
@@ -1030,7 +1047,7 @@ class MetastoreClient:
                 refusal = refusal if candidates else cause
             elif status in EXPIRED_OR_FULL_STATUS_CODES and name != "read_log":
                 refusal = cause
-            elif _is_permanent(status):
+            elif _is_permanent(status) and not transfer.may_take_effect:
                 raise RequestRefusedError(f"`{name}` was refused with {cause}")
             if refusal and not undecided:
                 raise RequestRefusedError(f"`{name}` was refused with {refusal}")
@@ -1052,6 +1069,9 @@ class MetastoreClient:
         with process.lock:
             if not self._uses_discovery or time.monotonic() < process.discovery_time:
                 return None
+            if gateway.is_down and not all(one.is_down for one in process.balancer.gateways):
+                # Its probes would otherwise use up each interval.
+                return None
             process.discovery_time = time.monotonic() + DISCOVERY_INTERVAL_SECONDS
         request = _format_request(gateway, "GET", "/nodes/gateway", b"")
         response = self._send_request(process, gateway, request, _Transfer())
@@ -1070,10 +1090,13 @@ class MetastoreClient:
             self._endpoints = merged
             removed_gateways = process.update_gateways(merged)
         for removed in removed_gateways:
-            with contextlib.suppress(IndexError):
-                while True:
-                    self._close_connection(removed.idle_connections.pop())
+            self._close_idle_connections(removed)
         return None
+
+    def _close_idle_connections(self, gateway: _Gateway) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                self._close_connection(gateway.idle_connections.pop())
 
     def _create_connection(self, address: str) -> HTTPConnection:
         timeout = self._attempt_timeout_seconds
@@ -1208,6 +1231,9 @@ class MetastoreClient:
                 # A healthy gateway closes idle connections.
                 if is_reused and not isinstance(error, TimeoutError):
                     continue
+                if is_reused and not transfer.is_cancelled:
+                    # A firewall or load balancer may have forgotten all of them.
+                    self._close_idle_connections(gateway)
                 return _Response(None, str(error))
             if not response.will_close:
                 gateway.idle_connections.append(connection)

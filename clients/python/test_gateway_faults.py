@@ -185,6 +185,37 @@ class GatewayFaultTest(unittest.TestCase):
             targets = [(endpoint.address, endpoint.cluster_id) for endpoint in endpoints]
             self.assertEqual(targets, [("b:1", None), (expected, "1")])
 
+    def test_probe_of_a_gateway_that_is_down_leaves_the_discovery_due(self) -> None:
+        client = self.create_client(*(self.start_constant_gateway(200) for _ in range(2)))
+        process = client._get_process()
+        dead, healthy = process.balancer.gateways
+        dead.mark_down(time.monotonic())
+        with mock.patch.object(client, "_send_request", wraps=client._send_request) as send_request:
+            for gateway in (dead, healthy):
+                client._discover_gateways(process, gateway)
+        self.assertEqual([call.args[1] for call in send_request.call_args_list], [healthy])
+
+    def test_timeout_of_an_idle_connection_closes_the_others(self) -> None:
+        client = self.create_client(self.start_constant_gateway(200))
+        connections = [mock.Mock(**{"send.side_effect": TimeoutError}) for _ in range(3)]
+        client._get_process().balancer.gateways[0].idle_connections.extend(connections)
+        with mock.patch("metastore_client._is_readable", return_value=False):
+            self.assertEqual(client.commit_writes({"key": "value"}), 7)
+        self.assertEqual(sum(connection.send.call_count for connection in connections), 1)
+
+    def test_refused_verification_of_an_applied_commit_is_no_refusal(self) -> None:
+        client = self.create_client(self.start_constant_gateway(200))
+        failures = [metastore_client._Response(403, "<html>"), None]
+        with mock.patch.object(client, "_verify_log", side_effect=failures):
+            self.assertEqual(client.commit_writes({"key": "value"}), 7)
+
+    def test_server_name_of_an_absolute_host_has_no_final_dot(self) -> None:
+        context = mock.Mock()
+        connection = metastore_client._TlsConnection("store.test.:1", TIMEOUT_SECONDS, context)
+        with mock.patch.object(connection, "_connect_socket"):
+            connection.connect()
+        self.assertEqual(context.wrap_socket.call_args.kwargs["server_hostname"], "store.test")
+
     def test_stalled_response_is_hedged(self) -> None:
         test_end, stall_ends = threading.Event(), []
         stalls: list[threading.Event] = []
@@ -403,6 +434,17 @@ class RestoreTest(unittest.TestCase):
 
 
 class RollbackTest(unittest.TestCase):
+    def test_last_watermark_of_an_idle_client_is_saved(self) -> None:
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        self.enterContext(mock.patch.dict(os.environ, XDG_STATE_HOME=directory))
+        watermark_file = metastore_client._WatermarkFile("cluster")
+        for watermark in ("a-0-1", "a-0-2"):
+            watermark_file.update_record(watermark, False)
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while metastore_client._WatermarkFile("cluster").record[0] != "a-0-2":
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+
     def test_new_client_detects_the_loss_of_what_an_earlier_one_has_seen(self) -> None:
         directory = self.enterContext(tempfile.TemporaryDirectory())
         self.enterContext(mock.patch.dict(os.environ, XDG_STATE_HOME=directory))

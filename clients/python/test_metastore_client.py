@@ -46,6 +46,18 @@ class ConfigurationTest(unittest.TestCase):
         self.assertRaises(TypeError, MetastoreClient, "db1:7000")
         self.assertEqual(MetastoreClient([" [::1]:7000"]).list_gateways(), ["[::1]:7000"])
 
+    def test_log_recipe_starts_at_a_trimmed_log(self) -> None:
+        def read_log(_: str, request: dict[str, int]) -> dict[str, object]:
+            if request["from"] < 5:
+                raise RequestRefusedError("expired")
+            return {"entries": [], "first_position": 5, "next_position": 5}
+
+        page = (PROTOCOL_DIRECTORY.parents[1] / "docs/store/recipes.md").read_text()
+        recipe = page.split("## Follow the log")[1].split("```")[1].removeprefix("python")
+        variables = {"client": mock.Mock(call_procedure=read_log)}
+        exec(recipe, variables)
+        self.assertEqual(variables["position"], 5)
+
     def test_intermediate_authority_is_a_trust_anchor(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         for name, issuer in (("root", None), ("ca", "root"), ("client", "ca")):

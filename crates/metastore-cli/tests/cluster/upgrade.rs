@@ -416,7 +416,12 @@ fn verify_released_data(kind: &str, release: &str) {
     // The retry of each unfinished commit applies it once, at the end of the stored log.
     let last_position = exchanges
         .iter()
-        .filter_map(|exchange| exchange["response"]["position"].as_u64())
+        .flat_map(|exchange| {
+            // A lease's response has no position, but a recorded page of the log has its entry.
+            let entries = exchange["response"]["entries"].as_array();
+            entries.into_iter().flatten().chain([&exchange["response"]])
+        })
+        .filter_map(|record| record["position"].as_u64())
         .max()
         .unwrap();
     let unfinished_commits = read_array("unfinished.json");

@@ -29,9 +29,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         // The home has the outcome, and the other shard may be full.
         keep_outcome(create_short_store("answered-transaction-at-full-shard")).add_client(
             Client::new()
-                .send("gateway", create_commit(1, &[], &[0]))
-                .send("gateway", create_commit(2, &[0], &[0, 1]))
-                .send("gateway", create_commit(2, &[0], &[0, 1])),
+                .send("gateway", create_commit(1, &[], &[1]))
+                .send("gateway", create_commit(2, &[1], &[0, 1]))
+                .send("gateway", create_commit(2, &[1], &[0, 1])),
         ),
     ]
 }

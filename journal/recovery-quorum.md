@@ -15,4 +15,6 @@ That tolerates one silently old disk, while the log promises two.
 `recover` stays as it is, and gets one `quorum_timeout` to succeed first. A smaller threshold in that procedure would have omitted a running replica,
 and would never recover beside two lost disks, which all five can. The epoch records that it has omitted a replica, so turning the setting off stops no returning one.
 
+It later also came to need `accept-loss`: see [the bug](bugs/partial-recovery-loses-commits.md).
+
 **Tests.** `partial-recovery-5` and its variants, and `tests/simulation/partial_recovery.rs` of the log.

@@ -174,15 +174,15 @@ choreography! {
         parameter apply_batch_bytes: usize = 128 << 10,
         /// Presumes the leader dead at all times. Off by default, because a cluster would hold
         /// elections without end. Scenarios turn it on: it allows every election that the timers
-        /// allow, and every recovery beside a voting majority, and keeps `leader_timer` out of the
-        /// state (journal/log-design.md).
+        /// allow, and every recovery beside a voting majority or without `accept-loss`, and keeps
+        /// `leader_timer` out of the state (journal/log-design.md).
         parameter always_suspect_leader: ScenarioFlag = ScenarioFlag(false),
         /// Whether `elect` begins with a pre-vote. Without it, more elections can start.
         /// After a term without an entry, it always does.
         parameter use_pre_vote: bool = true,
-        /// Lets a group of five or more recover from a power loss although one machine stays down. Off by default,
-        /// because two silently old disks can then lose a commit. Turn it on if no disk can return to a snapshot or
-        /// lose synced writes (journal/recovery-quorum.md).
+        /// Lets a group of five or more recover after `accept-loss` although one machine stays down. Off by default,
+        /// because `accept-loss` then also discards what only a machine that starts late has. Turn it on to
+        /// continue without a machine that cannot be replaced (journal/recovery-quorum.md).
         parameter recover_without_one_replica: bool = false,
     }
 

@@ -1,4 +1,5 @@
-//! A recovery by all replicas but one, if `recover_without_one_replica` is set (journal/recovery-quorum.md).
+//! A recovery by all replicas but one, if `recover_without_one_replica` is set and the operator has
+//! run `accept-loss` (journal/recovery-quorum.md).
 
 use crate::Replica;
 use crate::messages::{Ballot, DiskReport, RecoveryProposal};
@@ -26,19 +27,20 @@ impl Join for Quorum {
 }
 
 impl Replica {
+    /// Two old disks and the omitted replica may have been the majority of a commit, and no replica can tell.
     pub(crate) fn can_omit_replica(&self, context: &Context) -> bool {
         self.recover_without_one_replica
+            && (self.accepts_loss || self.always_suspect_leader.0)
             && !self.has_leader()
             && context.get_group_size() >= MIN_GROUP_SIZE
             && self.has_ordinary_disk(context)
             && self.can_read_log(context)
     }
 
-    /// A bootstrap, a restore and an accepted loss need every replica. A lost disk would be a second omitted one.
+    /// A bootstrap and a restore need every replica. A lost disk would be a second omitted one.
     fn has_ordinary_disk(&self, context: &Context) -> bool {
         self.get_last().index > 0
             && !self.is_log_incomplete(context)
-            && !self.accepts_loss
             && self.get_restore_stage() == RestoreStage::Ended
     }
 

@@ -1,8 +1,9 @@
 //! Recoveries by four of five replicas.
 
-use super::bounds::{Bounds, NONE, create_scenario, enable_timers};
+use super::bounds::{Bounds, KIND, NONE, create_scenario, enable_timers};
 use super::lost_disks::{create_lost_majority, has_diverged};
-use crate::Elected;
+use crate::{Elected, Replica};
+use pavane::Recovery;
 use pavane::checker::prelude::*;
 
 fn allow_partial_recovery(scenario: Scenario) -> Scenario {
@@ -11,6 +12,21 @@ fn allow_partial_recovery(scenario: Scenario) -> Scenario {
         .limit_starts("recover_partially", 1)
         .expect_event("a second leader is elected", |event: &Elected| {
             event.term > 1
+        })
+}
+
+/// After a power loss, any replica may start with an acceptance.
+#[rustfmt::skip]
+fn create_accepted_power_loss() -> Scenario {
+    let bounds = Bounds { can_all_restart: true, disks: &[Disk::Intact], ..NONE };
+    allow_partial_recovery(create_scenario("partial-recovery-needs-acceptance", 5, bounds))
+        .set_parameter("always_suspect_leader", false)
+        .map_recoveries(KIND, |restart_count, recovery| {
+            let accepted = (restart_count > 0).then_some(Recovery { accepts_loss: true, ..recovery });
+            Vec::from_iter([recovery].into_iter().chain(accepted))
+        })
+        .add_node_invariant("only an accepted loss omits a replica", |node| {
+            (node.get_role::<Replica>()).is_none_or(|replica| replica.epoch.term <= 1 || replica.epoch.accepts_loss)
         })
 }
 
@@ -37,6 +53,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     .into_iter()
     .map(allow_partial_recovery)
     .chain([
+        create_accepted_power_loss(),
         // The candidate hears of the leader while it waits.
         enable_timers(create_scenario("partial-recovery-and-heartbeat", 5, Bounds { heartbeats: 1, writes: 1, ..NONE }))
             .set_parameter("recover_without_one_replica", true)

@@ -1,7 +1,7 @@
 //! An empty machine takes over a member without a move, and the former process returns without a restart.
 
 use crate::cluster::Cluster;
-use crate::recovery::{assert_problem, wait_for_service};
+use crate::recovery::{assert_problem, create_acceptance, wait_for_service};
 use crate::resumption::{set_continuity_id, start_proven_group};
 use crate::{SECOND, assert_value, faults::retry_write, write_value};
 use pavane::Recovery;
@@ -95,6 +95,9 @@ fn partial_recovery_admits_its_members_although_they_ask_for_a_rejoin() {
     let setting = pavane_core::ParameterValue::Boolean(true);
     let (mut cluster, ..) = crate::start_group(5, 0, &[("recover_without_one_replica", setting)]);
     write_value(&mut cluster, 1, "kept");
+    for index in 1..5 {
+        cluster.machines[index].recovery = create_acceptance(&cluster);
+    }
     (0..5).for_each(|index| set_continuity_id(&mut cluster, index, 1));
     (0..5).for_each(|index| cluster.kill_node(index));
     (1..5).for_each(|index| cluster.start_node(index));

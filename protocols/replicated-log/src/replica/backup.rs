@@ -1,6 +1,7 @@
 //! Copying committed entries to a backup, and from there into the logs of a new group.
 
 use super::MAX_READ_ENTRY_COUNT;
+use super::read_timer::ReadTimer;
 use crate::Replica;
 use crate::messages::{Entry, EntryId, Term, TermEnds, get_entry_bytes};
 use pavane::prelude::*;
@@ -70,9 +71,12 @@ impl Replica {
         let previous = (previous.filter(|previous| previous.index <= last.index))
             .ok_or_else(|| create_refusal("its log was compacted during the backup".into()))?;
         let (mut entries, mut byte_count, mut end) = (Vec::new(), 0, previous);
+        let mut timer = ReadTimer::default();
         for index in (previous.index + 1..=last.index).take(MAX_READ_ENTRY_COUNT) {
             let length = self.log.get_payload_length(index).unwrap_or(0);
-            if byte_count > 0 && byte_count + length > CHUNK_BYTES.min(self.chunk_bytes) {
+            if byte_count > 0 && byte_count + length > CHUNK_BYTES.min(self.chunk_bytes)
+                || timer.is_expired(entries.len(), byte_count, context)
+            {
                 break;
             }
             let payload = (self.read_entry(index, context))

@@ -1,6 +1,7 @@
 //! Pulling missing entries.
 
 use super::VotingStatus;
+use super::read_timer::ReadTimer;
 use crate::Replica;
 use crate::messages::{
     Append, Chunk, Entry, EntryId, KnownProcesses, Pull, Term, TermEnds, get_entry_bytes,
@@ -335,7 +336,7 @@ impl Replica {
         let previous = self.find_chunk_start(pull);
         let is_disk_slow = context.get_sync_delay() > self.heartbeat_interval / 4;
         let mut entries = Vec::new();
-        let mut byte_count = 0;
+        let (mut byte_count, mut timer) = (0, ReadTimer::default());
         while let Some(EntryId { term, index }) =
             self.get_position(previous.index + 1 + entries.len() as u64)
         {
@@ -347,6 +348,7 @@ impl Replica {
             if byte_count > pull.chunk_bytes.saturating_mul(factor)
                 || entries.len() == pull.entry_limit
                 || is_disk_slow && entries.len() == SLOW_DISK_ENTRY_COUNT
+                || timer.is_expired(entries.len(), byte_count, context)
             {
                 break;
             }

@@ -13,6 +13,7 @@ mod gauges;
 mod history;
 mod log;
 mod partial_recovery;
+mod read_timer;
 mod rebuild;
 mod recovery;
 mod rejoin;

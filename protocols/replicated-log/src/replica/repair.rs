@@ -5,6 +5,7 @@
 //! position identifies a payload, so any replica may supply it, in any term and without a leader.
 
 use super::VotingStatus;
+use super::read_timer::ReadTimer;
 use crate::Replica;
 use crate::messages::{EntryId, Term, VoteRequest, get_entry_bytes};
 use pavane::prelude::*;
@@ -244,8 +245,10 @@ impl Replica {
             return None;
         }
         let (mut payloads, mut byte_count) = (Vec::new(), 0);
+        let mut timer = ReadTimer::default();
         for &entry in &request.entries {
             if byte_count < REPLY_BYTES
+                && !timer.is_expired(payloads.len(), byte_count, context)
                 && self.contains_entry(entry)
                 && let Some(payload) = self.read_entry(entry.index, context)
             {

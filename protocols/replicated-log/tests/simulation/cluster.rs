@@ -16,6 +16,8 @@ pub struct Cluster {
     pub send_delays: Vec<Duration>,
     /// A node, and the bytes that it receives from all others in one tick.
     pub slow_receiver: Option<(usize, usize)>,
+    /// The longest payload that a node has sent.
+    pub max_message_bytes: usize,
     /// The time at which the link of `slow_receiver` has delivered its queue.
     link_idle_time: Duration,
     network: Network,
@@ -44,6 +46,7 @@ impl Cluster {
             cut_links: BTreeSet::new(),
             send_delays: vec![Duration::ZERO; node_count],
             slow_receiver: None,
+            max_message_bytes: 0,
             link_idle_time: Duration::ZERO,
             network: Network::default(),
         }
@@ -117,6 +120,7 @@ impl Cluster {
         }
         for (sender, message) in self.run_machines() {
             let receiver = message.header.receiver.get_node_index().unwrap();
+            self.max_message_bytes = self.max_message_bytes.max(message.payload.len());
             if !self.cut_links.contains(&(sender, receiver)) {
                 let mut arrival_time =
                     self.now + self.send_delays[sender] * u32::from(sender != receiver);

@@ -4,6 +4,7 @@ use crate::{SECOND, start_group, write_value};
 use pavane_core::ParameterValue;
 use pavane_simulation::TICK;
 use replicated_log::register::write;
+use std::{cell::Cell, rc::Rc};
 
 #[test]
 fn follower_catches_up_over_a_link_that_delays_a_chunk_beyond_the_timeout() {
@@ -84,4 +85,28 @@ fn follower_catches_up_while_large_commits_compact_the_log() {
         write_value(cluster, 0, &value);
         cluster.get_replica(follower).get_last() == cluster.get_replica(leader).get_last()
     });
+}
+
+/// Within a tick, the leader's clock advances by 10 ms each time that it is read, as if each entry took that long.
+#[test]
+fn slow_reads_shorten_the_chunks_of_a_catch_up() {
+    const VALUE_BYTES: usize = 100_000;
+
+    // A checkpoint would make some entries longer.
+    let parameters = [("checkpoint_bytes", ParameterValue::Integer(1 << 30))];
+    let (mut cluster, leader, follower) = start_group(3, 0, &parameters);
+    cluster.cut_links.insert((leader, follower));
+    (0..100).for_each(|key| write_value(&mut cluster, key, &"x".repeat(VALUE_BYTES)));
+    let time = Rc::new(Cell::new(cluster.now));
+    let clock = time.clone();
+    (cluster.get_node(leader)).set_clock(move || clock.replace(clock.get() + 10 * TICK));
+    cluster.cut_links.clear();
+    cluster.max_message_bytes = 0;
+    let expected = cluster.get_replica(leader).get_last();
+    cluster.run_until(10 * SECOND, |cluster| {
+        time.set(cluster.now);
+        cluster.get_replica(follower).get_last() >= expected
+    });
+    let entry_count = cluster.max_message_bytes / VALUE_BYTES;
+    assert!(entry_count <= 10, "one step has read {entry_count} entries");
 }

@@ -14,6 +14,7 @@ A voting replica even took a later admission of its member for its own.
 - The leader records the admission when the joiner asks. The former process therefore does not acknowledge the admitting entry, and a majority of the other members stores the admission with that entry.
 - A voter refuses a candidate that lacks an admission which it knows. So does the responder to a query about a damaged entry.
 - A process that learns of a later admission of its member stops voting. After another process's rejoin it stays out until it is restarted.
+- It also closes its connections and opens no further one. Peers answer on the connection that a node has opened last, so it would take its successor's traffic.
 - A vote in a recovery ends the voter's own admission until that recovery admits it. Otherwise a former process that paused after the pre-vote would give itself the latest admission.
 - A probe needs no field: a process that has the probed entry knows every admission up to it.
 

@@ -30,6 +30,7 @@ pub(crate) struct Hints {
     pub log_progress: LogProgress,
     pub rank: Option<u32>,
     pub is_stopping: bool,
+    pub is_superseded: bool,
     /// See [`crate::Node::set_paused_triggers`].
     pub paused_triggers: Vec<&'static crate::ProcedureInfo>,
     /// Whether this build lacked a stored procedure when the node was last elected.
@@ -51,6 +52,12 @@ impl Context<'_> {
     /// without it, a follower's writes may yield to those of other nodes on a congested disk.
     pub fn announce_log_progress(&mut self, progress: LogProgress) {
         self.environment.hints.log_progress = progress;
+    }
+
+    /// Tells the runtime that another process runs this node. This one then sends nothing to other nodes, which would
+    /// otherwise answer on its connections instead of those of the other process.
+    pub fn announce_supersession(&mut self) {
+        self.environment.hints.is_superseded = true;
     }
 
     /// A guard may only delay a step, so the timing with which the checker lists steps gives true.

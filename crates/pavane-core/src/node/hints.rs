@@ -43,6 +43,11 @@ impl Node {
             .then_some(hints.log_progress)
     }
 
+    /// Whether a step has called `Context::announce_supersession`.
+    pub fn is_superseded(&self) -> bool {
+        self.environment.hints.is_superseded
+    }
+
     /// Excludes `duration` from `Context::get_idle_time`.
     pub fn add_busy_time(&mut self, duration: Duration) {
         self.environment.hints.busy_time += duration;

@@ -119,6 +119,8 @@ pub(crate) struct Peers {
     resolver: Resolver,
     /// The peers that may have lost packets since the last call of [`Self::take_failed_peer`].
     pub(super) failed_peers: Vec<usize>,
+    /// Whether [`Self::disconnect_peers`] was called.
+    pub(super) is_disconnected: bool,
     /// The peers that fault injection cuts this node off from.
     pub drop_to: HashSet<usize>,
     pub drop_from: HashSet<usize>,
@@ -157,6 +159,7 @@ impl Peers {
             abandoned_ids: Vec::new(),
             resolver: Resolver::new(waker),
             failed_peers: Vec::new(),
+            is_disconnected: false,
             drop_to: HashSet::default(),
             drop_from: HashSet::default(),
             drop_relayed: false,
@@ -209,6 +212,21 @@ impl Peers {
         }
     }
 
+    /// Closes the connections to all peers, and drops every later packet, so that this node opens no further one.
+    pub fn disconnect_peers(&mut self, connections: &mut Connections) {
+        if std::mem::replace(&mut self.is_disconnected, true) {
+            return;
+        }
+        for peer in self.peers.values_mut() {
+            peer.take_backlog();
+            let direct_ids = [peer.incoming, peer.outgoing].into_iter().flatten();
+            let ids = direct_ids.chain(peer.connecting_ids.iter().copied());
+            for id in ids.chain(peer.link.list_tunnel_ids()) {
+                connections.close_connection(id, None);
+            }
+        }
+    }
+
     pub fn send_placement(&self, connections: &mut Connections, id: ConnectionId) {
         if let Some(channel) = connections.prepare_output(id) {
             encode_packet(
@@ -253,7 +271,7 @@ impl Peers {
         payload: &[u8],
     ) {
         let (id, now) = (self.find_connection(index, route), connections.get_time());
-        if self.is_cut_off(&self.drop_to, index, id) {
+        if self.is_disconnected || self.is_cut_off(&self.drop_to, index, id) {
             return;
         }
         let is_link_packet = matches!(packet, Packet::Link(_));
@@ -656,6 +674,22 @@ mod tests {
             run_turn(&mut peers, &mut connections, start_time.elapsed());
         }
         listener.accept().unwrap();
+    }
+
+    #[test]
+    fn superseded_node_closes_its_connections_and_opens_no_further_one() {
+        let listener = TcpListener::bind(ANY_PORT).unwrap();
+        let (mut peers, mut connections) = begin_attempt(vec![listener.local_addr().unwrap()]);
+        peers.addresses[1] = listener.local_addr().unwrap().to_string().into();
+        while peers.peers[&1].outgoing.is_none() {
+            run_turn(&mut peers, &mut connections, Duration::ZERO);
+        }
+        peers.disconnect_peers(&mut connections);
+        let closure = connections.take_closure().unwrap();
+        peers.handle_closure(&mut connections, closure, STARTUP_PERIOD);
+        peers.send_packet(&mut connections, 1, &Packet::Probe, &[]);
+        peers.connect_peers(&mut connections, 3 * STARTUP_PERIOD);
+        assert_eq!(connections.get_count(), 0);
     }
 
     #[test]

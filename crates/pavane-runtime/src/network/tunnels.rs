@@ -388,6 +388,9 @@ impl Peers {
         relay_index: usize,
         is_reply: bool,
     ) {
+        if self.is_disconnected {
+            return;
+        }
         let Ok(id) = self.open_hop(connections, relay_index, Protocol::Peer(index)) else {
             return;
         };

@@ -108,6 +108,9 @@ impl Server {
         if let Some(notice) = self.node.take_notice() {
             tracing::info!(node = %self.entry.name, "{notice}");
         }
+        if self.node.is_superseded() {
+            self.peers.disconnect_peers(&mut self.connections);
+        }
         let leadership = self.node.get_leadership();
         if std::mem::replace(&mut self.leadership, leadership) == leadership {
             return;

@@ -156,6 +156,7 @@ impl Replica {
             // If it rejoined, two running processes would supersede each other without end.
             self.voting_status = VotingStatus::Superseded;
             self.has_lost_log.set(true);
+            context.announce_supersession();
         }
         self.require_rejoin(context);
         was_admitted

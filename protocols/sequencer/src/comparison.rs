@@ -3,7 +3,9 @@
 use crate::absence::Evidence;
 use crate::epochs::compute_watermark_count;
 use crate::ledger::{Boundary, SourceRecord};
-use crate::session::{Grant, HistorySummary, Session, compute_version_floor};
+use crate::session::{
+    Grant, HistorySummary, Session, TermAnswer, TermReport, compute_version_floor,
+};
 use crate::{
     Batch, Cut, Decision, Health, Report, Run, Sequencer, SessionId, Slice, Source, Transaction,
     format_members,
@@ -94,17 +96,21 @@ impl Sequencer {
         self.store_source_terms();
     }
 
-    /// Stores and returns `term`, unless the session `id` of `source` has ended.
+    /// Stores the term of `report`, unless its history differs. Returns `None` if its session has ended.
     pub(crate) fn store_announced_term(
         &mut self,
         source: Member,
-        id: SessionId,
-        term: u64,
-    ) -> Option<u64> {
-        self.is_current(source, id).then(|| {
-            self.raise_source_term(source, term);
-            self.store_source_terms();
-            term
+        report: &TermReport,
+        context: &Context,
+    ) -> Option<TermAnswer> {
+        self.is_current(source, report.session).then(|| {
+            let mismatch = (report.history.as_ref())
+                .and_then(|history| self.describe_mismatch(source, history, context));
+            if mismatch.is_none() {
+                self.raise_source_term(source, report.term);
+                self.store_source_terms();
+            }
+            (report.term, mismatch)
         })
     }
 
@@ -177,8 +183,11 @@ impl Sequencer {
         self.is_serving() && session.sequencer_recovery == self.recovery_id && session.id == id
     }
 
-    /// Adds `report` to the next cut, unless its session of `source` has ended.
+    /// Adds `report` to the next cut, unless its session of `source` has ended, or a later leader was compared without it.
     pub fn handle_report(&mut self, source: Member, report: &Report) {
+        if report.term < self.get_source_term(source) {
+            return;
+        }
         if self.is_current(source, report.session) {
             self.raise_source_term(source, report.term);
             if report.abort_floor > self.batch.get_abort_floor(&self.ledger, source) {
@@ -494,6 +503,11 @@ impl Sequencer {
             let mismatch = self.describe_mismatch(source, claim, context);
             return mismatch.or_else(|| self.mismatch.clone()).map(Err);
         };
+        // A source that lacks the grant of its recovery has not served since, unless its disks have lost it.
+        let lacks_grant = claim.last_session.source_recovery != claim.recovery_id;
+        if lacks_grant && self.compare_claim(source, claim).is_source_behind {
+            return self.describe_mismatch(source, claim, context).map(Err);
+        }
         let slices = self
             .ledger
             .list_slices(source, claim.cut)

@@ -9,7 +9,8 @@
 //! request would wait for a second majority round.
 //!
 //! Each side is the witness of the other's history. After a start from disks alone, which may be old
-//! or empty, a role serves only once `open_session` has compared the two.
+//! or empty, a role serves only once `open_session` has compared the two. After a failover, a source serves only once
+//! `report_term` has, since a machine that was resumed from a snapshot may have elected a replica with an old disk.
 
 mod absence;
 mod batch;
@@ -36,7 +37,9 @@ pub use epochs::{Epochs, HistoryResponse, HistoryStatus};
 pub use health::Health;
 pub use ledger::{Cut, SequencerState};
 pub use scenarios::{describe_system, list_scenarios, nodes};
-pub use session::{Grant, HistorySummary, Session, SessionId, Terms, TransactionIds};
+pub use session::{
+    Grant, HistorySummary, Session, SessionId, TermAnswer, TermReport, Terms, TransactionIds,
+};
 pub use source::AppliedState;
 pub use subscriber::RecentRuns;
 pub use types::*;
@@ -141,13 +144,15 @@ choreography! {
         announced_term: u64,
         /// The highest announced term that the sequencer is known to have stored.
         confirmed_term: u64,
+        /// Whether this leader has inherited its session, and the sequencer has yet to confirm its history.
+        needs_comparison: bool,
         /// Starts `report_term`.
         term_timer: Timer,
         /// Whether the start has set `progress`, so that any further change is a new entry.
         has_progress: bool,
         /// [`Recovery::id`].
         recovery_id: RecoveryId,
-        /// The transactions that were undecided at the recovery, until a session is open.
+        /// The transactions that were undecided at the start, until the histories are compared.
         recovered_transactions: TransactionIds,
         /// Whether the including role is still rebuilding its volatile state.
         is_restoring: bool,
@@ -254,7 +259,7 @@ choreography! {
     }
 
     /// Recovers from lost reports and slices, while the source expects a slice.
-    on timer pull at source: Source every (self.pull_interval) when (self.is_slice_expected() && self.has_session()) {
+    on timer pull at source: Source every (self.pull_interval) when (self.is_slice_expected() && self.can_send_reports()) {
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
         source.((self.take_report(), self.get_received_cut())) -> sequencer.request: (Report, u64);
         sequencer.{ self.handle_report(source, &request.0); }
@@ -270,17 +275,18 @@ choreography! {
         }
     }
 
-    /// Repeats the term of [`Source::announce_term`] until the sequencer has stored it.
+    /// Repeats the term of [`Source::announce_term`] until the sequencer has stored it. After a failover, the sequencer
+    /// first compares the histories. A refusal binds only this leader.
     on timer report_term at source: Source from self.term_timer {
         source.{ self.term_timer.set(CLAIM_INTERVAL, context); }
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
-        source.((self.get_session_id(), self.announced_term)) -> sequencer.report: (SessionId, u64);
-        let stored_term: Option<u64> = sequencer.(self.store_announced_term(source, report.0, report.1));
+        source.(self.create_term_report()) -> sequencer.report: TermReport;
+        let answer: Option<TermAnswer> = sequencer.(self.store_announced_term(source, &report, context));
 
         // As in `pull`, no frame waits for the answer.
         let receiver: Source = sequencer.(source);
-        sequencer.(stored_term)? -> receiver.term: u64;
-        receiver.{ self.confirm_term(term, context); }
+        sequencer.(answer)? -> receiver.answer: TermAnswer;
+        receiver.{ self.confirm_term(answer, context); }
     }
 
     /// Asks for prepared transactions to be committed, and returns their verdicts. Pass each id at most once.

@@ -74,7 +74,7 @@ impl TransactionIds {
     }
 }
 
-/// What a source without a session has stored or received.
+/// What a source without a session, or its new leader, has stored or received.
 #[pavane::data]
 pub struct HistorySummary {
     pub(crate) recovery_id: RecoveryId,
@@ -88,9 +88,21 @@ pub struct HistorySummary {
     pub(crate) transaction_position: u64,
     /// Exceeds every position that it knows.
     pub(crate) end_position: u64,
-    /// Its undecided transactions, if it has recovered since `last_session`.
+    /// Its undecided transactions, if it has recovered or failed over since the last comparison.
     pub(crate) prepared: Option<TransactionIds>,
 }
+
+/// Announces the term of a source's leader.
+#[pavane::data]
+pub struct TermReport {
+    pub(crate) session: SessionId,
+    pub(crate) term: u64,
+    /// The history of a leader that has inherited `session`, and has not served yet.
+    pub(crate) history: Option<HistorySummary>,
+}
+
+/// The term of a [`TermReport`], and why the sequencer has not stored it, if it has not.
+pub type TermAnswer = (u64, Option<String>);
 
 /// The sequencer's answer to a [`HistorySummary`] that agrees with its own history.
 #[pavane::data]
@@ -123,6 +135,7 @@ impl Source {
     pub fn is_serving(&self) -> bool {
         !self.is_recovering()
             && self.mismatch.is_none()
+            && !self.needs_comparison
             && !self.is_restoring
             && !self.has_unproven_entry()
     }
@@ -167,7 +180,7 @@ impl Source {
         self.begin_recovery(context);
         self.has_prepared = !prepared.is_empty();
         self.transaction_position = last_position;
-        if self.is_recovering() {
+        if self.is_uncompared() {
             prepared.sort_unstable();
             self.recovered_transactions = TransactionIds(prepared);
         }
@@ -178,6 +191,7 @@ impl Source {
             self.recovery_id = context.get_recovery().id;
             self.pending_terms.source = context.get_term().unwrap_or(self.terms.source);
         }
+        self.needs_comparison = !self.is_recovering() && self.pending_terms.source > 0;
         self.publish_evidence(context);
         self.is_claim_due = !self.has_session();
         if self.has_session() {
@@ -188,6 +202,40 @@ impl Source {
 
     fn is_recovering(&self) -> bool {
         self.session.source_recovery != self.recovery_id
+    }
+
+    /// Whether the sequencer has yet to compare the history with which this source has started.
+    fn is_uncompared(&self) -> bool {
+        self.is_recovering() || self.needs_comparison
+    }
+
+    /// A report would let the sequencer forget slices that the comparison needs, and store the term of a leader that it refuses.
+    pub(crate) fn can_send_reports(&self) -> bool {
+        self.has_session() && !self.needs_comparison
+    }
+
+    pub(crate) fn create_term_report(&self) -> TermReport {
+        TermReport {
+            session: self.get_session_id(),
+            term: self.announced_term,
+            history: self.needs_comparison.then(|| self.create_claim()),
+        }
+    }
+
+    /// Handles the answer to a report of this leader. Once one has confirmed the history, a late report may have an outdated one.
+    pub(crate) fn end_comparison(&mut self, mismatch: Option<String>, context: &mut Context) {
+        if self.needs_comparison {
+            self.needs_comparison = mismatch.is_some();
+            self.mismatch = mismatch;
+            self.forget_compared_transactions();
+            context.set_problem(self.get_health().into_problem());
+        }
+    }
+
+    fn forget_compared_transactions(&mut self) {
+        if !self.is_uncompared() {
+            self.recovered_transactions = TransactionIds::default();
+        }
     }
 
     /// Whether this source has not served since the restore or accepted loss at `operator_time_ms`. Only those stop
@@ -238,7 +286,7 @@ impl Source {
             end_position: (runs.map(|run| run.get_end_position()))
                 .fold(first_position.max(self.transaction_position + 1), u64::max),
             prepared: self
-                .is_recovering()
+                .is_uncompared()
                 .then(|| self.recovered_transactions.clone()),
         }
     }
@@ -248,6 +296,10 @@ impl Source {
         result: Result<Grant, String>,
         context: &mut Context,
     ) {
+        // The claim of an earlier attempt lacks the entries since the grant.
+        if result.is_err() && self.has_session() {
+            return;
+        }
         self.mismatch = result.as_ref().err().cloned();
         if let Ok(Grant {
             session,
@@ -268,7 +320,7 @@ impl Source {
                 ..self.pending_terms
             });
             self.announce_term(context);
-            self.recovered_transactions = TransactionIds::default();
+            self.forget_compared_transactions();
             self.publish_evidence(context);
             context.notify(SERVING);
             self.is_claim_due = false;
@@ -285,7 +337,7 @@ impl Source {
     pub(crate) fn get_health(&self) -> Health {
         match &self.mismatch {
             Some(mismatch) => Health::Refusing(mismatch.clone()),
-            None if self.is_recovering() => {
+            None if self.is_uncompared() => {
                 Health::Waiting("waiting for the sequencer to compare their histories".into())
             }
             None => Health::Serving,

@@ -4,7 +4,7 @@
 //! so a slice that only assigns positions costs no extra sync unless the source is idle.
 
 use crate::session::SERVING;
-use crate::{Progress, Report, Run, Slice, Source, TransactionId};
+use crate::{Progress, Report, Run, Slice, Source, TermAnswer, TransactionId};
 use pavane::prelude::*;
 
 const COVERED: Signal = Signal::new("source.covered");
@@ -60,9 +60,14 @@ impl Source {
         }
     }
 
-    /// Records that the sequencer has stored `term`, which may be that of an earlier leader.
-    pub(crate) fn confirm_term(&mut self, term: u64, context: &mut Context) {
-        if term == self.announced_term {
+    /// Records that the sequencer has stored or refused `term`, which may be that of an earlier leader.
+    pub(crate) fn confirm_term(&mut self, (term, mismatch): TermAnswer, context: &mut Context) {
+        if term != self.announced_term {
+            return;
+        }
+        let is_stored = mismatch.is_none();
+        self.end_comparison(mismatch, context);
+        if is_stored {
             self.confirmed_term = term;
             self.term_timer.cancel();
             context.notify(SERVING);
@@ -221,7 +226,7 @@ impl Source {
 
     /// Whether the sequencer has yet to be told of a change, and can be.
     pub fn can_report(&self) -> bool {
-        self.is_report_due && self.has_session()
+        self.is_report_due && self.can_send_reports()
     }
 
     /// Returns the next report, and removes the queued votes.
@@ -242,7 +247,8 @@ impl Source {
     }
 
     /// Ignores a duplicate, and a slice after a gap, which a later pull fills. A slice from an earlier
-    /// recovery of the sequencer may be one that it has lost.
+    /// recovery of the sequencer may be one that it has lost. Before the comparison of a new leader, a slice would hide
+    /// that its disk lacks the entries or transactions of that slice.
     pub(crate) fn handle_slice(
         &mut self,
         sequencer_recovery: RecoveryId,
@@ -251,6 +257,7 @@ impl Source {
         context: &mut Context,
     ) {
         if self.has_session_with(sequencer_recovery)
+            && !self.needs_comparison
             && slice.previous_cut == self.get_received_cut()
         {
             if self.inbox.is_empty() {

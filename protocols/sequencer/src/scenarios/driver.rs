@@ -32,6 +32,8 @@ choreography! {
         /// The entries that have got a new version.
         durable renumbered_count: Cell<u64>,
         parameter renumbers_entries: bool = false,
+        /// Whether each restart in a session begins the term after that of its disk, like an election.
+        parameter raises_term: bool = false,
     }
 
     role Client[] {
@@ -53,6 +55,10 @@ choreography! {
                 *self.count += 1;
             }
             self.source.set_progress(get_progress(*self.count));
+            if self.raises_term && self.source.session.number > 0 {
+                self.source.terms.source += 1;
+                self.source.begin_recovery(context);
+            }
             if self.renumbers_entries {
                 self.source.enable_renumbering();
             }

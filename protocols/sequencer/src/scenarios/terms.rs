@@ -36,6 +36,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_forked_watermark(),
         create_announced_term(),
         create_repeated_announcement(),
+        create_failover_to_old_disk(),
         create_accepted_loss_of_term(),
         create_repeated_grant(),
     ]
@@ -144,6 +145,34 @@ fn create_announced_term() -> Scenario {
         })
         .expect_node("the old disk is refused", |node| {
             has_mismatch(node, "the sequencer has seen its term 1")
+        })
+}
+
+/// A restart that keeps the id of the recovery stands for a failover. The oldest disks repeat a term.
+fn create_failover_to_old_disk() -> Scenario {
+    const KEEPS_ENTRY: &str = "a serving writer has its acknowledged entry";
+
+    create_announcement("failover-to-old-disk")
+        .set_parameter("raises_term", true)
+        .add_setup(Setup::start("report_term", "writer"))
+        .add_setup(Setup::request("client", append::Request {}))
+        .allow_restarts("writer", 1, &[Disk::Intact, Disk::Old])
+        .map_recoveries("writer", |_, recovery| {
+            let id = RecoveryId::hash_parts(&1);
+            vec![Recovery { id, ..recovery }]
+        })
+        .add_request("client", append::Request {})
+        .limit_starts("report_term", 2)
+        .add_node_invariant(KEEPS_ENTRY, |node| {
+            (node.get_role::<Source>())
+                .is_none_or(|source| !source.is_serving() || source.progress.count > 0)
+        })
+        .defer_invariant(KEEPS_ENTRY)
+        .expect_node("the new leader is refused", |node| {
+            has_mismatch(node, "is behind the sequencer")
+                && node
+                    .get_role::<Source>()
+                    .is_some_and(|source| source.needs_comparison)
         })
 }
 

@@ -561,6 +561,7 @@ choreography! {
     on condition rejoin at joiner: Replica when (self.can_request_admission())
         limit (32) interval (self.heartbeat_interval)
     {
+        let admission_count: u32 = joiner.(self.rejoin_history.admission_count);
         let leaders: [Leader] = joiner.(context.list_group());
         joiner.(self.create_admission_request(context)) -> leaders.request: AdmissionRequest when (self.can_admit(&request));
         let entry: EntryId = leaders.(self.request_entry(request));
@@ -568,7 +569,7 @@ choreography! {
         leaders.(self.has_committed(entry).then_some(Min(entry)))? -> joiner.admission: join Min<EntryId>
             until count(1) or timeout (self.quorum_timeout);
         if let Some(Min(entry)) = joiner.(admission.into_value()) {
-            joiner.{ self.end_rejoin(entry, context); }
+            joiner.{ self.end_rejoin(admission_count, entry, context); }
         }
     }
 

@@ -74,7 +74,7 @@ pub type AdmissionRequest = (Generations, Option<Joiner>);
 pub struct RejoinHistory {
     /// The latest term in which a request may still cause an admission, or 0.
     pending_term: Term,
-    admission_count: u32,
+    pub(crate) admission_count: u32,
 }
 
 impl Replica {
@@ -98,7 +98,16 @@ impl Replica {
     }
 
     /// Handles the reply to a request, whose leader has committed `entry` as the admission of this process.
-    pub(crate) fn end_rejoin(&mut self, entry: EntryId, context: &mut Context) {
+    /// The request had `admission_count` in its id. One with a later id may be about to cause a later admission.
+    pub(crate) fn end_rejoin(
+        &mut self,
+        admission_count: u32,
+        entry: EntryId,
+        context: &mut Context,
+    ) {
+        if admission_count != self.rejoin_history.admission_count {
+            return;
+        }
         if self.tracks_admissions() && self.can_be_admitted(entry, context) {
             self.learn_admissions(&Admissions::new(context.get_member(), entry), context);
             let history = &mut self.rejoin_history;

@@ -107,3 +107,33 @@ fn partial_recovery_admits_its_members_although_they_ask_for_a_rejoin() {
     wait_for_service(&mut cluster);
     assert_value(&mut cluster, 1, "kept");
 }
+
+#[test]
+fn reply_that_arrives_after_a_failover_does_not_supersede_its_own_process() {
+    for (seed, delay) in (0..4).flat_map(|seed| {
+        (300..1300)
+            .step_by(100)
+            .map(move |count| (seed, count * TICK))
+    }) {
+        let mut cluster = start_proven_group(5, seed);
+        let leader = cluster.find_leader().unwrap().1;
+        let member = (leader + 1) % 5;
+        set_continuity_id(&mut cluster, member, 1);
+        cluster.restart_node(member);
+        cluster.machines[member].sync_latency = 250 * TICK;
+        let previous_end = cluster.get_replica(leader).get_last();
+        cluster.run_until(5 * SECOND, |cluster| {
+            cluster.get_replica(leader).get_last() > previous_end
+        });
+        // The others have the admitting entry. Its reply, and each later message of this leader, is late.
+        cluster.send_delays[leader] = delay;
+        cluster.run_for(20 * TICK);
+        cluster.kill_node(leader);
+        cluster.send_delays[leader] = std::time::Duration::ZERO;
+        cluster.run_for(8 * SECOND);
+        assert!(
+            cluster.get_replica(member).is_voting(),
+            "seed {seed}, delay {delay:?}"
+        );
+    }
+}

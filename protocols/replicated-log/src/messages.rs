@@ -158,6 +158,7 @@ pub struct DiskReport {
     pub has_older_backup: bool,
     /// The restored replicas with a complete log that lacks the candidate's last entry.
     pub shorter_backups: MemberMap<()>,
+    /// The replicas that are voting, or resuming with a restart proof.
     pub voting_replicas: MemberMap<()>,
     /// Whether one of them postpones its election until it has rebuilt its role.
     pub has_rebuilding_voter: bool,

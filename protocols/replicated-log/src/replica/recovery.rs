@@ -62,6 +62,11 @@ impl Replica {
         self.is_voting() && !self.always_suspect_leader.0
     }
 
+    /// A recovery waits for a majority that is about to vote, because its votes would void their restart proofs.
+    fn is_reported_as_resuming(&self) -> bool {
+        self.is_resuming() && !self.always_suspect_leader.0
+    }
+
     pub(crate) fn create_proposal(&self, ballot: Ballot) -> RecoveryProposal {
         RecoveryProposal {
             request: self.create_vote_request(ballot),
@@ -100,7 +105,9 @@ impl Replica {
             shorter_backups: select_self(
                 is_complete_backup && self.get_last() < proposal.request.ballot.last,
             ),
-            voting_replicas: select_self(self.is_reported_as_voting()),
+            voting_replicas: select_self(
+                self.is_reported_as_voting() || self.is_reported_as_resuming(),
+            ),
             has_rebuilding_voter: self.is_voting() && self.is_rebuilding(context),
             has_preferred_replica: is_preferred,
             witness_end,

@@ -2,7 +2,7 @@
 
 use super::bounds::{Bounds, KIND, NONE, create_scenario, create_write};
 use super::lost_disks::{create_lost_majority, has_diverged};
-use crate::Replica;
+use crate::{Elected, Replica};
 use pavane::checker::prelude::*;
 use pavane::{Recovery, RecoveryId};
 
@@ -96,6 +96,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_scenario("resumption-after-recovery", 3, Bounds { recoveries: 1, elections: 0, writes: 0, ..proven })
             .add_node_invariant("a voter knows the epoch of its last entry", |node| {
                 node.get_role::<Replica>().is_none_or(|replica| !replica.is_voting() || replica.epoch.term >= replica.get_last().term)
+            }),
+        create_scenario("resumption-before-recovery", 3, Bounds { elections: 0, writes: 0, ..proven })
+            .set_parameter("always_suspect_leader", false)
+            .limit_starts("recover", 1)
+            .add_event_monitor("no recovery overtakes a resumption", |(): &mut (), event: &Elected| match event.term {
+                1 => Ok(()),
+                term => Err(format!("a recovery has elected the leader of term {term}")),
             }),
         create_outdated_proof(Bounds { restarts: 1, disks: &[Disk::Old], ..NONE }),
         create_proof_before_recovery(Bounds { restarts: 1, disks: &[Disk::Old], ..NONE }),

@@ -2,6 +2,7 @@
 
 use crate::{Cluster, SECOND, assert_value, faults::retry_write, write_value};
 use pavane::RecoveryId;
+use pavane_simulation::TICK;
 
 pub fn set_continuity_id(cluster: &mut Cluster, index: usize, boot_count: u32) {
     cluster.machines[index].recovery.continuity_id = Some(RecoveryId::hash_parts(&boot_count));
@@ -93,5 +94,34 @@ fn proven_disk_does_not_vote_after_its_member_has_voted_on_another_machine() {
             assert!(!is_voting, "size {size}, is_cold_start {is_cold_start}");
             cluster.kill_node(member);
         }
+    }
+}
+
+#[test]
+fn group_with_proofs_survives_one_crash_soon_after_the_restart_of_all() {
+    for (crashed, delay) in (0..3).flat_map(|index| {
+        (0..1000)
+            .step_by(50)
+            .map(move |count| (index, count * TICK))
+    }) {
+        let mut cluster = start_proven_group(3, 0);
+        write_value(&mut cluster, 1, "kept");
+        for index in 0..3 {
+            cluster.machines[index].sync_latency = 50 * TICK;
+            cluster.machines[index].rank = Some(index as u32);
+            cluster.kill_node(index);
+        }
+        // The first attempt to resume then times out, and a recovery has a longer timeout.
+        for index in 0..3 {
+            cluster.send_delays[index] = 60 * TICK;
+            cluster.start_node(index);
+        }
+        cluster.run_for(delay);
+        cluster.kill_node(crashed);
+        cluster.run_for(5 * SECOND);
+        assert!(
+            cluster.find_leader().is_some(),
+            "node {crashed} has crashed after {delay:?}"
+        );
     }
 }

@@ -585,7 +585,7 @@ choreography! {
         when (self.voting_status == VotingStatus::Diverged)
     {
         let peers: [Replica] = replica.(context.list_group().exclude(replica));
-        replica.(self.get_diverged_commit()) -> peers.commit: DivergedCommit when (self.is_voting());
+        replica.(self.get_diverged_commit()) -> peers.commit: DivergedCommit when (self.can_compare_diverged_commit());
         peers.{ self.compare_diverged_commit(commit, context); }
     }
 

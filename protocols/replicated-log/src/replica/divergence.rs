@@ -27,13 +27,23 @@ impl Replica {
         (self.lost_commit).map_or_else(own_commit, |(commit, _)| commit)
     }
 
-    /// Stops this voting replica, also after a restart, if its commits contradict `commit`.
+    /// Once the voters have stopped, no other replica votes again, so those compare too. A disk that is being
+    /// refilled may not know of the last `restore` yet.
+    pub(crate) fn can_compare_diverged_commit(&self) -> bool {
+        !matches!(
+            self.voting_status,
+            VotingStatus::Replaced | VotingStatus::Diverged
+        ) && !self.is_log_lost()
+    }
+
+    /// Stops this replica, also after a restart, if its commits contradict `commit`.
     pub(crate) fn compare_diverged_commit(
         &mut self,
         commit: DivergedCommit,
         context: &mut Context,
     ) {
-        let is_discarded = self.epoch.operator_time_ms > commit.operator_time_ms;
+        let time_ms = (self.epoch.operator_time_ms).max(self.get_effective_operator_time_ms());
+        let is_discarded = time_ms > commit.operator_time_ms;
         if !is_discarded && self.contradicts_commit(commit.entry) {
             let EntryId { term, index } = commit.entry;
             context.log_notice(format!(

@@ -95,7 +95,7 @@ impl Replica {
             ),
             _ if self.lost_commit.is_some() => Some(
                 "stopped: another replica has committed entries that its group's leader lacks. Stop the group. To keep \
-                 those entries, move away the directory of each replica that reports `stopped`. Then run \
+                 those entries, move away the directories of all replicas of the group except that one. Then run \
                  `pavane cluster accept-loss` on every machine",
             ),
             _ if self.voting_status == VotingStatus::Diverged => Some(

@@ -59,6 +59,22 @@ fn group_stays_stopped_without_the_replica_that_has_its_lost_commits() {
 }
 
 #[test]
+fn replica_that_was_down_stops_too() {
+    let (mut cluster, holder) = lose_commits(true);
+    let leader = cluster.find_leader().unwrap().1;
+    let absent = 3 - holder - leader;
+    // The next entry lets its disk prove a commit of the new history.
+    cluster.machines[holder].is_paused = true;
+    write_values(&mut cluster, 1, "c");
+    cluster.kill_node(absent);
+    cluster.machines[holder].is_paused = false;
+    cluster.run_for(5 * SECOND);
+    cluster.start_node(absent);
+    cluster.run_for(SECOND);
+    assert_problem(&mut cluster, absent, "stopped");
+}
+
+#[test]
 fn operator_selects_either_history() {
     for expected in ["a", "b"] {
         let (mut cluster, holder) = lose_commits(true);

@@ -135,7 +135,10 @@ impl Replica {
             self.deferral_count = 0;
             return false;
         };
+        // The admission ends the acceptance, which the discarding of a damaged entry needs.
+        let has_unread_damage = disks.has_acceptance && context.has_damage_report();
         self.can_campaign(ballot, context)
+            && !has_unread_damage
             && !self.drop_uncommitted_entry(disks, context)
             && !self.defer_recovery(disks, context)
             && !self.request_adoption(disks.witness_end, true)

@@ -149,6 +149,26 @@ fn commit_without_an_intact_copy_stops_the_group_until_its_loss_is_accepted() {
 }
 
 #[test]
+fn acceptance_discards_a_damaged_commit_although_the_recovery_starts_at_once() {
+    for seed in 0..16 {
+        let (mut cluster, ..) = start_group(3, seed, &[]);
+        write_value(&mut cluster, 1, "earlier");
+        write_value(&mut cluster, 1, &create_value(1));
+        cluster.run_for(10 * TICK);
+        for index in 0..3 {
+            damage_value(&mut cluster, index, 1);
+            // The recovery of rank 0 may then start before the first `detect_damage`.
+            cluster.machines[index].rank = Some(index as u32);
+            cluster.machines[index].sync_latency = TICK;
+        }
+        let acceptance = create_acceptance(&cluster);
+        restart_all(&mut cluster, acceptance);
+        wait_for_service(&mut cluster);
+        assert_value(&mut cluster, 1, "earlier");
+    }
+}
+
+#[test]
 fn damaged_replica_follows_its_leader_after_it_was_cut_off() {
     let (mut cluster, _, follower) = start_group(3, 0, &COMPACTION);
     write_value(&mut cluster, 99, &create_value(99));

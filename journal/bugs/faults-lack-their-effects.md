@@ -9,6 +9,8 @@
 | The retry after a lost response waited for its own lock | A response was lost only if a later request or a monitor could observe that | The retries of `require_progress` count as observers |
 | The collector ended a frame and its permit, and a read then saw half a transfer | Only initiators counted as work for the collector | A frame with a permit counts too. If the search has met one that is no leak, the exhaustive probe runs |
 
+The first version also turned the channels on against an explicit `allow_duplicates(0)`, which an existing test caught.
+
 Letting local messages survive a restart would have been simpler, but after a restart on an old or empty disk they would come from a future that the node has lost.
 
 One existing test asserted that a request without an idempotency key increments a counter once, under `require_progress` and a failover. The retry after a lost response refutes that.

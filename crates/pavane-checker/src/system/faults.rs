@@ -266,7 +266,9 @@ impl Plan {
         let duplicate_limit =
             (limits.duplicates).unwrap_or((self.has_disk_faults || is_replicated).into());
         // A message that can be lost with its sender needs a retransmission whenever that sender survives.
+        // `allow_duplicates(0)` excludes retransmissions, and so those losses.
         let has_final_losses = self.loss_budgets.is_some()
+            && limits.duplicates.is_none()
             && self.groups.iter().any(|(_, rule)| rule.can_lose_disk())
             && !scenario.has_legacy_model;
         let has_channels = duplicate_limit > 0

@@ -6,7 +6,8 @@
 
 **Cause.** `complete_earlier_move` awaited only the nodes that it had to start. Without `--to` it selected none.
 
-**Fix.** It also waits for the moved nodes that run, and without `--to` for those of any machine, since no record says where a node came from.
+**Fix.** It also waits for the moved nodes that run, and without `--to` for those of any machine, since no record says where a node came from. It then starts only those that have never run from its directory:
+the first version started every stopped node that had ever moved.
 A repeated `move NODE --to d` waits for a replica that is copying its log on `d`. It used to move it to another port, and so discard the copy.
 
 **Test.** `repeated_replace_waits_until_the_new_replicas_vote` in `move_guards.rs`. The repeated `move` has no test.

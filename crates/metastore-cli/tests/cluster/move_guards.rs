@@ -7,10 +7,11 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
+use pavane::runtime::config::ClusterDirectory;
 use serde_json::{Value, json};
 
 use crate::backups::compile_library;
-use crate::placement::{Machines, OPERATOR, copy_path};
+use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
 use crate::rollback::roll_back_record;
 use crate::support::{call_gateway, expect_success, list_keys_by_shard, wait_until};
 
@@ -67,6 +68,23 @@ impl Machines {
     fn wait_for_replacement(&self, machine: &str, node: &str) {
         let path = self.get_path(&format!("{machine}/logs/{node}.log"));
         wait_until(|| fs::read_to_string(&path).unwrap().contains("was moved to"));
+    }
+
+    /// Repeats `bootstrap`, which fails while any machine is absent, until the nodes on `name` have their permits.
+    pub(crate) fn deliver_permits(&self, name: &str) {
+        let machines = self.get_fields("machine");
+        let nodes = machines.as_object().unwrap().iter();
+        let nodes = Vec::from_iter(nodes.filter(|(_, machine)| *machine == name));
+        wait_until(|| {
+            self.create_command(OPERATOR, "bootstrap --timeout 0")
+                .output()
+                .unwrap();
+            (nodes.iter()).all(|(node, _)| {
+                !self
+                    .get_path(&format!("{OPERATOR}/permits/{node}"))
+                    .exists()
+            })
+        });
     }
 
     /// Makes `node` drop all packets from and to `peers`.
@@ -265,4 +283,57 @@ fn repeated_replace_waits_until_the_new_replicas_vote() {
     }
     machines.run_pavane("m4", "replace m3 --to m4");
     assert_eq!(machines.get_fields("is_voting")["shard-0-2"], true);
+}
+
+#[test]
+fn unused_permit_exempts_no_node_from_the_checks() {
+    let machines = Machines::create();
+    let topology = format_topology(&[1, 2, 3])
+        .replace("'sequencer', replicas = 3", "'sequencer', replicas = 1");
+    expect_success(machines.run_init(&topology));
+    machines.start_machines(&["m1", "m2", "m3"]);
+    machines.run_pavane("m2", "kill shard-0-1");
+    machines.commit_keys(10);
+    // A late replica of a restored group, or a refused `init`, leaves such a permit.
+    let directory = ClusterDirectory::new(machines.get_path(OPERATOR));
+    let cluster_id = directory.load_manifest().unwrap().cluster_id;
+    for (name, expected) in [
+        ("shard-0-2", MINORITY),
+        ("sequencer-0-0", "has the only copy"),
+    ] {
+        directory.issue_permit(cluster_id, name, 0).unwrap();
+        machines.expect_refusal(OPERATOR, &format!("move {name} --no-start"), expected);
+    }
+}
+
+/// An open bug: the first election needs a permit for the successor, and the dead machine has used it.
+#[test]
+#[should_panic(expected = "has no permit for these nodes")]
+fn machine_that_dies_between_its_bootstrap_and_the_first_election_is_replaced() {
+    let machines = Machines::create();
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
+    machines.add_spare_machines();
+    for name in ["m3", "m1", "m2"] {
+        machines.start_machine(name);
+        machines.deliver_permits(name);
+        if name == "m3" {
+            machines.stop_machines(&[name]);
+        }
+    }
+    machines.run_pavane(OPERATOR, "replace m3 --to m4 --no-start");
+    machines.distribute_files("m4");
+    machines.start_machine("m4");
+    let output = machines.create_command(OPERATOR, "bootstrap").output();
+    // The directory of a test that panics is kept.
+    drop(machines);
+    expect_success(output.unwrap());
+}
+
+#[test]
+fn repeated_replace_starts_no_node_that_the_operator_has_stopped() {
+    let machines = start_with_spare_machines();
+    machines.run_pavane("m4", "replace m3 --to m4");
+    machines.run_pavane("m4", "kill shard-0-2");
+    machines.run_pavane("m4", "replace m5");
+    assert_ne!(machines.get_text("shard-0-2", "state"), "serving");
 }

@@ -347,6 +347,9 @@ fn machine_that_dies_before_the_first_start_is_replaced() {
     }
     // This delivers the permits of m1 and m2, and times out on m3.
     machines.expect_refusal(OPERATOR, "bootstrap --timeout 2", "are not bootstrapped");
+    for name in ["m1", "m2"] {
+        machines.deliver_permits(name);
+    }
     machines.run_pavane(OPERATOR, "replace m3 --to m4 --no-start");
     machines.distribute_files("m4");
     machines.start_machine("m4");

@@ -243,8 +243,11 @@ fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str
     let disk_count = (replicas.iter().zip(responses))
         .filter(|(replica, _)| replica.has_answered() && describe_exclusion(replica).is_none())
         .filter(|(replica, response)| {
+            // Before the first election of its group, a replica has a current directory and an empty log.
+            let is_empty = replica.gauges.get("log_last_index") == Some(&0);
             replica.counts_in_quorums()
-                || response.as_ref().is_ok_and(|node| !node.has_incomplete_log)
+                || (response.as_ref())
+                    .is_ok_and(|node| !node.has_incomplete_log || node.has_current_disk && is_empty)
         })
         .count();
     ensure!(
@@ -277,11 +280,6 @@ impl MoveArguments {
                 moved.next().is_none(),
                 "`{name}` and another replica of its group are named; move one at a time"
             );
-            // The node has never stored anything, and the permit creates its successor.
-            if (cluster.directory).has_unused_permit(cluster.manifest.cluster_id, name)? {
-                goal = Goal::Answering;
-                continue;
-            }
             ensure!(
                 !has_stored_data(&build, survey, kind) || can_copy_data(&build, survey, replicas),
                 "node `{name}` has the only copy of its data; stop it, \
@@ -364,6 +362,12 @@ impl MoveArguments {
         for (node, report) in pairs.filter(|(node, _)| self.is_successor(node)) {
             match report.has_answered() || cluster.find_process(node)?.is_some() {
                 true => running_nodes.push(node),
+                // Without `--to`, a node that has run here may belong to another move.
+                false
+                    if self.to.is_none()
+                        && cluster
+                            .directory
+                            .has_current_directory(node, cluster.manifest.cluster_id) => {}
                 false => stopped_names.push(node.name.clone()),
             }
         }

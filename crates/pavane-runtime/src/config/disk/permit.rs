@@ -265,18 +265,6 @@ impl ClusterDirectory {
         Ok(grant.restore_time_ms > 0 && self.find_image(cluster_id, name)?.is_none())
     }
 
-    /// Returns whether this directory has the permit that creates the node called `name`, and no directory has received it.
-    pub fn has_unused_permit(
-        &self,
-        cluster_id: ClusterId,
-        name: &str,
-    ) -> Result<bool, ConfigError> {
-        let permit = self.lock_permit(cluster_id, name, PermitScope::AnyBoot)?;
-        Ok(permit.is_some_and(|permit| {
-            !permit.is_for_export() && permit.contents.directory_id.is_none()
-        }))
-    }
-
     /// Lists the nodes for which this directory has a valid permit, by name.
     pub fn list_permits(
         &self,

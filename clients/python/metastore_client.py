@@ -40,8 +40,6 @@ if sys.platform != "win32":
     import fcntl
 
 ASSIGNMENT_PROCEDURES = frozenset({"assign_leases", "release_assigned_leases"})
-# These depend on the store's state, so another attempt of the same call may still take effect.
-EXPIRED_OR_FULL_STATUS_CODES = frozenset({410, 507})
 MAX_FORK_DELAY_SECONDS = 30.0
 # The least time between two requests for the list of gateways.
 DISCOVERY_INTERVAL_SECONDS = 3.0
@@ -135,10 +133,15 @@ def _is_permanent(status: int | None) -> bool:
     return status in range(400, 500) or status in {501, 507}
 
 
+def _has_kind(response: _Response, kind: str) -> bool:
+    """Return whether `response` is a gateway's own refusal of that `kind`."""
+    return bool(re.search(f'"kind": ?"{kind}"', response.text))
+
+
 def _may_take_effect(response: _Response) -> bool:
     """Return whether a request that was sent may take effect. A proxy's 503 does not tell."""
     if response.status == http.client.SERVICE_UNAVAILABLE:
-        return not re.search(r'"kind": ?"unavailable"', response.text)
+        return not _has_kind(response, "unavailable")
     return not (response.status in range(400, 500) or _is_permanent(response.status))
 
 
@@ -1045,10 +1048,12 @@ class MetastoreClient:
             if status == http.client.NOT_FOUND:
                 candidates.discard(gateway)
                 refusal = refusal if candidates else cause
-            elif status in EXPIRED_OR_FULL_STATUS_CODES and name != "read_log":
+            elif _is_permanent(status):
                 refusal = cause
-            elif _is_permanent(status) and not transfer.may_take_effect:
-                raise RequestRefusedError(f"`{name}` was refused with {cause}")
+                # Every gateway finds the same request invalid. Other refusals cover one attempt.
+                is_invalid = _has_kind(response, "invalid") and not transfer.may_take_effect
+                if is_invalid or name == "read_log":
+                    undecided.clear()
             if refusal and not undecided:
                 raise RequestRefusedError(f"`{name}` was refused with {refusal}")
         cause = "; ".join(text for _, text in sorted(set(causes.values()))[:3])

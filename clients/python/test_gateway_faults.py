@@ -113,7 +113,7 @@ class GatewayFaultTest(unittest.TestCase):
 
     def test_refusal_does_not_cover_an_attempt_with_an_unknown_outcome(self) -> None:
         for failure in (b"", format_response(503, b"<html>"), format_response(504)):
-            for status in (410, 507):
+            for status in (403, 410, 507):
                 responses = [format_response(200), format_response(status), failure]
 
                 def respond(output: BufferedIOBase, responses: list[bytes] = responses) -> None:

@@ -13,7 +13,7 @@ until it has a result or times out. Any 5xx but 501 and 507 is retried, and a 50
 
 Three further paths hid an effect:
 
-- A commit succeeded, and the verification of its watermark was then refused. The attempt looked refused. My first fix missed a permanent status there in Python, which a tester saw by reading.
+- A commit succeeded, and the verification of its watermark was then refused. The attempt looked refused. My first fix missed a permanent status there in Python, which a tester saw by reading. Another showed that a proxy's own 403 after a 502 was still a refusal; now only a gateway's `invalid` covers all attempts.
 - The Python client silently sent a request again when a reused connection broke. It now tests an idle connection before it sends, so that a closed one leaves no doubt, and counts a later failure as unknown.
 - A slow transfer that the client had cancelled may have arrived whole.
 

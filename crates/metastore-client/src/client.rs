@@ -558,7 +558,10 @@ impl StoreClient {
                     open_attempts.has_unknown_outcome |= may_take_effect(&error);
                     if let Some(own_refusal) = find_attempt_refusal::<C>(&error) {
                         refusal = Some(own_refusal.clone());
-                    } else if is_permanent(&error) || other_kinds.len() == pool.count_gateways() {
+                    } else if is_permanent(&error)
+                        || other_kinds.len() == pool.count_gateways()
+                            && !open_attempts.has_unknown_outcome
+                    {
                         return Err(StoreError::Permanent(error));
                     }
                     if let Some(refusal) = refusal.take_if(|_| open_attempts.are_all_refused()) {

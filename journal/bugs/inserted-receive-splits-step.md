@@ -28,6 +28,15 @@ inserted receive follows one. `project/repair.rs` tries three repairs, and the p
 | Assume that every caller of a `procedure` accesses state around the call | Rejected: it refused seven programs of the language's own tests, whose callers do not. Callers in the same block are analyzed. For others, the procedure exports flags, as it does for timeouts |
 | Always undo a merge that splits a step | Not enough. In `read; if b.(c) { write; count } else { write }`, 0.6.0 ran `read` and `write` in one step, and undoing the merge would silently separate them. Both forms' steps are verified, so this is an error |
 
+A second model then broke the fix on real nodes in four ways:
+
+| Find | Change |
+|---|---|
+| A label split the step before a `return` that all arms share, when that could not move | The verifier always takes the form in which it has moved |
+| A caller's send was exempt if its receiver took part in any call of the body | Only the participants of the call itself are exempt |
+| Hoisting a part of the step after a round trip created a split, and so refused a valid program | If the repairs fail, they are repeated without hoisting for round trips |
+| Identical arms that begin with a binding are not merged, so a label still separates them from the statement before the branch | **Open.** `identical_arms_that_begin_with_a_binding_need_no_label` is expected to fail |
+
 **Which programs were affected.** No shipped protocol or example: old and new compiler give equal fingerprints and no error for every `choreography!` block under `protocols/`, `examples/` and `crates/` that
 is not the body of a macro. Stored frames therefore still open. Of about 1,000 random programs, in which nearly every expression reads `self`, 45 got another projection and 69 were refused by that first version. All of those compile
 with the `yield` that the error proposes, which the generator now inserts.

@@ -40,7 +40,6 @@ pub(super) struct Verifier<'a> {
     /// All procedures of the choreography.
     procedures: &'a [Procedure],
     source: &'a Procedure,
-    can_move_results: bool,
     /// `source` with every identical statement merged. A name does not wait for a choice that its
     /// next action does not depend on, so the steps of this form must be atomic too.
     merged: OnceCell<(Procedure, Moves)>,
@@ -53,11 +52,10 @@ pub(super) struct Verifier<'a> {
 }
 
 impl<'a> Verifier<'a> {
-    pub fn new(procedures: &'a [Procedure], source: &'a Procedure, can_move_results: bool) -> Self {
+    pub fn new(procedures: &'a [Procedure], source: &'a Procedure) -> Self {
         Self {
             procedures,
             source,
-            can_move_results,
             merged: OnceCell::new(),
             graphs: source.bodies.iter().map(|_| OnceCell::new()).collect(),
             caller_accesses: OnceCell::new(),
@@ -137,7 +135,7 @@ impl<'a> Verifier<'a> {
         self.merged.get_or_init(|| {
             let mut procedure = self.source.clone();
             let options = MergeOptions {
-                can_move_results: self.can_move_results,
+                can_move_results: true,
                 ..MergeOptions::default()
             };
             let moves = merge_identical_statements(&mut procedure, &options);
@@ -199,7 +197,7 @@ impl<'a> Verifier<'a> {
     fn list_caller_accesses(&self) -> BTreeMap<usize, OuterAccesses> {
         let mut accesses_by_index = BTreeMap::<_, OuterAccesses>::new();
         for caller in self.procedures {
-            let calls = Verifier::new(self.procedures, caller, true).list_call_accesses(
+            let calls = Verifier::new(self.procedures, caller).list_call_accesses(
                 |kind| matches!(kind, ActionKind::Call(call) if is_call_of(call, self.source)),
             );
             for (action, accesses) in calls {

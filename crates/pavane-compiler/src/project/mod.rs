@@ -219,7 +219,7 @@ fn project_with_repairs(
     can_move_results: bool,
     diagnostics: &mut Diagnostics,
 ) -> Option<Projection> {
-    let verifier = Verifier::new(procedures, source, can_move_results);
+    let verifier = Verifier::new(procedures, source);
     let (mut repairs, mut budget) = (Repairs::default(), Budget::default());
     repairs.merge_options.can_move_results = can_move_results;
     let mut split_errors = Vec::new();
@@ -232,6 +232,17 @@ fn project_with_repairs(
             &mut budget,
             &mut new_diagnostics,
         ) {
+            Err(
+                Failure::Reported
+                | Failure::Split {
+                    has_new_repairs: false,
+                    ..
+                },
+            ) if repairs.has_hoisted_round_trip => {
+                (repairs, budget) = Default::default();
+                repairs.merge_options.can_move_results = can_move_results;
+                repairs.keeps_round_trips = true;
+            }
             Err(Failure::Split {
                 errors,
                 has_new_repairs,

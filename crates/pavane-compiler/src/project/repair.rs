@@ -23,6 +23,9 @@ pub(super) struct Repairs {
     hoisted_actions: BTreeSet<ActionId>,
     /// The names that send an activation only if no other name has acted since they did.
     pub delegating_names: BTreeSet<NameId>,
+    /// Whether a round trip is left as it is. Hoisting only a part of its step can cause a split.
+    pub keeps_round_trips: bool,
+    pub has_hoisted_round_trip: bool,
 }
 
 impl Repairs {
@@ -44,7 +47,12 @@ impl Repairs {
             // A repair is tried only after those before it have had no effect.
             let mut has_hoisted = false;
             for split in &splits {
-                has_hoisted |= self.hoist_step(&steps, split);
+                if !(split.is_round_trip && self.keeps_round_trips)
+                    && self.hoist_step(&steps, split)
+                {
+                    has_hoisted = true;
+                    self.has_hoisted_round_trip |= split.is_round_trip;
+                }
             }
             // Delegation can fail, so it is tried only instead of an error.
             let needs_delegation =

@@ -177,20 +177,30 @@ impl<'a> Steps<'a> {
                 ActionKind::Call(_) | ActionKind::Par(_)
             )
         });
-        // A participant may need the message before it can send a label or binding.
-        let participants = calls.iter().flat_map(|call| self.list_participants(*call));
-        let [accesses, later_accesses] = self.list_accesses(outer, &participants.collect());
-        let earlier = self.list_positions_between(accesses, calls.clone());
-        let preceded =
-            BTreeSet::from_iter(earlier.iter().flat_map(|position| &self.edges[position]));
-        let followed = self.list_positions_between(calls.clone(), later_accesses);
-        BTreeMap::from_iter(calls.into_iter().map(|call| {
-            let accesses = OuterAccesses {
-                has_earlier: preceded.contains(&call),
-                has_later: followed.contains(&call),
-            };
-            (call, accesses)
-        }))
+        let mut calls_by_participants = BTreeMap::<_, Vec<_>>::new();
+        for call in calls {
+            let participants = BTreeSet::from_iter(self.list_participants(call));
+            calls_by_participants
+                .entry(participants)
+                .or_default()
+                .push(call);
+        }
+        let mut result = BTreeMap::new();
+        for (participants, calls) in calls_by_participants {
+            // A participant may need the message before it can send a label or binding.
+            let [accesses, later_accesses] = self.list_accesses(outer, &participants);
+            let earlier = self.list_positions_between(accesses, calls.clone());
+            let preceded =
+                BTreeSet::from_iter(earlier.iter().flat_map(|position| &self.edges[position]));
+            let followed = self.list_positions_between(calls.clone(), later_accesses);
+            result.extend(calls.into_iter().map(|call| {
+                (
+                    call,
+                    OuterAccesses::new(preceded.contains(&call), followed.contains(&call)),
+                )
+            }));
+        }
+        result
     }
 
     fn list_participants(&self, call: Position) -> Vec<NameId> {

@@ -181,6 +181,21 @@ fn a_split_without_a_repair_is_an_error_until_a_yield_ends_the_step() {
             REQUEST_HEADER,
             "let d: B = a.(member); a.(1) -> d._: u32; YIELD let c: C = b.(member); a.(self.record()) -> c._: u32;",
         ),
+        // A result that both arms share cannot move, because `a` must first start `c`.
+        (
+            "on request run() -> u32 at a: A { let b: B = a.(member);",
+            "let c: C = a.(member); let x: u32 = a.(self.read()); YIELD
+             if b.(y) { c.{ audit(); } return a.(self.write(x)); } else { return a.(self.write(x)); }",
+        ),
+        // The receiver of the caller's send takes part only in another call.
+        (
+            "on request start() at a: A {
+                 let b: B = a.(member); let d: B = a.(member); a.(1) -> d._: u32;
+                 call run() at a with b; call other::log() at a with d;
+             }
+             procedure run() at a: A with b: B {",
+            "YIELD let c: C = b.(member); a.(self.record()) -> c._: u32; yield a;",
+        ),
         // The next iteration continues the step.
         (
             REQUEST_HEADER,
@@ -249,4 +264,19 @@ fn a_procedure_exports_which_steps_of_other_callers_it_would_split() {
         let suffix = items.split_once("run :: SPLIT_FLAGS_0 & ");
         assert_eq!(suffix.map(|(_, text)| &text[..3]), expected_flag, "{body}");
     }
+}
+
+#[test]
+fn the_step_after_a_round_trip_stays_whole() {
+    let body = "a.(1) -> b.key: u32; let c: C = b.(find_owner(key));
+        let x: u32 = a.(self.read()); a.(x) -> c._: u32; a.{ write(x); }";
+    assert_atomic(REQUEST_HEADER, body, "self.read()", "write(");
+}
+
+#[test]
+#[should_panic(expected = "end step in Receive")]
+fn identical_arms_that_begin_with_a_binding_need_no_label() {
+    let arm = "let c: C = a.(member); a.{ write(x); } a.(x) -> c._: u32;";
+    let body = format!("let x: u32 = a.(self.read()); if b.(y) {{ {arm} }} else {{ {arm} }}");
+    assert_atomic(REQUEST_HEADER, &body, "self.read()", "write(");
 }

@@ -365,6 +365,11 @@ impl<'a> Harness<'a> {
         let mut command = create_cargo_command();
         command
             .args(["build", "--profile", &self.package.profile])
+            // A node suspends a durable instance while its panic unwinds.
+            .arg(format!(
+                "--config=profile.{}.panic='unwind'",
+                self.package.profile
+            ))
             .arg("--manifest-path")
             .arg(directory.join("Cargo.toml"))
             .arg("--target-dir")

@@ -35,6 +35,10 @@ impl Server {
         let manifest = deployment.manifest.clone();
         let create_error =
             |message| ConfigError::from_message(&directory.get_manifest_path(), message);
+        if cfg!(panic = "abort") && !deployment.build.durable_procedures.is_empty() {
+            let message = "this program is compiled with `panic = \"abort\"`, so a durable step that panics would end the node at every start; remove that setting from the profile and from `RUSTFLAGS`";
+            return Err(create_error(message.to_owned()).into());
+        }
         let node_index = find_node_index(&manifest, kind, name).map_err(create_error)?;
         let config = create_node_config(&manifest, system, node_index).map_err(create_error)?;
         let entry = manifest.nodes[node_index].clone();

@@ -120,7 +120,9 @@ impl ReplicatedStateMachine {
 
     /// Makes the next batch of a running role start or continue a checkpoint pass, even without changes.
     pub fn advance_checkpoint(&mut self) {
-        if self.is_running() && !self.is_paused && !self.is_start_pending {
+        // A role that has not started has run no migration, so it must not write this build's types.
+        let has_started = !self.is_start_pending && self.start_refusal.is_none();
+        if self.is_running() && !self.is_paused && has_started {
             self.host.invalidate_decoded_state();
             (self.host.storage.is_pass_forced, self.host.has_changes) = (true, true);
         }

@@ -60,10 +60,12 @@ pub enum ControlRequest {
     /// Writes these files to the node's `tls/`, and uses them for new connections. A certificate
     /// without a key is for the prepared one.
     InstallCertificates(Certificates),
-    /// Refuses new client requests, and pauses the timers and conditions that can start durable instances.
+    /// Refuses new client requests, other than the completions of host calls.
     PauseRequests {
         /// The time until the node accepts requests again.
         ttl: Duration,
+        /// Whether it also pauses the triggers and volatile frames that can start durable instances.
+        is_sealed: bool,
     },
     /// Resolves the suspended instance with this id.
     ResolveInstance(String, crate::Resolution),

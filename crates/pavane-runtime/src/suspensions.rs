@@ -18,6 +18,9 @@ const FORMAT_VERSION: u32 = 2;
 struct Contents {
     format_version: u32,
     suspensions: Vec<Suspension>,
+    /// Whether the last process panicked while it encoded a record. It applies to the next one only.
+    #[serde(default)]
+    has_encoding_panic: bool,
 }
 
 #[derive(Clone)]
@@ -34,7 +37,9 @@ fn read_suspensions(path: &Path) -> io::Result<Suspensions> {
         Contents {
             format_version: 1..=FORMAT_VERSION,
             suspensions,
-        } => Suspensions::restore(suspensions),
+            has_encoding_panic,
+        } => Suspensions::restore(suspensions)
+            .inspect(|restored| restored.encodes_each_step.set(has_encoding_panic)),
         Contents { format_version, .. } => Err(io::Error::other(format!(
             "the file has format version {format_version}, expected 1 to {FORMAT_VERSION}"
         ))),
@@ -45,10 +50,17 @@ impl SuspensionFile {
     pub fn load(node_directory: &Path) -> Result<Self, NodeError> {
         let path = node_directory.join(SUSPENSION_FILE_NAME);
         match read_suspensions(&path) {
-            Ok(suspensions) => Ok(Self {
-                path,
-                suspensions: Rc::new(suspensions),
-            }),
+            Ok(suspensions) => {
+                let file = Self {
+                    path,
+                    suspensions: Rc::new(suspensions),
+                };
+                if file.suspensions.encodes_each_step.get() {
+                    // After a failure, the next process only encodes each step too.
+                    _ = file.save_suspensions();
+                }
+                Ok(file)
+            }
             Err(error) => Err(NodeError::Recovery { path, error }),
         }
     }
@@ -57,6 +69,7 @@ impl SuspensionFile {
         let contents = Contents {
             format_version: FORMAT_VERSION,
             suspensions: self.suspensions.list_stored(),
+            has_encoding_panic: self.suspensions.is_writing_record.get(),
         };
         let json = serde_json::to_string(&contents).expect("a suspension has only string keys");
         write_file_atomically(&self.path, json.as_bytes(), 0o600).map_err(|error| error.to_string())
@@ -75,6 +88,10 @@ impl SuspensionFile {
                     ),
                     Err(error) => tracing::error!("cannot suspend instance {id} of `{procedure}`, which panicked: {error}"),
                 }
+            } else if self.suspensions.is_writing_record.get()
+                && let Err(error) = self.save_suspensions()
+            {
+                tracing::error!("cannot record that a value has no encoding: {error}");
             }
             resume_unwind(payload)
         })
@@ -92,6 +109,20 @@ impl SuspensionFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn panic_in_a_record_makes_only_the_next_process_encode_each_step() {
+        let directory = tempfile::tempdir().unwrap();
+        let load_file = || SuspensionFile::load(directory.path()).unwrap();
+        let file = load_file();
+        file.suspensions.is_writing_record.set(true);
+        catch_unwind(AssertUnwindSafe(|| {
+            file.record_panic(|| panic!("no encoding"))
+        }))
+        .unwrap_err();
+        assert!(load_file().suspensions.encodes_each_step.get());
+        assert!(!load_file().suspensions.encodes_each_step.get());
+    }
 
     #[test]
     fn file_of_version_1_keeps_its_suspensions() {

@@ -53,7 +53,7 @@ pub struct NodeReport {
     data_directory: PathBuf,
     http_address: String,
     pub state: NodeState,
-    term: Option<u64>,
+    pub term: Option<u64>,
     pub machine: Option<String>,
     domain: Option<String>,
     log_path: PathBuf,
@@ -535,16 +535,9 @@ pub fn print_status(survey: ClusterStatus, as_json: bool) -> Result<()> {
                 ))?;
             }
         }
-        for SuspendedInstance {
-            id,
-            procedure,
-            location,
-            message,
-        } in &report.suspended_instances
-        {
-            print_line(format_args!(
-                "{}: instance {id} of {procedure} is suspended, because its step from {location} panicked: {message}\n  to resolve it: pavane cluster resolve {id} retry|abandon|discard",
-                report.name
+        for instance in &report.suspended_instances {
+            print_line(super::resolve::describe_suspension(
+                &reports, report, instance,
             ))?;
         }
     }

@@ -87,18 +87,19 @@ fn create_command(directory: &Path, arguments: &str) -> Command {
     command
 }
 
-fn send_request(address: &str, procedure: &str, body: &Value) -> TcpStream {
-    let mut stream = TcpStream::connect(address).unwrap();
+fn format_post(path: &str, body: &Value) -> String {
     let body = body.to_string();
     let headers = format!(
         "Host: localhost\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: {}",
         body.len()
     );
-    write!(
-        stream,
-        "POST /v1/{procedure} HTTP/1.1\r\n{headers}\r\n\r\n{body}"
-    )
-    .unwrap();
+    format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{body}")
+}
+
+fn send_request(address: &str, procedure: &str, body: &Value) -> TcpStream {
+    let mut stream = TcpStream::connect(address).unwrap();
+    let request = format_post(&format!("/v1/{procedure}"), body);
+    stream.write_all(request.as_bytes()).unwrap();
     stream
 }
 

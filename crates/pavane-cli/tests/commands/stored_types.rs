@@ -93,7 +93,7 @@ fn data_without_a_schema_is_refused_if_its_executables_are_missing() {
     project.run_pavane(UP, 0);
 }
 
-const REPLICAS: [&str; 3] = ["shard-0-0", "shard-0-1", "shard-0-2"];
+pub const REPLICAS: [&str; 3] = ["shard-0-0", "shard-0-1", "shard-0-2"];
 
 impl Project {
     pub fn create_replicated_pairs(name: &str) -> Self {
@@ -117,7 +117,7 @@ impl Project {
         project
     }
 
-    fn find_leader(&self) -> &'static str {
+    pub fn find_leader(&self) -> &'static str {
         let mut leader = None;
         wait_until("a leader", || {
             leader = REPLICAS
@@ -129,7 +129,7 @@ impl Project {
     }
 
     /// Retries the idempotent `procedure` across changes of the leader.
-    fn call_leader(&self, procedure: &str, body: &Value) -> Value {
+    pub fn call_leader(&self, procedure: &str, body: &Value) -> Value {
         let mut response = String::new();
         wait_until(procedure, || {
             response.clear();

@@ -3,6 +3,8 @@
 use serde_json::json;
 
 use crate::resumption::wait_until;
+use crate::running_builds::run_cluster;
+use crate::stored_types::REPLICAS;
 use crate::*;
 
 const WORKER: &str = "worker-0";
@@ -30,6 +32,10 @@ impl Project {
 #[test]
 fn an_operator_resolves_a_durable_instance_that_panics() {
     let project = Project::create("suspension");
+    // The nodes unwind whatever the profile says.
+    fs::create_dir_all(project.directory.join(".cargo")).unwrap();
+    let configuration = "profile.release.panic = 'abort'";
+    fs::write(project.directory.join(".cargo/config.toml"), configuration).unwrap();
     let topology = "[[group]]\nkind = 'front'\n[[group]]\nkind = 'worker'\n";
     fs::write(
         project.directory.join("src/lib.rs"),
@@ -98,4 +104,72 @@ fn an_operator_resolves_a_durable_instance_that_panics() {
     wait_for_results(&[30, 20, 10]);
     let log = fs::read_to_string(project.directory.join("data/logs/worker-0.log")).unwrap();
     assert_contains(&log, "has_durable_instances=false");
+}
+
+fn start_payments_cluster(name: &str) -> Project {
+    let project = Project::create_replicated_pairs(name);
+    let source = include_str!("../fixtures/payments.rs");
+    fs::write(project.directory.join("src/lib.rs"), source).unwrap();
+    let settings = "[runtime]\nallow_fault_injection = true\n[[group]]";
+    project.replace_text("topologies/local.toml", "[[group]]", settings);
+    run_cluster(&project, "up --topology topologies/local.toml", 0);
+    project
+}
+
+#[test]
+fn instance_is_discarded_only_on_its_leader() {
+    let project = start_payments_cluster("discarded-payments");
+    project.call_leader("start_payments", &json!({}));
+    let mut name = "";
+    // The leader may exit before it has responded.
+    wait_until("a request that is not refused", || {
+        name = project.find_leader();
+        let mut response = String::new();
+        _ = send_request(&project.get_address(name), "clear_rate", &json!({}))
+            .read_to_string(&mut response);
+        !response.starts_with("HTTP/1.1 503")
+    });
+    wait_until("the panic", || project.get_node(name)["state"] == "stopped");
+    project.find_leader();
+    run_cluster(&project, &format!("start {name}"), 0);
+    let id = project.get_node(name)["suspended_instances"][0]["id"].clone();
+    let arguments = format!(
+        "cluster resolve {} discard --data-dir data",
+        id.as_str().unwrap()
+    );
+    let output = create_command(&project.directory, &arguments)
+        .output()
+        .unwrap();
+    // The leadership returns to that replica by itself.
+    if output.status.success() {
+        assert_eq!(project.find_leader(), name);
+    } else {
+        assert_contains(&String::from_utf8_lossy(&output.stderr), "lead");
+    }
+}
+
+#[test]
+fn drain_runs_the_jobs_that_an_instance_awaits_and_needs_a_leader() {
+    let project = start_payments_cluster("drained-payments");
+    project.call_leader("add_jobs", &json!({}));
+    run_cluster(&project, "down --drain", 0);
+
+    run_cluster(&project, "up", 0);
+    project.call_leader("start_payments", &json!({}));
+    for name in REPLICAS {
+        let peers = Vec::from_iter(REPLICAS.into_iter().filter(|&peer| peer != name));
+        let partition = json!({ "drop_to": peers, "drop_from": peers, "drop_relayed": true });
+        let mut stream = TcpStream::connect(project.get_address(name)).unwrap();
+        stream
+            .write_all(format_post("/partition", &partition).as_bytes())
+            .unwrap();
+        stream.read_to_end(&mut Vec::new()).unwrap();
+    }
+    wait_until("a group without a leader", || {
+        (REPLICAS.iter()).all(|name| project.get_node(name)["is_leader"] == false)
+    });
+    assert_contains(
+        &run_cluster(&project, "down --drain --timeout 0", 2).stderr,
+        "has no leader",
+    );
 }

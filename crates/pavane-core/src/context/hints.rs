@@ -31,8 +31,6 @@ pub(crate) struct Hints {
     pub rank: Option<u32>,
     pub is_stopping: bool,
     pub is_superseded: bool,
-    /// See [`crate::Node::set_paused_triggers`].
-    pub paused_triggers: Vec<&'static crate::ProcedureInfo>,
     /// Whether this build lacked a stored procedure when the node was last elected.
     pub is_outdated: bool,
     pub busy_time: Duration,

@@ -153,6 +153,12 @@ pub trait Durable: Value {
         None
     }
 
+    /// Whether `take_changes` without an `offset` keeps payloads in memory that belong on the disk.
+    #[doc(hidden)]
+    fn needs_offset(&self) -> bool {
+        false
+    }
+
     /// Adds the offsets of the spilled payloads after `start_offset`, whose bytes a replay ignores.
     #[doc(hidden)]
     fn collect_payload_ranges(&self, _start_offset: u64, _ranges: &mut Vec<std::ops::Range<u64>>) {}

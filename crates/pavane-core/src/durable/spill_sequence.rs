@@ -306,6 +306,10 @@ impl<M: Data> Durable for SpillSequence<M> {
         elements.find_map(|element| element.offset)
     }
 
+    fn needs_offset(&self) -> bool {
+        true
+    }
+
     fn collect_payload_ranges(&self, start_offset: u64, ranges: &mut Vec<Range<u64>>) {
         let offsets = self
             .elements

@@ -60,6 +60,10 @@ impl Channels {
         !self.unacknowledged.is_empty()
     }
 
+    pub fn has_unacknowledged_changes(&self) -> bool {
+        self.unacknowledged.has_changes()
+    }
+
     /// Counts the unacknowledged messages other than stragglers.
     pub fn count_unacknowledged(&self) -> usize {
         self.unacknowledged.len() - self.windows.count_stragglers()

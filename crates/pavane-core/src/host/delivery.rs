@@ -164,6 +164,7 @@ impl RoleExecutor {
             None if self.is_shedding(part) => return Err(Rejection::Overloaded),
             None if point.arrival == Arrival::Starts
                 && !message.header.frame.is_durable()
+                && !self.suspended.is_sealed(part)
                 && let Some(frame) = part.create.map(|create| create())
                 && frame.classify(message.header.point, &message.header.iteration)
                     == Readiness::Ready =>

@@ -412,11 +412,21 @@ impl RoleExecutor {
         });
     }
 
-    /// Whether a durable instance runs here or has an unacknowledged message. Tombstones do not count.
+    /// Whether the durable frames or the unacknowledged messages have changes that no record holds.
+    fn has_instance_changes(&self) -> bool {
+        self.stored_frames.has_changes()
+            || self.services.channels.has_unacknowledged_changes()
+            || self.suspended.shared.encodes_each_step.get() && self.storage.has_staged_changes()
+    }
+
+    /// Whether a durable instance runs here or has an unacknowledged message, or would after a restart.
+    /// Tombstones do not count.
     pub fn has_durable_work(&self) -> bool {
         let mut entries = self.entries.slots.iter();
         self.is_running
             && (self.services.channels.has_unacknowledged()
+                || self.has_instance_changes()
+                || self.held.has_instance_changes()
                 || !self.stored_frames.is_empty()
                     && entries.any(|(_, entry)| entry.id.is_durable() && !entry.is_tombstone()))
     }

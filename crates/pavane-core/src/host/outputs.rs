@@ -22,6 +22,9 @@ struct SealedBatch {
     /// The least offset that the fields still read once the record is stored.
     retained_offset: Option<u64>,
     backlog_bytes: usize,
+    /// Whether the record may end a durable frame or message.
+    #[borsh(skip)]
+    has_instance_changes: bool,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -46,6 +49,10 @@ impl HeldOutputs {
 
     pub fn get_backlog_bytes(&self) -> usize {
         self.unsealed_bytes + self.sealed_bytes
+    }
+
+    pub fn has_instance_changes(&self) -> bool {
+        self.sealed.iter().any(|batch| batch.has_instance_changes)
     }
 
     pub fn list_outputs(&self) -> impl Iterator<Item = &Output> {
@@ -169,9 +176,13 @@ impl RoleExecutor {
     /// of a custom type holds those of several only if the type permits it.
     #[inline]
     pub(super) fn stage_unbatched_changes(&mut self) {
-        if self.role.state.has_unbatched_fields {
+        let is_encoded = self.suspended.shared.encodes_each_step.get() && self.is_attributed();
+        if is_encoded || self.role.state.has_unbatched_fields {
             let (storage, mut fields) = self.split_storage();
-            storage.stage_changes(&mut fields, crate::durable::is_unbatched);
+            match is_encoded {
+                true => storage.stage_changes(&mut fields, |field| !field.needs_offset()),
+                false => storage.stage_changes(&mut fields, crate::durable::is_unbatched),
+            }
             self.has_changes |= self.storage.has_staged_changes();
         }
     }
@@ -200,16 +211,20 @@ impl RoleExecutor {
         let (settings, start) = (self.settings, output.len());
         self.stored_frames.update_messages(&self.entries);
         self.uptime.record_time(!self.stored_frames.is_empty());
+        let has_instance_changes = self.has_instance_changes();
+        self.suspended.shared.is_writing_record.set(true);
         let (storage, mut fields) = self.split_storage();
         let markers =
             Some(storage.write_record(&mut fields, &settings, output, offset, foreign_bytes));
         // A replicated role has no offsets in the write-ahead log.
         let retained_offset = offset.and_then(|_| storage::get_retained_offset(&mut fields));
+        self.suspended.shared.is_writing_record.set(false);
         self.has_changes = false;
         self.note_stored_responders(&output[start..]);
         self.seal_batch(SealedBatch {
             markers,
             offset: offset.unwrap_or(0),
+            has_instance_changes,
             retained_offset,
             ..Default::default()
         });

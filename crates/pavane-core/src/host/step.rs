@@ -477,17 +477,17 @@ impl RoleExecutor {
                 self.store_frame(step_context, child_slot);
             }
             Effect::Spawn { part, frame } => {
-                let child = self.create_root_entry(part, frame, part.procedure.is_durable);
+                let mut child = self.create_root_entry(part, frame, part.procedure.is_durable);
+                let mut attribution = self.copy_attribution();
+                if part.procedure.is_durable && !step_context.environment.is_checked() {
+                    self.inherit_trigger(slot, &mut child, &mut attribution);
+                }
                 let child_slot = self.entries.insert(child);
-                self.queue_first_step(child_slot);
+                let handle = self.entries.get_handle(child_slot);
+                self.tasks
+                    .push_back(Task::StartSpawned(handle, attribution));
             }
         }
-    }
-
-    fn queue_first_step(&mut self, slot: usize) {
-        let handle = self.entries.get_handle(slot);
-        self.tasks
-            .push_back(Task::StartSpawned(handle, self.copy_attribution()));
     }
 
     /// `index` is the number of `par` blocks that start before the frame at `slot`.

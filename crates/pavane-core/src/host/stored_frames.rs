@@ -29,6 +29,10 @@ impl StoredFrames {
         self.frames.is_empty()
     }
 
+    pub fn has_changes(&self) -> bool {
+        self.frames.has_changes()
+    }
+
     pub fn contains_key(&self, id: &FrameId) -> bool {
         self.frames.contains_key(id)
     }

@@ -8,7 +8,7 @@
 
 use super::entry::Entry;
 use super::{RoleExecutor, StepContext};
-use crate::{FrameId, PartInfo, Wake, decode, encode};
+use crate::{FrameId, PartInfo, ProcedureInfo, Wake, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +44,9 @@ pub struct SuspendedInstance {
     pub location: String,
     /// The message of the panic.
     pub message: String,
+    /// Whether its role is replicated. Version 0.6.0 stored none.
+    #[serde(default)]
+    pub is_replicated: bool,
 }
 
 /// What a node stores about a [`SuspendedInstance`].
@@ -109,6 +112,7 @@ struct RunningStep {
     part: &'static PartInfo,
     site: u32,
     is_triggered: bool,
+    is_replicated: bool,
 }
 
 /// The values of `running_step` and `running_caller_paths` in [`Suspensions`].
@@ -122,6 +126,10 @@ pub struct Suspensions {
     running_step: Cell<Option<RunningStep>>,
     /// The [`Repeats::caller_paths`] of `running_step`.
     running_caller_paths: RefCell<Vec<u64>>,
+    /// Whether a role is encoding a record. A panic leaves it set, and does not show the step behind it.
+    pub is_writing_record: Cell<bool>,
+    /// Makes each durable step encode its changes, so that such a panic suspends its instance.
+    pub encodes_each_step: Cell<bool>,
 }
 
 impl Suspensions {
@@ -162,6 +170,7 @@ impl Suspensions {
             procedure: step.outermost_part.procedure.format_name(),
             location: format!("{}:{line}", procedure.file),
             message: message.to_owned(),
+            is_replicated: step.is_replicated,
         };
         let mut by_frame = self.by_frame.borrow_mut();
         if by_frame.len() >= SUSPENSION_LIMIT {
@@ -221,11 +230,18 @@ pub(crate) struct SuspendedFrames {
     pub shared: Rc<Suspensions>,
     /// The frames that were found to be suspended, or to be called by one that is.
     slots: BTreeSet<usize>,
+    /// See [`crate::Node::set_sealed_procedures`]. Their volatile frames pause like suspended ones.
+    pub sealed_procedures: Vec<&'static ProcedureInfo>,
 }
 
 impl SuspendedFrames {
     pub(super) fn has_paused_frames(&self) -> bool {
         !self.slots.is_empty()
+    }
+
+    #[inline]
+    pub(super) fn is_sealed(&self, part: &PartInfo) -> bool {
+        (self.sealed_procedures.iter()).any(|&sealed| std::ptr::eq(sealed, part.procedure))
     }
 }
 
@@ -262,8 +278,37 @@ impl RoleExecutor {
             part: entry.part,
             site,
             is_triggered,
+            is_replicated: self.has_replicated_log,
         }));
         true
+    }
+
+    /// Ties the durable `child` to the timer or condition behind its spawner at `slot`, which would spawn it
+    /// again after a panic. If that spawner is volatile, `attribution` blames the trigger for the first step.
+    pub(super) fn inherit_trigger(
+        &self,
+        slot: usize,
+        child: &mut Entry,
+        attribution: &mut Option<Box<Attribution>>,
+    ) {
+        let outermost_slot = self.list_callers(slot).take(MAX_CALLER_COUNT).last();
+        let outermost = &self.entries.slots[outermost_slot.unwrap_or(slot)];
+        if outermost.id.is_durable() {
+            child.id = child.id.add_trigger_tag(outermost.id.get_trigger_tag());
+        } else if outermost.part.procedure.is_recurring {
+            child.id = child.id.add_trigger_tag(outermost.id.compute_trigger_tag());
+            if attribution.is_none() && outermost.trigger_index.is_some() {
+                let step = RunningStep {
+                    id: outermost.id,
+                    outermost_part: outermost.part,
+                    part: child.part,
+                    site: child.frame.as_ref().map_or(0, |frame| frame.get_site()),
+                    is_triggered: true,
+                    is_replicated: self.has_replicated_log,
+                };
+                *attribution = Some(Box::new(Attribution(Some(step), Vec::new())));
+            }
+        }
     }
 
     /// Returns whether a panic would suspend a frame.
@@ -308,19 +353,30 @@ impl RoleExecutor {
     #[inline]
     pub(super) fn pause_if_suspended(&mut self, slot: usize) -> bool {
         let (shared, slots) = (&self.suspended.shared, &self.entries.slots);
-        if shared.by_frame.borrow().is_empty() || !slots[slot].id.is_durable() {
+        if shared.by_frame.borrow().is_empty() && self.suspended.sealed_procedures.is_empty() {
             return false;
         }
         let is_listed = |slot: usize| shared.by_frame.borrow().contains_key(&slots[slot].id);
-        let is_suspended = self.list_callers(slot).any(is_listed)
-            || shared.suspend_if_repeated(&slots[self.list_callers(slot).last().unwrap_or(slot)]);
+        let is_suspended = match slots[slot].id.is_durable() {
+            true => {
+                self.list_callers(slot).any(is_listed)
+                    || shared
+                        .suspend_if_repeated(&slots[self.list_callers(slot).last().unwrap_or(slot)])
+            }
+            false => {
+                !self.suspended.sealed_procedures.is_empty()
+                    && (self.list_callers(slot))
+                        .any(|slot| self.suspended.is_sealed(slots[slot].part))
+            }
+        };
         if is_suspended {
             self.suspended.slots.insert(slot);
         }
         is_suspended
     }
 
-    /// `part` starts a durable procedure.
+    /// `part` starts a timer or condition procedure.
+    #[inline]
     pub(super) fn is_trigger_suspended(&self, part: &PartInfo) -> bool {
         self.suspended
             .shared

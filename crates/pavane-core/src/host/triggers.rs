@@ -123,9 +123,8 @@ impl RoleExecutor {
             running_count,
             ..
         } = self.triggers[index];
-        let mut paused = step_context.environment.hints.paused_triggers.iter();
-        !paused.any(|&procedure| std::ptr::eq(procedure, part.procedure))
-            && (!part.procedure.is_durable || !self.is_trigger_suspended(part))
+        !self.suspended.is_sealed(part)
+            && !self.is_trigger_suspended(part)
             && self.evaluate_header(step_context, index, |role, context| {
                 running_count < (info.limit)(role, context) && (info.guard)(role, context)
             })
@@ -140,6 +139,14 @@ impl RoleExecutor {
             }
             _ => vec![Vec::new()],
         }
+    }
+
+    /// Returns whether the role's start would run a sealed procedure.
+    pub fn has_sealed_start(&self) -> bool {
+        self.triggers.iter().any(|trigger| {
+            matches!(trigger.info.kind, TriggerKind::Start)
+                && self.suspended.is_sealed(trigger.part)
+        })
     }
 
     pub(super) fn start_triggers(&mut self, step_context: &mut StepContext) {

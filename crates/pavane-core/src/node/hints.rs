@@ -17,9 +17,20 @@ impl Node {
         self.environment.hints.is_stopping = true;
     }
 
-    /// Keeps the timers and conditions of `procedures` from starting instances, until the next call.
-    pub fn set_paused_triggers(&mut self, procedures: Vec<&'static crate::ProcedureInfo>) {
-        self.environment.hints.paused_triggers = procedures;
+    /// Until the next call, no timer, condition or election starts an instance of `procedures`, and their
+    /// volatile frames take no step. Call [`Node::run_ready`] afterwards.
+    pub fn set_sealed_procedures(&mut self, procedures: &[&'static crate::ProcedureInfo]) {
+        for host_index in 0..self.count_hosts() {
+            procedures.clone_into(&mut self.get_host(host_index).0.suspended.sealed_procedures);
+        }
+        if let Some(port) = &mut self.port
+            && (port
+                .start_refusal
+                .take_if(|cause| cause == super::SEALED_START_REFUSAL))
+            .is_some()
+        {
+            self.start_replicated_role();
+        }
     }
 
     /// Counts the events that wait for a sync or a commit, and that the node's stop loses.

@@ -15,6 +15,9 @@ use crate::{
 };
 use std::{collections::HashMap, io, time::Duration};
 
+/// Why a new leader postpones the start of its role.
+const SEALED_START_REFUSAL: &str = "the cluster is being drained";
+
 /// The roles of one process. It performs no I/O and reads no clock: the runtime and the checker
 /// pass it inputs (`handle_*`) and collect its outputs ([`Node::poll_output`]).
 pub struct Node {
@@ -219,6 +222,9 @@ impl Node {
         if !self.environment.is_checked() {
             port.start_refusal = port.host.describe_unknown_procedure();
             self.environment.hints.is_outdated = port.start_refusal.is_some();
+        }
+        if port.start_refusal.is_none() && port.host.has_sealed_start() {
+            port.start_refusal = Some(SEALED_START_REFUSAL.to_owned());
         }
         if port.start_refusal.is_none() {
             let (host, mut step_context) = self.get_host(self.hosts.len());

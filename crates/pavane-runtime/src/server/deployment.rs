@@ -256,7 +256,7 @@ impl Server {
     pub(super) fn expire_request_pause(&mut self) {
         let deadline = &mut self.deployment.request_pause_deadline;
         if deadline.take_if(|deadline| *deadline <= self.now).is_some() {
-            self.node.set_paused_triggers(Vec::new());
+            self.node.set_sealed_procedures(&[]);
         }
     }
 
@@ -311,9 +311,11 @@ impl Server {
                 .store_proposals(token, proposals)?,
             ControlRequest::PrepareKeys(id) => prepared_keys = Some(self.prepare_keys(id)?),
             ControlRequest::CheckCertificates(update) => drop(self.verify_certificates(&update)?),
-            ControlRequest::PauseRequests { ttl } => {
+            ControlRequest::PauseRequests { ttl, is_sealed } => {
                 self.deployment.request_pause_deadline = Some(self.now.saturating_add(ttl));
-                (self.node).set_paused_triggers(self.deployment.system.list_durable_origins());
+                let origins = is_sealed.then(|| self.deployment.system.list_durable_origins());
+                self.node
+                    .set_sealed_procedures(&origins.unwrap_or_default());
                 self.expire_request_pause();
             }
             ControlRequest::InstallCertificates(certificates) => {

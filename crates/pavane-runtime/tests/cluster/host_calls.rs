@@ -153,3 +153,22 @@ pub async fn durable_caller_completes_after_a_crash_of_its_host() {
         "{attempts:?}"
     );
 }
+
+pub async fn stopping_node_accepts_the_completion_that_it_waits_for() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::new(temporary.path());
+    let text = "runtime = { drain_timeout = '1h' }\ngroup = [{ kind = 'server' }]";
+    directory
+        .apply_topology(&Topology::parse(text, "test.toml".as_ref()).unwrap())
+        .unwrap();
+    let mut node =
+        start_embedded_node(describe_system, nodes::server, &directory, "server-0").await;
+    let client = node.connect_client().await.unwrap();
+    let response = client.call(&store::Request { id: 1 });
+    let call = PendingCall::<WriteChunk>::from_event(&node.receive_event().await.unwrap()).unwrap();
+    node.request_stop();
+    wait_until(async || client.call(&is_written::Request { id: 1 }).await.is_err()).await;
+    client.call(&call.create_completion(&Ok(()))).await.unwrap();
+    assert_eq!(response.await.unwrap(), Ok(()));
+    node.stop().await.unwrap();
+}

@@ -89,7 +89,10 @@ fn main() {
             address_outside_loopback_requires_tls,
             moved_node_does_not_start_on_another_machine,
         },
-        host_calls::{durable_caller_completes_after_a_crash_of_its_host},
+        host_calls::{
+            durable_caller_completes_after_a_crash_of_its_host,
+            stopping_node_accepts_the_completion_that_it_waits_for,
+        },
         legacy_data::{embedded_node_refuses_data_that_no_command_has_compared},
         lifecycle::{
             acknowledged_writes_survive_a_kill_and_compaction,

@@ -11,7 +11,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 choreography! {
     protocol Division;
 
-    role Gateway { addend: u64, durable timer_index: Cell<u8>, durable quotients: Cell<Vec<u64>>, durable cleanup_count: Cell<u32> }
+    role Gateway { addend: u64, durable timer_index: Cell<u8>, durable quotients: Cell<Vec<u64>>, durable cleanup_count: Cell<u32>, durable mean: Cell<f64> }
     role Worker { addend: u64 }
     node server { Gateway, Worker }
 
@@ -120,6 +120,22 @@ choreography! {
 
     durable on timer delegate_valid_divisor at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 5) {
         call divide_remotely(4) at gateway;
+    }
+
+    durable procedure divide_later() at gateway: Gateway { call divide_locally(0) at gateway; }
+    durable procedure divide_first() at gateway: Gateway { call divide_at_once(0) at gateway; }
+
+    durable on timer spawn_durably at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 6) {
+        spawn divide_later() at gateway;
+    }
+
+    on timer spawn_periodically at gateway: Gateway every (ATTEMPT_TIMEOUT) when (matches!(*self.timer_index, 7 | 8)) {
+        if gateway.(*self.timer_index == 7) { spawn divide_later() at gateway; } else { spawn divide_first() at gateway; }
+    }
+
+    durable on request store_mean() at gateway: Gateway {
+        sleep gateway.(Duration::from_secs(1));
+        gateway.{ *self.mean = 0.0 / self.addend as f64; }
     }
 }
 
@@ -309,4 +325,34 @@ fn a_retry_loop_does_not_repeat_the_panic_of_a_name_that_a_group_binds() {
     let mut node = RestartedNode::restart_after_panic(retry_through_group::Request {});
     node.resolve_only_instance(Resolution::Abandon);
     node.retry_after_repair();
+}
+
+#[test]
+fn a_timer_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
+    for index in [6, 7, 8] {
+        let mut node = RestartedNode::restart_after_panic(select_timer::Request { index });
+        node.run_request(first_caller::Request { divisor: 5 });
+        assert_eq!(*node.get_gateway().quotients, [20]);
+        node.retry_after_repair();
+        assert!(node.get_gateway().quotients.contains(&100));
+    }
+}
+
+#[test]
+fn a_step_whose_change_has_no_encoding_is_suspended_at_its_second_panic() {
+    let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
+    cluster.send_request(0, store_mean::Request {});
+    let mut has_encoding_panic = false;
+    for is_suspended in [false, true] {
+        let suspensions = Rc::new(Suspensions::default());
+        suspensions.encodes_each_step.set(has_encoding_panic);
+        cluster = Cluster::recover(describe_system(), nodes::server(), cluster.logs).unwrap();
+        cluster.nodes[0].set_suspensions(&suspensions);
+        catch_unwind(AssertUnwindSafe(|| cluster.run_for(ATTEMPT_TIMEOUT))).unwrap_err();
+        assert_eq!(
+            suspensions.suspend_running_frame("").is_some(),
+            is_suspended
+        );
+        has_encoding_panic = suspensions.is_writing_record.get();
+    }
 }

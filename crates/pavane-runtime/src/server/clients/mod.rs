@@ -514,7 +514,10 @@ impl Server {
                     "request length {byte_count} exceeds the limit of {MAX_REQUEST_BYTES} bytes"
                 ),
             )
-        } else if self.stop_time.is_some() || self.deployment.request_pause_deadline.is_some() {
+        } else if (self.stop_time.is_some() || self.deployment.request_pause_deadline.is_some())
+            // A completion only ends existing work.
+            && self.node.list_requests()[procedure_index].name != pavane_core::host_call::COMPLETION_REQUEST_NAME
+        {
             Refusal::new(RefusalKind::Unavailable, "the node is stopping")
         } else if pending_count >= self.settings.max_pending_requests
             || clients.pending_bytes >= MAX_PENDING_BYTES

@@ -1,0 +1,17 @@
+# Three panics of durable instances ended the node after every start
+
+**Found by** a model that wrote none of the code, testing panics.
+
+**How it showed.** A timer spawned an instance that panicked in its second step, or a volatile timer one that panicked in its first. A durable step put a NaN into a `Cell`.
+
+**Cause.** A spawned instance had no tie to its timer, so its suspension matched no successor. A first step counts as one of its spawner, and a volatile one had no suspension. A `Cell` is encoded with the record, after the step.
+
+**Fix.** On a node, a spawned instance has the trigger tag of its spawner, so its successors pause. A panic in its first step suspends the volatile trigger.
+After a panic in the encoding of a record, the next process encodes the changes of each durable step within that step.
+Doing so always would encode a `Logged` value of up to 1 MiB for each step.
+
+**Not covered.** The first step of a keyed call from a volatile trigger, and of a `durable on start` procedure; instances that a loop or an `on start` procedure spawns; the metadata of a `SpillSequence`; a panic in `from_encoded`.
+
+**Cost.** A value without an encoding costs two exits for each replica. The paused successors of a spawned instance accumulate until the resolution.
+
+**Test.** `a_timer_does_not_repeat_the_panic_of_an_instance_that_it_spawns`, `a_step_whose_change_has_no_encoding_is_suspended_at_its_second_panic`, `panic_in_a_record_makes_only_the_next_process_encode_each_step`.

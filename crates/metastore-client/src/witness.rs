@@ -31,6 +31,16 @@ pub(crate) struct Witness {
     is_save_scheduled: AtomicBool,
 }
 
+/// Saves the watermark when it is dropped, also by a runtime that stops before the delay has passed.
+struct ScheduledSave(Arc<Witness>);
+
+impl Drop for ScheduledSave {
+    fn drop(&mut self) {
+        self.0.is_save_scheduled.store(false, Ordering::SeqCst);
+        self.0.save_watermark();
+    }
+}
+
 impl Witness {
     pub fn new(directory: Option<PathBuf>) -> Self {
         Self {
@@ -65,11 +75,10 @@ impl Witness {
 
     fn schedule_save(self: &Arc<Self>) {
         if self.directory.is_some() && !self.is_save_scheduled.swap(true, Ordering::SeqCst) {
-            let witness = self.clone();
+            let save = ScheduledSave(self.clone());
             tokio::spawn(async move {
                 tokio::time::sleep(SAVE_DELAY).await;
-                witness.is_save_scheduled.store(false, Ordering::SeqCst);
-                tokio::task::spawn_blocking(move || witness.save_watermark());
+                tokio::task::spawn_blocking(move || drop(save));
             });
         }
     }
@@ -186,5 +195,24 @@ impl Witness {
                 .unwrap_or(fallback);
         }
         Ok(!is_lost)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runtime_that_stops_completes_the_scheduled_save() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file = || WatermarkFile::open(directory.path(), "cluster").unwrap();
+        let witness = Arc::new(Witness::new(Some(directory.path().to_owned())));
+        witness.file.get_or_init(|| Some(Mutex::new(open_file().0)));
+        witness.has_found_loss.store(true, Ordering::Relaxed);
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        (builder.enable_time().build().unwrap()).block_on(async { witness.schedule_save() });
+        assert!(!witness.is_save_scheduled.load(Ordering::SeqCst));
+        drop(witness);
+        assert!(open_file().1.is_lost);
     }
 }

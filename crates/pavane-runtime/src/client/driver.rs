@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use pavane_core::{Refusal, RefusalKind, Watermark};
@@ -57,6 +57,25 @@ impl Transfer {
             progress_time,
             byte_count,
         }
+    }
+}
+
+struct CloseGuard(Arc<Shared>);
+
+impl CloseGuard {
+    /// Fails the pending requests and all later ones, with the first `reason` of any call.
+    fn close_connection(&self, reason: &str) {
+        let state = &mut *self.0.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let reason = state.close_reason.get_or_insert_with(|| reason.to_owned());
+        for sender in state.pending.drain() {
+            _ = sender.send(Err(ClientError::Disconnected(reason.clone())));
+        }
+    }
+}
+
+impl Drop for CloseGuard {
+    fn drop(&mut self) {
+        self.close_connection("the tokio runtime stopped");
     }
 }
 
@@ -122,18 +141,18 @@ impl Shared {
         receiver
     }
 
-    pub async fn drive_stream(self: Arc<Self>, stream: Box<dyn Stream>) {
-        let (reader, writer) = tokio::io::split(stream);
-        let Err(error) = tokio::select! {
-            biased;
-            result = self.read_responses(reader) => result,
-            result = self.write_requests(writer) => result,
-        };
-        let mut state = self.lock_state();
-        for sender in state.pending.drain() {
-            _ = sender.send(Err(ClientError::Disconnected(error.to_string())));
+    /// The connection is closed once the result ends or is dropped, even before its first poll.
+    pub fn drive_stream(self: Arc<Self>, stream: Box<dyn Stream>) -> impl Future<Output = ()> {
+        let guard = CloseGuard(self);
+        async move {
+            let (shared, (reader, writer)) = (&guard.0, tokio::io::split(stream));
+            let Err(error) = tokio::select! {
+                biased;
+                result = shared.read_responses(reader) => result,
+                result = shared.write_requests(writer) => result,
+            };
+            guard.close_connection(&error.to_string());
         }
-        state.close_reason = Some(error.to_string());
     }
 
     async fn write_requests(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
@@ -180,5 +199,26 @@ impl Shared {
                 (!input.is_empty()).then(|| Transfer::from_progress(previous, input.len()));
             buffer.drain(..buffer.len() - input.len());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connection_closes_with_the_runtime_of_its_driver() {
+        let (shared, (stream, _peer)) = (Arc::new(Shared::default()), tokio::io::duplex(1));
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .build()
+            .unwrap();
+        runtime.spawn(shared.clone().drive_stream(Box::new(stream)));
+        let mut response = shared.queue_request(|_, _| Ok(()));
+        drop(runtime);
+        assert!(shared.is_closed());
+        assert!(matches!(
+            response.try_recv(),
+            Ok(Err(ClientError::Disconnected(_)))
+        ));
     }
 }

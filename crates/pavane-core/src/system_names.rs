@@ -86,6 +86,15 @@ fn validate_role(hosted: &RoleInfo, others: &[&RoleInfo]) -> Result<(), String> 
 }
 
 fn validate_requests(kind: &KindInfo, protocols: &[ProtocolInfo]) -> Result<(), String> {
+    for &(name, id) in protocols.iter().flat_map(|protocol| protocol.requests) {
+        let mut hosts = kind.roles.iter().filter(|role| role.info.contains_role(id));
+        if let (Some(first), Some(second)) = (hosts.next(), hosts.next()) {
+            return Err(format!(
+                "the roles `{}` and `{}` of node kind `{}` both include the role of the request `{name}`, so a client cannot address one; include it in only one, or host them in different kinds",
+                first.info.name, second.info.name, kind.name
+            ));
+        }
+    }
     let is_hosted = |id| kind.roles.iter().any(|role| role.info.contains_role(id));
     let requests = Vec::from_iter(protocols.iter().flat_map(|protocol| {
         let requests = protocol.requests.iter();

@@ -118,3 +118,15 @@ fn two_requests_can_share_a_name_only_in_different_node_kinds() {
     assert_refused(together::describe_system(), expected);
     Membership::new(&apart::describe_system(), &[]).unwrap();
 }
+
+#[test]
+fn two_roles_of_a_node_cannot_include_one_with_a_request() {
+    define_module!(callers {
+        protocol Callers;
+        use protocol pavane::host::HostCalls;
+        role Writer { include host: pavane::host::HostCaller }
+        role Scrubber { include host: pavane::host::HostCaller }
+        node server { Writer, Scrubber }
+    });
+    assert_refused(callers::describe_system(), "`Writer` and `Scrubber`");
+}

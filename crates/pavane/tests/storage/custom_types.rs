@@ -202,6 +202,25 @@ fn pending_change_of_a_default_value_overwrites_no_write() {
 }
 
 #[test]
+#[should_panic(expected = "the stored value has changed")]
+fn another_default_does_not_change_a_stored_value() {
+    let mut cluster = pending_default::start_node(Log::new());
+    cluster.send_request(
+        0,
+        pending_default::put::Request {
+            change: (1, Some(1)),
+        },
+    );
+    let mut cluster = plain::start_node(cluster.logs.remove(0));
+    let values = &plain::get_rows(&mut cluster).values;
+    assert_eq!(
+        *values,
+        [(0, 10), (1, 1)].into(),
+        "the stored value has changed"
+    );
+}
+
+#[test]
 fn changes_of_several_steps_in_one_record_keep_their_order() {
     let mut cluster = plain::start_node(Log::new());
     let mut requests = cluster.nodes[0].list_requests().iter();

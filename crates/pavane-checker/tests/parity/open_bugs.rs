@@ -27,7 +27,9 @@ choreography! {
             wait worker.(self.has_token);
             worker.{ self.has_token = false; }
         }
-        worker.(()) -> producer._: ();
+        worker.(()) -> producer._: () timeout (100 * DELAY) else {
+            refuse producer.(Refusal::new(RefusalKind::Unknown, "no answer"));
+        }
     }
 
     on timer refill at worker: Worker every (DELAY) when (!self.has_token) {

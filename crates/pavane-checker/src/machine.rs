@@ -451,6 +451,16 @@ pub trait Machine: Send + Sync {
     /// The state of node `i` becomes a state of node `permutation[i]`.
     fn rename_item(&self, item: Item<'_>, permutation: &[usize]) -> Vec<u8>;
 
+    /// Sorts the sets and maps of an `event` whose ids were renamed.
+    fn canonicalize_event(&self, event: Vec<u8>) -> Vec<u8> {
+        event
+    }
+
+    /// Like [`Machine::canonicalize_event`], for a `view` of `property`.
+    fn canonicalize_view(&self, _property: usize, view: Vec<u8>) -> Vec<u8> {
+        view
+    }
+
     /// Returns the receive that `message` is addressed to, as a [`Site::id`], and a number that tells
     /// its executions by one frame apart.
     fn identify_receive(&self, _message: &[u8]) -> (u64, u64) {

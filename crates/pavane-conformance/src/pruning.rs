@@ -83,6 +83,14 @@ impl Machine for PrunedMachine {
         self.0.evaluate_views(property, views)
     }
 
+    fn canonicalize_event(&self, event: Vec<u8>) -> Vec<u8> {
+        self.0.canonicalize_event(event)
+    }
+
+    fn canonicalize_view(&self, property: usize, view: Vec<u8>) -> Vec<u8> {
+        self.0.canonicalize_view(property, view)
+    }
+
     fn identify_receive(&self, message: &[u8]) -> (u64, u64) {
         self.0.identify_receive(message)
     }

@@ -4,11 +4,13 @@
 //! symmetry relies on that, and must verify any call that has *exposed* a member in another way.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::{PoisonError, RwLock};
 use std::{fmt, io};
 
 use borsh::BorshSerialize;
 
-use crate::{Join, Member};
+use crate::{Codec, Data, Join, Member};
 
 /// The most subsets of a map's values whose joins are compared.
 const SUBSET_LIMIT: usize = 1 << 14;
@@ -22,6 +24,24 @@ struct Exposure {
 
 thread_local! {
     static EXPOSURE: Cell<Exposure> = const { Cell::new(Exposure { tracked_ids: 0, exposed_ids: 0 }) };
+}
+
+/// The codec of each type of event that a checked node has emitted, by the name of the type.
+static EVENT_CODECS: RwLock<BTreeMap<&str, Codec>> = RwLock::new(BTreeMap::new());
+
+/// Returns the codec of the events of `type_name`, with which the checker compares renamed events.
+pub fn find_event_codec(type_name: &str) -> Option<Codec> {
+    let codecs = EVENT_CODECS.read().unwrap_or_else(PoisonError::into_inner);
+    codecs.get(type_name).copied()
+}
+
+/// Makes [`find_event_codec`] find the codec of `T`. No protocol declares the types of its events.
+pub(crate) fn register_event_type<T: Data>() {
+    let type_name = std::any::type_name::<T>();
+    if find_event_codec(type_name).is_none() {
+        let mut codecs = EVENT_CODECS.write().unwrap_or_else(PoisonError::into_inner);
+        codecs.insert(type_name, Codec::of::<T>());
+    }
 }
 
 /// Returns the mask of the node indices, modulo 128, that code on this thread has exposed since the last

@@ -25,6 +25,16 @@ pub use self::statics::watch_statics;
 
 static SCENARIO_ACCESS: OnceLock<&'static str> = OnceLock::new();
 static UNINSPECTED_CODE: OnceLock<String> = OnceLock::new();
+static ID_ACCESS: OnceLock<&'static str> = OnceLock::new();
+
+/// Makes every search of this process run without symmetry, because of the call that `description` names.
+pub fn report_id_access(description: &'static str) {
+    _ = ID_ACCESS.set(description);
+}
+
+pub(crate) fn get_id_access() -> Option<&'static str> {
+    ID_ACCESS.get().copied()
+}
 
 /// Makes every search of this process incomplete, for the given `reasons` if there are any.
 pub fn report_uninspected_code(reasons: &[&str]) {

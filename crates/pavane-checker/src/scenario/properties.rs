@@ -118,6 +118,7 @@ pub(crate) struct ViewCheck {
     pub kind: ViewPropertyKind,
     pub get_view: ViewFunction,
     pub holds: ViewPredicate,
+    pub codec: pavane_core::Codec,
     /// Whether another scenario of the package has a property of this name.
     pub is_shared: bool,
 }
@@ -264,6 +265,7 @@ impl Scenario {
             name: name.to_owned(),
             kind,
             is_shared: false,
+            codec: pavane_core::Codec::of::<V>(),
             get_view: Arc::new(move |node| get_view(node).map(|view| encode(&view))),
             holds: Arc::new(move |views| holds(&Vec::from_iter(views.iter().map(decode_view)))),
         });

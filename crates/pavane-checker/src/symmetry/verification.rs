@@ -135,7 +135,10 @@ impl Transitions {
             && let Some(verifier) =
                 SymmetryVerifier::new(self.get_layout(), interval, options.progress.clone())
         {
-            self.symmetry_verifier.get_or_init(|| verifier);
+            let verifier = self.symmetry_verifier.get_or_init(|| verifier);
+            if let Some(description) = crate::instrumentation::get_id_access() {
+                verifier.stop_search(description.to_owned());
+            }
         }
     }
 
@@ -289,6 +292,10 @@ impl SymmetryVerifier {
                 "{subject} reads the ids or the order of members, which have over {ASSIGNMENT_LIMIT} renamings"
             ),
         };
+        self.stop_search(cause);
+    }
+
+    fn stop_search(&self, cause: String) {
         self.progress
             .request_stop(self.asymmetry.get_or_init(|| cause));
     }
@@ -375,16 +382,8 @@ impl CompletedCall<'_> {
     }
 }
 
-/// The state, the sorted messages, the goals and the normalized events of an [`Outcome`].
+/// The state, the sorted messages, the goals and the events of an [`Outcome`].
 type OutcomeKey = (Vec<u8>, Vec<Vec<u8>>, GoalMask, Vec<Vec<u8>>);
-
-/// Removes the order of entries from a value of an unknown type, if several members can give it one.
-fn normalize_untyped(mut bytes: Vec<u8>) -> Vec<u8> {
-    if find_members(&bytes).nth(1).is_some() {
-        bytes.sort_unstable();
-    }
-    bytes
-}
 
 /// One permutation, applied to the values of one machine.
 struct Renaming<'a> {
@@ -404,8 +403,8 @@ impl Renaming<'_> {
         )
     }
 
-    /// Renames a value of an unknown type, whose sets and maps therefore stay unsorted.
-    fn rename_untyped(&self, bytes: &[u8]) -> Vec<u8> {
+    /// Renames the ids in `bytes`, whose sets and maps stay unsorted.
+    fn rename_ids(&self, bytes: &[u8]) -> Vec<u8> {
         let mut bytes = bytes.to_vec();
         rename_members(&mut bytes, |member| {
             member
@@ -415,9 +414,13 @@ impl Renaming<'_> {
         bytes
     }
 
-    /// Returns whether `image` is `original` renamed, up to the order of entries if it can have any.
-    fn is_untyped_image(&self, original: &[u8], image: &[u8]) -> bool {
-        normalize_untyped(self.rename_untyped(original)) == normalize_untyped(image.to_vec())
+    fn rename_event(&self, event: &[u8]) -> Vec<u8> {
+        self.machine.canonicalize_event(self.rename_ids(event))
+    }
+
+    fn rename_view(&self, property: usize, view: &[u8]) -> Vec<u8> {
+        self.machine
+            .canonicalize_view(property, self.rename_ids(view))
     }
 
     /// Returns the key that the image of `outcome` must have.
@@ -428,7 +431,7 @@ impl Renaming<'_> {
             collect_sorted(messages.map(|message| self.rename_item(Item::Message(message)))),
             outcome.goals,
             (outcome.events.iter())
-                .map(|event| normalize_untyped(self.rename_untyped(event)))
+                .map(|event| self.rename_event(event))
                 .collect(),
         )
     }
@@ -444,12 +447,11 @@ impl Renaming<'_> {
         // Choices can have equal outcomes, whose numbers need not correspond.
         let expected = BTreeSet::from_iter(outcomes.iter().map(rename_outcome));
         let create_key = |image: Outcome| {
-            let events = image.events.into_iter().map(normalize_untyped).collect();
             (
                 image.state,
                 collect_sorted(image.messages),
                 image.goals,
-                events,
+                image.events,
             )
         };
         let has_same_outcomes = |input: NodeInput<'_>| {
@@ -491,14 +493,11 @@ impl Renaming<'_> {
                     )
                 };
                 summarize_info(info) == summarize_info(&image)
-                    && info
-                        .views
-                        .iter()
-                        .zip(&image.views)
-                        .all(|views| match views {
-                            (Some(view), Some(image)) => self.is_untyped_image(view, image),
-                            (view, image) => view == image,
-                        })
+                    && info.views.iter().zip(&image.views).enumerate().all(
+                        |(property, (view, image))| {
+                            view.as_ref().map(|view| self.rename_view(property, view)) == *image
+                        },
+                    )
             }
             CompletedCall::Classification(state, message, readiness) => {
                 let (node, bytes) = self.rename_state(state);
@@ -510,13 +509,14 @@ impl Renaming<'_> {
             }
             CompletedCall::Observation(observer, event, outcome) => {
                 let observer = self.rename_item(Item::Observer(observer));
-                let image = machine.observe_event(&observer, &self.rename_untyped(event));
+                let image = machine.observe_event(&observer, &self.rename_event(event));
                 outcome.violation.is_some()
                     || image.violation.is_none()
-                        && self.is_untyped_image(&outcome.observer, &image.observer)
+                        && self.rename_item(Item::Observer(&outcome.observer)) == image.observer
             }
             CompletedCall::Predicate(property, views, holds) => {
-                let mut views = Vec::from_iter(views.iter().map(|view| self.rename_untyped(view)));
+                let mut views =
+                    Vec::from_iter(views.iter().map(|view| self.rename_view(property, view)));
                 if !machine.get_layout().view_properties[property]
                     .kind
                     .is_pairwise()

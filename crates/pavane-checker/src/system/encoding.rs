@@ -4,9 +4,10 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pavane_core::exposure::find_event_codec;
 use pavane_core::host_call::HostCallEvent;
 use pavane_core::{
-    Fidelity, Member, Message, Mode, Node, NodeConfig, decode, encode, rename_members,
+    Codec, Fidelity, Member, Message, Mode, Node, NodeConfig, decode, encode, rename_members,
 };
 
 use super::SystemMachine;
@@ -14,6 +15,7 @@ use super::armed_timers::ArmedDurations;
 use super::failover::Leadership;
 use super::frame_history::FrameHistory;
 use crate::machine::Item;
+use crate::scenario::Occurrence;
 
 /// A request on its way to a node, or accepted and unanswered.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -266,6 +268,37 @@ impl SystemMachine {
                 encode(&Vec::from_iter(states.chain(zone)))
             }
         }
+    }
+
+    /// Decodes and encodes the values in an event, request or response.
+    pub(super) fn canonicalize_occurrence(&self, bytes: &[u8]) -> Vec<u8> {
+        let canonicalize_value = |codec: Option<Codec>, value: &[u8]| {
+            let result = codec.and_then(|codec| (codec.canonicalize)(value).ok());
+            result.unwrap_or_else(|| value.to_vec())
+        };
+        let mut occurrence = decode(bytes).expect("the checker encoded the event");
+        match &mut occurrence {
+            Occurrence::Event(event) => {
+                let codec = find_event_codec(&event.type_name);
+                event.payload = canonicalize_value(codec, &event.payload).into();
+            }
+            Occurrence::Request {
+                name,
+                payload,
+                result,
+                ..
+            } => {
+                let mut requests = self.clients.iter().flatten();
+                let info = (requests.find(|request| request.type_name == name))
+                    .map(|request| &request.info);
+                *payload = canonicalize_value(info.map(|info| info.request_codec), payload);
+                if let Some(Ok(response)) = result {
+                    *response = canonicalize_value(info.map(|info| info.response_codec), response);
+                }
+            }
+            Occurrence::Timers(_) => {}
+        }
+        encode(&occurrence)
     }
 
     fn canonicalize_state(&self, index: usize, state: &[u8]) -> Vec<u8> {

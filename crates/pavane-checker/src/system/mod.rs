@@ -400,6 +400,14 @@ impl Machine for SystemMachine {
         self.rename_bytes(item, permutation)
     }
 
+    fn canonicalize_event(&self, event: Vec<u8>) -> Vec<u8> {
+        self.canonicalize_occurrence(&event)
+    }
+
+    fn canonicalize_view(&self, property: usize, view: Vec<u8>) -> Vec<u8> {
+        self.canonicalize_process_views(property, view)
+    }
+
     fn identify_receive(&self, bytes: &[u8]) -> (u64, u64) {
         let receive = Envelope::decode_message(bytes)
             .into_message()

@@ -66,6 +66,19 @@ pub(super) fn evaluate_process_views(check: &ViewCheck, views: &[&[u8]]) -> bool
 }
 
 impl SystemMachine {
+    /// Decodes and encodes `view`, or the view of each process in it.
+    pub(super) fn canonicalize_process_views(&self, property: usize, view: Vec<u8>) -> Vec<u8> {
+        let canonicalize = self.scenario.view_checks[property].codec.canonicalize;
+        if !self.plan.has_process_views {
+            return canonicalize(&view).unwrap_or(view);
+        }
+        let mut views: ProcessViews = decode(&view).expect("the checker encoded these views");
+        for view in views.current.iter_mut().chain(&mut views.old) {
+            *view = canonicalize(view).unwrap_or(std::mem::take(view));
+        }
+        encode(&views)
+    }
+
     /// Describes `state`. The actions of its old processes follow its own.
     pub(super) fn inspect_processes(&self, index: usize, state: &[u8]) -> StateInfo {
         let mut info = self.inspect_leaders(index, state);

@@ -225,3 +225,79 @@ mod waiting_frames {
         assert!(report.reductions.contains(&"symmetry"), "{report:#}");
     }
 }
+
+mod ordered_pairs {
+    use super::*;
+
+    #[pavane::data]
+    pub struct Pair(pub Member, pub Member);
+
+    #[pavane::data]
+    pub struct Peers(pub MemberSet);
+
+    fn order_by_text(left: Member, right: Member) -> Pair {
+        match format!("{left:?}") < format!("{right:?}") {
+            true => Pair(left, right),
+            false => Pair(right, left),
+        }
+    }
+
+    choreography! {
+        protocol OrderedPairs;
+
+        role Worker[] { peer: Option<Member>, peers: MemberSet }
+
+        node worker { Worker }
+
+        on request pair(is_ordered: bool) at worker: Worker {
+            worker.{
+                self.peers = context.list_members::<Worker>().exclude(context.get_member());
+                self.peer = Some(context.choose_member(&self.peers));
+            }
+            emit worker.(Peers(self.peers.clone()));
+            emit worker.(Pair(context.get_member(), self.peer.unwrap()));
+            if worker.(is_ordered) {
+                emit worker.(order_by_text(context.get_member(), self.peer.unwrap()));
+            }
+        }
+    }
+
+    /// Returns whether the search keeps its symmetry if the code at `location` orders two members.
+    fn is_symmetric(location: &'static str) -> bool {
+        let create_pair = move |own_location, left, right| match location == own_location {
+            true => order_by_text(left, right),
+            false => Pair(left, right),
+        };
+        let is_ordered = location == "event";
+        let scenario = Scenario::new("pairs")
+            .add_nodes(nodes::worker(), 4)
+            .add_request("worker", pair::Request { is_ordered })
+            .add_monitor(
+                "last pair",
+                move |state: &mut (Option<Pair>, Option<Peers>), observation| {
+                    if let Some(Pair(left, right)) = observation.get_event() {
+                        state.0 = Some(create_pair("monitor", left, right));
+                    }
+                    state.1 = observation.get_event().or(state.1.take());
+                    Ok(())
+                },
+            )
+            .add_pair_invariant(
+                "any views",
+                move |node| {
+                    let worker = node.get_role::<Worker>()?;
+                    let pair =
+                        (worker.peer).map(|peer| create_pair("view", node.get_member(), peer));
+                    Some((pair, worker.peers.clone()))
+                },
+                |_, _| true,
+            );
+        (assert_passes(describe_system(), scenario).reductions).contains(&"symmetry")
+    }
+
+    #[test]
+    fn the_order_of_members_in_an_event_a_view_or_a_monitor_refutes_symmetry() {
+        assert_eq!(["event", "view", "monitor"].map(is_symmetric), [false; 3]);
+        assert!(is_symmetric("nowhere"));
+    }
+}

@@ -8,6 +8,8 @@ use super::deque_layout::{check_deque_layout, may_read_deque_layout};
 use super::determinism::check_determinism;
 use super::hidden_state::{Types, check_hidden_state};
 use super::libraries::{Library, list_declared_libraries, list_uninspected_code};
+use super::manifest::{list_declared_names, load_manifest};
+use super::member_ids::{self, find_id_access};
 use super::member_order::{check_member_order, has_interior_mutability};
 use super::table_order::{check_table_order, has_custom_table};
 use super::{Artifacts, CALL_GRAPH_UNIT_COUNT, Harness};
@@ -92,15 +94,23 @@ impl Harness<'_> {
     }
 
     /// Rejects nondeterminism and hidden state in the local crates, whose MIR is among `artifacts`.
+    /// Describes one call of theirs that rules out symmetry, if there is any.
     pub(super) fn inspect_local_crates(
         &self,
         artifacts: &Artifacts,
         profile_argument: &str,
-    ) -> Result<()> {
+    ) -> Result<Option<String>> {
         let (crates, mut needs_call_graph) = (&self.user_crates, false);
+        let (mut symmetric_functions, mut id_access) = (Vec::new(), None);
+        for directory in crates.list_directories() {
+            let manifest = load_manifest(directory)?;
+            symmetric_functions.extend(list_declared_names(&manifest, member_ids::METADATA_KEY)?);
+        }
+        let is_symmetric = |name: &str| symmetric_functions.iter().any(|other| other == name);
         for id in crates.list_packages(true) {
             let (crate_name, mir) = artifacts.read_emitted_file(id, "mir")?;
             check_determinism(crate_name, &mir)?;
+            id_access = id_access.or_else(|| find_id_access(crate_name, &mir, is_symmetric));
             needs_call_graph |= has_custom_table(&mir)
                 || has_interior_mutability(&mir)
                 || may_read_deque_layout(&mir);
@@ -114,6 +124,6 @@ impl Harness<'_> {
                 check_hidden_state(directory, [])?;
             }
         }
-        Ok(())
+        Ok(id_access)
     }
 }

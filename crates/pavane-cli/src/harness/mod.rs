@@ -14,6 +14,7 @@ mod hosts;
 mod inspection;
 mod libraries;
 mod manifest;
+mod member_ids;
 mod member_order;
 mod overlay;
 mod programs;

@@ -190,14 +190,19 @@ pub fn build_checker(
         ),
         false => call,
     };
-    let source = format_main(&call) + INSTRUMENTATION;
-    let build_executable = || harness.build_program("check", source.clone(), &cargo_arguments);
-    let (mut artifacts, mut source_hash) = (build_executable()?, None);
+    let build_executable = |body: &str| {
+        harness.build_program(
+            "check",
+            format_main(body) + INSTRUMENTATION,
+            &cargo_arguments,
+        )
+    };
+    let (mut artifacts, mut source_hash) = (build_executable(&call)?, None);
     if needs_source_hash {
         let metadata = harness.load_metadata()?;
         let hash = harness.hash_sources(&metadata, &artifacts)?;
         // A file may have changed after rustc has read it.
-        artifacts = build_executable()?;
+        artifacts = build_executable(&call)?;
         ensure!(
             harness.hash_sources(&metadata, &artifacts)? == hash,
             "an input of package `{}` changed during the build; run the command again",
@@ -205,7 +210,11 @@ pub fn build_checker(
         );
         source_hash = Some(hash);
     }
-    harness.inspect_local_crates(&artifacts, &unwind_argument)?;
+    if let Some(access) = harness.inspect_local_crates(&artifacts, &unwind_argument)? {
+        artifacts = build_executable(&format!(
+            "pavane::checker::instrumentation::report_id_access({access:?});\n    {call}"
+        ))?;
+    }
     copy_executable(&artifacts.executables["check"], output_path)?;
     Ok(source_hash)
 }

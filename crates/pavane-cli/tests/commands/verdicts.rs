@@ -177,3 +177,51 @@ fn a_closure_that_numbers_members_through_a_cell_is_rejected() {
     );
     project.run_pavane("check --threads 2", 0);
 }
+
+const NODE_INDEX_SOURCE: &str = r#"
+use pavane::{checker::prelude::*, prelude::*};
+
+choreography! {
+    protocol Jobs;
+    role Worker[] {}
+    node worker { Worker }
+    on request run_job() at worker: Worker {
+        let job: usize = worker.(context.choose(4_000));
+        yield worker;
+        assert worker.(!(is_inner(context.get_member()) && job == 3210));
+    }
+    // The generated code of a scatter visits the members by id.
+    procedure scatter() at worker: Worker {
+        let others: [Worker] = worker.(context.list_members::<Worker>());
+        worker.(|member| member) -> others._: Member;
+    }
+}
+
+fn is_inner(member: Member) -> bool {
+    matches!(member.get_node_index(), Some(1 | 2))
+}
+
+pub fn list_scenarios() -> Vec<Scenario> {
+    vec![Scenario::new("jobs").add_nodes(nodes::worker(), 4).add_request("worker", run_job::Request {})]
+}
+"#;
+
+#[test]
+fn a_crate_that_reads_the_index_of_a_node_is_checked_without_symmetry() {
+    let project = Project::create("node-index");
+    fs::write(project.directory.join("src/lib.rs"), NODE_INDEX_SOURCE).unwrap();
+    project.run_pavane("check --threads 1", 1);
+
+    project.replace_text("src/lib.rs", "Some(1 | 2)", "None");
+    let get_warnings = || {
+        let report = project
+            .run_pavane("check --json --threads 2", 0)
+            .parse_json();
+        report["scenarios"][0]["warnings"].to_string()
+    };
+    let warning = "`is_inner` in crate `node_index` calls `Member::get_node_index`";
+    assert_contains(&get_warnings(), warning);
+    let tables = "[package.metadata.pavane]\nsymmetric-functions = ['is_inner']\n[dependencies]";
+    project.replace_text("Cargo.toml", "[dependencies]", tables);
+    assert!(!get_warnings().contains("in crate"));
+}

@@ -161,6 +161,7 @@ impl Context<'_> {
                 .observations
                 .event_texts
                 .push(format!("{event:?}"));
+            crate::exposure::register_event_type::<T>();
         }
         let payload = self.environment.encode_payload(event);
         let event = Event {

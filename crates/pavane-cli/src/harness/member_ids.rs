@@ -1,0 +1,43 @@
+//! Finds the calls of local crates that read the id of a member without recording an exposure.
+//!
+//! These hidden methods serve the runtime and the checker. Only a sample of the steps would reveal that
+//! protocol code uses them to tell members apart, so the checker applies no symmetry to such a crate.
+
+/// The key in `[package.metadata.pavane]` that lists the functions whose results depend on no id and no order.
+pub(super) const METADATA_KEY: &str = "symmetric-functions";
+
+const HIDDEN_METHODS: [&str; 5] = [
+    "Member::from_bits",
+    "Member::from_node",
+    "Member::get_node_index",
+    "Member::to_bits",
+    "MemberSet::iter_by_id",
+];
+
+/// Returns whether `item` calls `method` or passes it as a value. Generated code has iterators whose
+/// types name a closure inside such a method.
+fn has_use(item: &str, method: &str) -> bool {
+    let mut suffixes = item.split(method).skip(1);
+    suffixes.any(|suffix| !suffix.starts_with("::{"))
+}
+
+/// Describes the first use of a hidden method in `mir`, outside the functions that `is_declared` accepts.
+pub(super) fn find_id_access(
+    crate_name: &str,
+    mir: &str,
+    is_declared: impl Fn(&str) -> bool,
+) -> Option<String> {
+    // Items are separated by a closing brace at the start of a line.
+    mir.split("\n}\n").find_map(|item| {
+        let method = HIDDEN_METHODS.iter().find(|method| has_use(item, method))?;
+        let header = item.lines().find(|line| line.ends_with('{'))?;
+        let path = header
+            .split_once(' ')?
+            .1
+            .split(['(', '='])
+            .next()?
+            .trim_end();
+        let is_declared = path.split("::").any(&is_declared);
+        (!is_declared).then(|| format!("`{path}` in crate `{crate_name}` calls `{method}`"))
+    })
+}

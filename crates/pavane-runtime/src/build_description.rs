@@ -13,6 +13,9 @@ pub struct BuildDescription {
     /// The id of the build, and those that it declares compatible.
     #[serde(default)]
     pub identity: BuildIdentity,
+    /// The latest version of the wire protocol that it speaks, or 0 for release 0.6.0 and earlier.
+    #[serde(default, skip_serializing_if = "is_unknown_version")]
+    wire_version: u8,
     /// The kinds of the protocol that are declared `#[scalable]`.
     pub scalable_kinds: BTreeSet<String>,
     /// Whether the kind has a replicated role.
@@ -38,7 +41,16 @@ pub struct BuildDescription {
     key_types: BTreeMap<String, u64>,
 }
 
+fn is_unknown_version(version: &u8) -> bool {
+    *version == 0
+}
+
 impl BuildDescription {
+    /// Returns whether the nodes of this build can work with the commands of this release.
+    pub fn is_current_release(&self) -> bool {
+        self.wire_version == crate::wire::WireVersions::SUPPORTED.max
+    }
+
     pub(crate) fn new(system: &System, kind: &NodeKind) -> Self {
         let protocols = system.list_protocols().into_iter();
         let fingerprints = protocols
@@ -63,6 +75,7 @@ impl BuildDescription {
         Self {
             kind: kind.name.to_owned(),
             identity: system.get_build(),
+            wire_version: crate::wire::WireVersions::SUPPORTED.max,
             scalable_kinds: scalable_kinds.map(|kind| kind.name.to_owned()).collect(),
             is_replicated: kind
                 .programs

@@ -362,3 +362,63 @@ async fn call_across_a_restore_is_refused_once_the_last_gateway_has_started() {
         "{result:?}"
     );
 }
+
+#[test]
+fn restore_without_a_topology_takes_free_ports_and_skips_an_earlier_release() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let (cluster, path) = create_stopped_cluster();
+    cluster.run_pavane(&["up"]);
+    let copy = cluster.create_sibling();
+    let old_path = copy.get_directory().join("bin");
+    fs::create_dir(&old_path).unwrap();
+    for kind in ["shard", "sequencer", "gateway"] {
+        let script = format!(
+            "#!/bin/sh\n'{}/{kind}' \"$@\" | sed 's/\"wire_version\"/\"unknown\"/'",
+            *crate::support::EXECUTABLE_DIRECTORY
+        );
+        fs::write(old_path.join(kind), script).unwrap();
+        fs::set_permissions(old_path.join(kind), fs::Permissions::from_mode(0o700)).unwrap();
+    }
+    let arguments = [
+        "restore",
+        &path,
+        "--executables",
+        old_path.to_str().unwrap(),
+    ];
+    expect_failure(&copy, &arguments, "of another release");
+    copy.run_pavane(&["restore", &path]);
+    copy.run_pavane(&["up"]);
+    assert_eq!(read_value(&copy), "saved");
+    assert_eq!(read_value(&cluster), "discarded");
+}
+
+#[test]
+fn restore_keeps_supplied_certificates_and_fills_a_directory_that_it_cannot_remove() {
+    let (cluster, path) = create_stopped_cluster();
+    let mut topology = crate::support::load_topology("single");
+    topology.insert("tls".into(), true.into());
+    let topology_path = cluster.get_directory().join("tls.toml");
+    fs::write(&topology_path, topology.to_string()).unwrap();
+    let arguments = [
+        "restore",
+        &path,
+        "--topology",
+        topology_path.to_str().unwrap(),
+    ];
+    // An interrupted restore leaves these.
+    for name in ["tls/replaced-1", "permits/replaced-1"] {
+        fs::create_dir_all(cluster.get_directory().join(name)).unwrap();
+    }
+    cluster.run_pavane(&arguments);
+    cluster.run_pavane(&["up"]);
+
+    let copy = cluster.create_sibling();
+    let [source, destination] =
+        [&cluster, &copy].map(|cluster| cluster.get_directory().join("tls"));
+    crate::placement::copy_path(&source, &destination);
+    copy.run_pavane(&arguments);
+    let [expected, actual] =
+        [source, destination].map(|path| fs::read(path.join("ca.pem")).unwrap());
+    assert_eq!(actual, expected);
+}

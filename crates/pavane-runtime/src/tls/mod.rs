@@ -96,6 +96,10 @@ pub fn generate_certificates(directory: &Path, hosts: &[&str]) -> Result<(), Con
         .and_then(|issuer| issuer.create_credentials(Subject::Operator(hosts)))
         .map_err(|error| ConfigError::from_message(directory, error))?
         .with_files(&authorities);
+    // A link or a mount point, which a restore has emptied.
+    if directory.is_dir() {
+        return certificates.save(directory);
+    }
     // The directory appears complete or not at all, since its presence means "already generated".
     let temporary_directory = directory.with_added_extension("tmp");
     certificates.save(&temporary_directory)?;

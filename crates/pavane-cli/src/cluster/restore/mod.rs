@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use pavane_runtime::backup::{IMAGE_NAME, ImageChunk};
 use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry, Topology};
+use pavane_runtime::control::BuildDescription;
 use tempfile::{TempDir, TempPath};
 
 use super::accept_loss::{OfflineArguments, get_restore_time_ms};
@@ -115,9 +116,17 @@ impl RestoreArguments {
         let (kinds, installed) = (layout.list_kinds(), layout.directory.get_root().join("bin"));
         let has_all_kinds =
             |directory: &Path| kinds.iter().all(|kind| directory.join(kind).exists());
+        let is_current = |build: &Build| {
+            build
+                .descriptions
+                .values()
+                .all(BuildDescription::is_current_release)
+        };
         let directory = if self.install.names_build() {
             (self.install.prepare_executables(&kinds)?).expect("the arguments name a build")
-        } else if has_all_kinds(&installed) {
+        } else if has_all_kinds(&installed)
+            && is_current(&Build::inspect(&installed, kinds.clone()))
+        {
             installed
         } else {
             let source = (saved.executables.as_deref().filter(|path| has_all_kinds(path)))
@@ -127,9 +136,13 @@ impl RestoreArguments {
             }
             staging.to_owned()
         };
+        let build = Build::inspect(&directory, kinds.clone());
+        ensure!(
+            is_current(&build),
+            "nothing was restored: the selected executables are of another release of Pavane; pass --executables DIR or --package NAME with a current build"
+        );
         (kinds.first().iter())
             .try_for_each(|kind| self.install.validate_topology(&directory.join(kind)))?;
-        let build = Build::inspect(&directory, kinds);
         build.verify_executables()?;
         Ok(build)
     }
@@ -151,7 +164,12 @@ impl RestoreArguments {
         let manifest = match (&topology, &previous) {
             (Some(topology), _) => Manifest::resolve_topology(topology, None)?,
             (None, Some(previous)) => previous.manifest.clone(),
-            (None, None) => saved.manifest.clone(),
+            // The original may keep running.
+            (None, None) => saved
+                .manifest
+                .clone()
+                .with_free_ports()
+                .map_err(anyhow::Error::msg)?,
         };
         saved.verify_witnesses(&manifest)?;
         let mut cluster = Cluster {
@@ -184,6 +202,7 @@ impl RestoreArguments {
                 .manifest
                 .create_restored(cluster.manifest, is_scalable, start_time_ms))
             .map_err(anyhow::Error::msg)?;
+        saved.keep_stored_generations(&mut cluster.manifest);
         let time_ms = get_restore_time_ms(previous.as_ref().unwrap_or(&cluster), saved.time_ms)?;
         saved.verify_durable_kinds(&cluster.manifest, &build)?;
         if !self.allow_incomplete {
@@ -196,9 +215,14 @@ impl RestoreArguments {
         let Cluster { manifest, .. } = &cluster;
         let images = write_images(&cluster, &nodes, &saved).context("nothing was restored")?;
 
-        // Certificates name their hosts.
-        let keeps_certificates = previous.is_some() && topology.is_none();
+        // Certificates name their hosts. Without a cluster, they are the operator's own, as for `init`.
+        let tls_path = directory.get_tls_directory();
+        let keeps_certificates =
+            (previous.is_none() || topology.is_none()) && tls_path.join("ca.pem").try_exists()?;
         previous_files::set_aside_files(root, time_ms, keeps_certificates)?;
+        if manifest.tls && !keeps_certificates {
+            pavane_runtime::tls::generate_certificates(&tls_path, &manifest.list_hosts())?;
+        }
         build.install(&cluster, false)?;
         directory.install_manifest(manifest)?;
         for (node, image) in nodes.into_iter().zip(images) {

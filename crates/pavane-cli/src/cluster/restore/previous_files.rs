@@ -86,7 +86,7 @@ pub fn set_aside_files(root: &Path, time_ms: u64, keeps_certificates: bool) -> R
             },
         )?;
     }
-    // Only a missing directory gets new certificates. This fails unless it is empty.
+    // A later `init` gives only a missing directory new certificates. This fails unless it is empty.
     _ = fs::remove_dir(root.join("tls"));
     if kept_root.exists() {
         print_line(format_args!(

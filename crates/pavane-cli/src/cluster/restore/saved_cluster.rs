@@ -178,12 +178,25 @@ impl SavedCluster {
         self.manifest.find_node(&node.name).is_some() && !self.parts.contains_key(&node.name)
     }
 
+    /// The logs in a backup of version 1 have the generations of their replicas, under which one with a lower
+    /// generation in the restored `manifest` would count as replaced.
+    pub fn keep_stored_generations(&self, manifest: &mut Manifest) {
+        if self.is_legacy() {
+            let nodes = manifest.nodes.iter_mut().zip(&self.manifest.nodes);
+            for (node, saved) in nodes.filter(|(node, _)| node.group.is_some()) {
+                node.generation = saved.generation;
+            }
+        }
+    }
+
+    fn is_legacy(&self) -> bool {
+        (self.parts.values().flatten()).any(|part| matches!(part, ImagePart::NodeDirectory(_)))
+    }
+
     /// The first recovery compares the logs of a backup of version 1, which needs all of them on full replicas.
     pub fn verify_witnesses(&self, manifest: &Manifest) -> Result<()> {
-        let is_legacy = |part: &ImagePart| matches!(part, ImagePart::NodeDirectory(_));
         ensure!(
-            !self.parts.values().flatten().any(is_legacy)
-                || !manifest.nodes.iter().any(|node| node.is_witness),
+            !self.is_legacy() || !manifest.nodes.iter().any(|node| node.is_witness),
             "nothing was restored: a backup of release 0.5.0 or earlier needs a topology without `witnesses`. Restore it \
              with one, start and back up that cluster, and restore the new backup with `witnesses`"
         );

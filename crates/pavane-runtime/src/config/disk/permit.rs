@@ -238,7 +238,15 @@ impl ClusterDirectory {
             Ok::<_, io::Error>((file, read_permit_id(&path)?, read_mount_id(&path)?))
         };
         let (file, file_id, mount_id) = match read_file() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            // An interrupted restore leaves a subdirectory.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::NotFound | io::ErrorKind::IsADirectory
+                ) =>
+            {
+                return Ok(None);
+            }
             result => result.map_err(|error| ConfigError::from_io(&path, error))?,
         };
         while bytes.pop_if(|byte| *byte == 0).is_some() {}

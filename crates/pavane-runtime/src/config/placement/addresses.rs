@@ -31,6 +31,18 @@ fn get_first_port(machine: &MachineSpec) -> Option<u16> {
 }
 
 impl Manifest {
+    /// Returns this manifest with other free loopback ports for the nodes without a machine.
+    ///
+    /// # Errors
+    /// If no port is left.
+    pub fn with_free_ports(mut self) -> Result<Self, String> {
+        let unplaced_nodes = self.nodes.iter_mut().filter(|node| node.machine.is_none());
+        let old_addresses =
+            Vec::from_iter(unplaced_nodes.map(|node| std::mem::take(&mut node.address)));
+        let reserved_addresses = Vec::from_iter(old_addresses.iter().map(String::as_str));
+        assign_addresses(&self.machines, &mut self.nodes, &reserved_addresses).map(|()| self)
+    }
+
     /// Returns whether the machine of `node` assigns consecutive ports, instead of ones that are free.
     pub fn has_fixed_ports(&self, node: &NodeEntry) -> bool {
         find_machine(&self.machines, node)

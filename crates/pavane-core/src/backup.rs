@@ -17,15 +17,19 @@ pub enum BackupProcedure {
     Export,
     /// `(chunk: Vec<u8>)`, on a node that does not run: stores the next exported chunk.
     Import,
+    /// `(backup_id: u64, is_released: bool)`, on a replica: extends or ends a [`Self::Pin`], and never creates one.
+    /// Without it, a pin lasts for the log's own timeout.
+    Renew,
 }
 
 impl BackupProcedure {
-    const NAMES: [&str; 5] = [
+    const NAMES: [&str; 6] = [
         "pin_backup_entries",
         "hold_for_backup",
         "confirm_backup_hold",
         "export_backup_entries",
         "import_backup_entries",
+        "renew_backup_pin",
     ];
 
     /// Returns the name of the procedure.

@@ -29,7 +29,7 @@ mod window;
 pub use messages::{Elected, EntryId, Term};
 pub use protocol::{
     Leader, Replica, ReplicatedLog, confirm_backup_hold, export_backup_entries, hold_for_backup,
-    import_backup_entries, pin_backup_entries,
+    import_backup_entries, pin_backup_entries, renew_backup_pin,
 };
 pub use register::{describe_system, nodes};
 pub use scenarios::{bootstrap_log, configure_log, list_scenarios};

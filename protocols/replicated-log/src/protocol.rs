@@ -668,6 +668,10 @@ choreography! {
         replica.{ self.pin_entries(backup_id, context); }
     }
 
+    on request renew_backup_pin(backup_id: u64, is_released: bool) at replica: Replica {
+        replica.{ self.renew_pin(backup_id, is_released, context); }
+    }
+
     on timer expire_pin(backup_id: u64) at replica: Replica from self.pin_timers {
         replica.{ self.remove_pin(backup_id); }
     }

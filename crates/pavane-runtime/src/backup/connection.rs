@@ -84,6 +84,21 @@ impl BackupConnection {
         self.send_request(BackupRequest::Pin { backup_id }).await
     }
 
+    /// Extends the pin of `backup_id` on `source` by 30 s, or ends it if it `is_released`. It never creates one.
+    pub async fn renew_pin(
+        &mut self,
+        source: Source,
+        backup_id: u64,
+        is_released: bool,
+    ) -> io::Result<()> {
+        self.send_request(BackupRequest::Renew {
+            source,
+            backup_id,
+            is_released,
+        })
+        .await
+    }
+
     /// Keeps every output that depends on later data from leaving `source`, for at most `timeout`. Held records are
     /// pinned under `hold_id`.
     pub async fn hold_source(

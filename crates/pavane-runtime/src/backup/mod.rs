@@ -74,4 +74,9 @@ pub(crate) enum BackupRequest {
         bytes: Vec<u8>,
         length: u64,
     },
+    Renew {
+        source: Source,
+        backup_id: u64,
+        is_released: bool,
+    },
 }

@@ -107,7 +107,7 @@ impl Server {
     }
 
     fn run_backup_request(&mut self, request: BackupRequest) -> Result<Reply, String> {
-        use BackupRequest::{Confirm, Export, ExportSuspensions, Hold, Pin, Probe, Upload};
+        use BackupRequest::{Confirm, Export, ExportSuspensions, Hold, Pin, Probe, Renew, Upload};
 
         if let Probe { node_count, .. } | Hold { node_count, .. } = request {
             self.verify_backup_source(node_count)?;
@@ -116,6 +116,26 @@ impl Server {
         Ok(match request {
             Probe { .. } => Reply::Result(Vec::new()),
             Pin { backup_id } => Reply::Procedure(BackupProcedure::Pin, encode(&backup_id)),
+            Renew {
+                source: Source::Entries,
+                backup_id,
+                is_released,
+            } => Reply::Procedure(BackupProcedure::Renew, encode(&(backup_id, is_released))),
+            Renew {
+                source: Source::Records,
+                backup_id,
+                is_released,
+            } => {
+                if let Some((_, deadline)) = self.backups.pins.get_mut(&backup_id) {
+                    *deadline = self.now
+                        + if is_released {
+                            Duration::ZERO
+                        } else {
+                            PIN_TIMEOUT
+                        };
+                }
+                Reply::Result(Vec::new())
+            }
             Hold {
                 source,
                 hold_id,

@@ -37,6 +37,15 @@ impl Replica {
         self.pin_timers.set(backup_id, PIN_TIMEOUT, context);
     }
 
+    /// It never creates a pin, whose `rebuild_base` could be that of a checkpoint which ends after the held entry.
+    pub(crate) fn renew_pin(&mut self, backup_id: u64, is_released: bool, context: &Context) {
+        if is_released {
+            self.remove_pin(backup_id);
+        } else if self.pins.contains_key(&backup_id) {
+            self.pin_timers.set(backup_id, PIN_TIMEOUT, context);
+        }
+    }
+
     pub(crate) fn remove_pin(&mut self, backup_id: u64) {
         self.pins.remove(&backup_id);
         self.pin_timers.cancel(&backup_id);

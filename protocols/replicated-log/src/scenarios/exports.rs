@@ -4,6 +4,7 @@ use super::bounds::{Bounds, KIND, NONE, create_scenario, create_write};
 use super::configure_log;
 use crate::protocol::{
     export_backup_entries, hold_for_backup, import_backup_entries, pin_backup_entries,
+    renew_backup_pin,
 };
 use crate::register::nodes;
 use crate::replica::BackupChunk;
@@ -34,19 +35,24 @@ fn verify_chunk((): &mut (), observation: &Observation) -> Result<(), String> {
     }
 }
 
-/// One replica leads, so the three requests reach the same log.
-fn create_export(name: &str) -> Scenario {
+/// One replica leads, so all requests reach the same log. They renew the pin once for each of `release_flags`.
+fn create_export(name: &str, release_flags: &[bool]) -> Scenario {
     let hold = hold_for_backup::Request {
         hold_id: 1,
         timeout_ms: 100,
     };
-    let backup = Client::new()
-        .send(
-            KIND,
-            pin_backup_entries::Request {
-                backup_id: BACKUP_ID,
-            },
-        )
+    let backup_id = BACKUP_ID;
+    let pinned = Client::new().send(KIND, pin_backup_entries::Request { backup_id });
+    let backup = (release_flags.iter())
+        .fold(pinned, |client, &is_released| {
+            client.send(
+                KIND,
+                renew_backup_pin::Request {
+                    backup_id,
+                    is_released,
+                },
+            )
+        })
         .send(KIND, hold)
         .send_after::<hold_for_backup::Request, _>(KIND, |last| {
             Some(export_backup_entries::Request {
@@ -100,7 +106,7 @@ fn create_import() -> Scenario {
 
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
-        create_export("export").add_monitor(
+        create_export("export", &[false]).add_monitor(
             "a pinned export is not refused",
             |(): &mut (), observation: &Observation| match observation
                 .get_refusal::<export_backup_entries::Request>()
@@ -109,8 +115,22 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 None => Ok(()),
             },
         ),
-        create_export("export-with-expired-pin")
+        create_export("export-with-expired-pin", &[])
             .limit_starts("expire_pin", 1)
+            .expect_refusal(
+                "the export fails",
+                |_: &export_backup_entries::Request, _| true,
+            ),
+        create_export("export-with-released-pin", &[true, false])
+            .add_monitor(
+                "a released pin is not renewed",
+                |(): &mut (), observation: &Observation| match observation
+                    .get_response::<export_backup_entries::Request>(
+                ) {
+                    Some(_) => Err("the export has found a pin".into()),
+                    None => Ok(()),
+                },
+            )
             .expect_refusal(
                 "the export fails",
                 |_: &export_backup_entries::Request, _| true,

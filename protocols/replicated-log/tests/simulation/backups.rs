@@ -8,6 +8,7 @@ use pavane_core::ParameterValue::Integer;
 use pavane_simulation::{Records, TICK};
 use replicated_log::{
     confirm_backup_hold, export_backup_entries, hold_for_backup, pin_backup_entries,
+    renew_backup_pin,
 };
 
 const ID: u64 = 7;
@@ -103,6 +104,22 @@ fn compaction_continues_after_an_abandoned_backup_or_without_free_space() {
         overwrite_keys(&mut cluster, "latest");
         assert!(cluster.get_replica(follower).get_base().index > last.1);
         assert!(export_chunks(&mut cluster, follower, last).is_err());
+    }
+}
+
+#[test]
+fn pin_lasts_while_it_is_renewed_and_ends_at_its_release() {
+    let (mut cluster, follower, last) = create_pinned_backup();
+    for is_released in [false, false, true] {
+        let request = renew_backup_pin::Request {
+            backup_id: ID,
+            is_released,
+        };
+        call_node(&mut cluster, follower, &request).unwrap();
+        cluster.run_for(if is_released { SECOND } else { 20 * SECOND });
+        overwrite_keys(&mut cluster, "latest");
+        let base = cluster.get_replica(follower).get_base();
+        assert_eq!(base.index > last.1, is_released);
     }
 }
 

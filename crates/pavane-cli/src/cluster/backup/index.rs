@@ -17,7 +17,7 @@ use crate::files::{create_private_directory, read_bytes, save_file};
 /// Version 1 holds copies of the node directories of one machine.
 pub const FORMAT_VERSION: u32 = 2;
 /// Written last, so that an interrupted backup has none.
-const INDEX_NAME: &str = "backup.json";
+pub const INDEX_NAME: &str = "backup.json";
 pub const DATA_DIRECTORY_NAME: &str = "data";
 
 /// It holds the manifest, so that a backup cannot be started without a restore.

@@ -1,6 +1,7 @@
 //! `backup`, which copies the data of a running cluster through its nodes.
 
 pub mod index;
+mod pins;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::backup::Source;
 use pavane_runtime::config::NodeEntry;
 use pavane_runtime::control::{ControlClient, ControlRequest};
+use tempfile::TempPath;
 
 use super::build_directories::BuildDirectories;
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
@@ -19,11 +21,16 @@ use super::survey::ClusterStatus;
 use super::{Cluster, DirectoryArgument, summarize_items};
 use crate::files::{create_private_directory, lock_directory, read_bytes, save_file, sync_path};
 use crate::output::{format_count, print_line};
-use index::{BackupIndex, DATA_DIRECTORY_NAME, FORMAT_VERSION, compute_checksum, get_data_path};
+use index::{
+    BackupIndex, DATA_DIRECTORY_NAME, FORMAT_VERSION, INDEX_NAME, compute_checksum,
+    create_private_file, get_data_path,
+};
 use transfer::{SourcePlan, Transfer};
 
 pub use index::verify_not_backup;
 
+/// Exists while the command runs.
+const MARKER_NAME: &str = "backup.incomplete";
 /// Each attempt may hold the cluster, so this keeps it serving most of the time.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -33,7 +40,7 @@ pub struct BackupArguments {
     backup: PathBuf,
     #[command(flatten)]
     directory: DirectoryArgument,
-    /// The time in which a failed attempt is repeated, as during an election
+    /// The time after the first failed attempt in which another begins, as during an election
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     timeout: u32,
 }
@@ -219,18 +226,44 @@ fn write_backup(cluster: &Cluster, survey: &ClusterStatus, root: &Path) -> Resul
     ))
 }
 
+fn remove_partial_files(root: &Path) {
+    for name in [DATA_DIRECTORY_NAME, "bin"] {
+        _ = fs::remove_dir_all(root.join(name));
+    }
+}
+
+/// Verifies that the locked directory `root` is empty, after deleting the files of an interrupted backup. Returns
+/// the marker by which the next command recognizes those, which is deleted on drop.
+fn begin_backup(root: &Path) -> Result<TempPath> {
+    let marker_path = root.join(MARKER_NAME);
+    let is_interrupted = marker_path.try_exists()? && !root.join(INDEX_NAME).try_exists()?;
+    if is_interrupted {
+        remove_partial_files(root);
+    }
+    for entry in fs::read_dir(root)? {
+        let name = entry?.file_name();
+        // `save_file` may have left the beginning of the index.
+        let is_own = name == MARKER_NAME || name.as_encoded_bytes().starts_with(b".tmp");
+        ensure!(
+            name == "lost+found" || is_interrupted && is_own,
+            "{} is not empty: it has {}",
+            root.display(),
+            name.display()
+        );
+    }
+    create_private_file(&marker_path)?;
+    let marker = TempPath::try_from_path(marker_path)?;
+    sync_path(root).map(|()| marker)
+}
+
 impl BackupArguments {
     /// Saves the data of all nodes as it was at one instant. A failure leaves the directory empty.
     pub fn create_backup(&self) -> Result<()> {
         let (mut cluster, root) = (self.directory.open_cluster()?, &self.backup);
-        let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
+        let (timeout, mut deadline) = (Duration::from_secs(self.timeout.into()), None);
         create_private_directory(root)?;
         let _lock = lock_directory(root)?;
-        ensure!(
-            fs::read_dir(root)?.next().is_none(),
-            "{} is not empty",
-            root.display()
-        );
+        let _marker = begin_backup(root)?;
         loop {
             let survey = ClusterStatus::run(&mut cluster)?;
             if !survey.reports.iter().any(NodeReport::has_answered) {
@@ -244,13 +277,37 @@ impl BackupArguments {
             if result.is_ok() || BackupIndex::load(root).is_ok() {
                 return result;
             }
-            for name in [DATA_DIRECTORY_NAME, "bin"] {
-                _ = fs::remove_dir_all(root.join(name));
-            }
-            if Instant::now() >= deadline {
+            remove_partial_files(root);
+            if *deadline.get_or_insert(Instant::now() + timeout) <= Instant::now() {
                 return result.context("no backup was written");
             }
             std::thread::sleep(ATTEMPT_INTERVAL);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_new_volume_or_an_interrupted_backup_counts_as_empty() {
+        for (names, is_empty) in [
+            (&["lost+found"][..], true),
+            (&[MARKER_NAME, "data", "bin"], true),
+            (&["data"], false),
+            (&[MARKER_NAME, INDEX_NAME, "data"], false),
+        ] {
+            let root = tempfile::tempdir().unwrap();
+            for name in names {
+                let path = root.path().join(name);
+                match name.contains('.') {
+                    true => fs::write(path, "").unwrap(),
+                    false => fs::create_dir(path).unwrap(),
+                }
+            }
+            assert_eq!(begin_backup(root.path()).is_ok(), is_empty, "{names:?}");
+            assert_eq!(root.path().join("data").exists(), !is_empty, "{names:?}");
         }
     }
 }

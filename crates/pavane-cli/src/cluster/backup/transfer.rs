@@ -17,15 +17,16 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout};
 
 use super::index::create_private_file;
+use super::pins::Pins;
 
 /// The longest delay of a commit, unless the nodes take over half of it to answer.
 const HOLD_TIMEOUT: Duration = Duration::from_millis(150);
 /// The time for which the command waits for a node before and after the hold.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-/// The time without a chunk from any node of a source, after which the backup fails.
+/// The time for which the nodes of a source may refuse a chunk, after which the attempt fails.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
-/// The chunks in transit. Each source takes its turn, which renews its pin.
+/// The chunks in transit.
 const MAX_CHUNK_COUNT: usize = 16;
 
 /// One file of a backup, and the nodes that can supply it.
@@ -71,7 +72,7 @@ impl OpenSource {
         data: &HeldData,
         cursor: Option<u64>,
     ) -> Result<(u64, ImageChunk)> {
-        let deadline = Instant::now() + STREAM_TIMEOUT;
+        let mut deadline = Instant::now() + STREAM_TIMEOUT;
         loop {
             let cause = match self.connections[0]
                 .export_chunk(backup_id, data, cursor)
@@ -88,7 +89,10 @@ impl OpenSource {
             // Only a refusal leaves the connection usable.
             match cause.kind() {
                 io::ErrorKind::Other => self.connections.rotate_left(1),
-                _ => drop(self.connections.remove(0)),
+                _ => {
+                    self.connections.remove(0);
+                    deadline = Instant::now() + STREAM_TIMEOUT;
+                }
             }
             ensure!(
                 Instant::now() < deadline && !self.connections.is_empty(),
@@ -105,6 +109,7 @@ impl OpenSource {
         backup_id: u64,
         data: HeldData,
         permits: Arc<Semaphore>,
+        record_chunk: impl Fn(bool),
     ) -> Result<()> {
         let mut cursor = None;
         while cursor != Some(data.get_end()) {
@@ -114,6 +119,7 @@ impl OpenSource {
             block_in_place(|| chunk.write_frame(&mut file).and_then(|()| file.sync_all()))
                 .context("cannot write to the backup")?;
             cursor = Some(end);
+            record_chunk(end == data.get_end());
         }
         Ok(())
     }
@@ -193,6 +199,17 @@ impl Transfer {
 
     /// Writes the file of each of `plans` under `root`, and returns the time from the first hold to the last confirmation.
     pub async fn run(&self, plans: &[SourcePlan<'_>], root: &Path) -> Result<Duration> {
+        let pins = Arc::new(Pins::new(self.backup_id, plans.len()));
+        let attempt = self.write_files(plans, root, &pins);
+        pins.keep_during(&self.client, plans, attempt).await
+    }
+
+    async fn write_files(
+        &self,
+        plans: &[SourcePlan<'_>],
+        root: &Path,
+        pins: &Arc<Pins>,
+    ) -> Result<Duration> {
         let mut sources = try_join_all(plans.iter().map(|plan| self.open_source(plan))).await?;
         let (held_data, hold_duration) = self.hold_sources(&mut sources).await?;
         let export = async |node: &mut BackupConnection, _| node.export_suspensions().await;
@@ -206,7 +223,15 @@ impl Transfer {
         for (index, (source, data)) in sources.into_iter().zip(held_data).enumerate() {
             let mut file = create_private_file(&root.join(&plans[index].path))?;
             (suspensions[index].iter()).try_for_each(|chunk| chunk.write_frame(&mut file))?;
-            tasks.spawn(source.write_file(file, self.backup_id, data, permits.clone()));
+            let pins = pins.clone();
+            let record_chunk = move |is_last| pins.record_chunk(index, is_last);
+            tasks.spawn(source.write_file(
+                file,
+                self.backup_id,
+                data,
+                permits.clone(),
+                record_chunk,
+            ));
         }
         while let Some(result) = tasks.join_next().await {
             result??;

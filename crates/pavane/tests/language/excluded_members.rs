@@ -312,3 +312,11 @@ fn no_reachable_frame_is_reclaimed_under_random_partitions() {
         assert_eq!(completed.count(), relay_count, "seed {seed}");
     }
 }
+
+/// An open bug: no live node knows whether the silent one was bound.
+#[test]
+#[should_panic(expected = "the frame is not reclaimed")]
+fn a_frame_with_a_relayed_binding_is_collected_without_one_node() {
+    let cluster = start_with_exclusion();
+    assert_eq!(cluster.count_frames(), [0; 3], "the frame is not reclaimed");
+}

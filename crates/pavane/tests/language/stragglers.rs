@@ -82,3 +82,14 @@ fn stragglers_shed_no_request_and_reach_the_member_after_a_restart() {
     assert_eq!(*cluster.nodes[3].get_role::<Peer>().unwrap().stored, 40);
     assert!(!cluster.nodes[0].has_durable_work());
 }
+
+/// An open bug: the failed member is owed every round, and the sender's memory is bounded.
+#[test]
+#[should_panic(expected = "the loop has stopped")]
+fn a_durable_quorum_loop_outlasts_straggler_bytes() {
+    let settings = [("unacknowledged_limit", 4), ("straggler_bytes", 6 << 10)];
+    let mut cluster = start_cluster(vec![Log::new(); 4], &settings);
+    cluster.send_request(0, quorum::run::Request {});
+    run_without_last_member(&mut cluster);
+    assert_eq!(cluster.responses.len(), 1, "the loop has stopped");
+}

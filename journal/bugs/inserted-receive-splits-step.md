@@ -33,9 +33,9 @@ A second model then broke the fix on real nodes in four ways:
 | Find | Change |
 |---|---|
 | A label split the step before a `return` that all arms share, when that could not move | The verifier always takes the form in which it has moved |
-| A caller's send was exempt if its receiver took part in any call of the body | Only the participants of the call itself are exempt |
+| A caller's send was exempt if its receiver took part in any call of the body | Only the one other participant of the call itself is exempt |
 | Hoisting a part of the step after a round trip created a split, and so refused a valid program | If the repairs fail, they are repeated without hoisting for round trips |
-| Identical arms that begin with a binding are not merged, so a label still separates them from the statement before the branch | **Open.** `identical_arms_that_begin_with_a_binding_need_no_label` is expected to fail |
+| Identical arms that begin with a binding are not merged, so a label separated them from the statement before the branch | A choice no longer ends a step of the source if all its arms lead to an identical access by identical actions, merged or not |
 
 **Which programs were affected.** No shipped protocol or example: old and new compiler give equal fingerprints and no error for every `choreography!` block under `protocols/`, `examples/` and `crates/` that
 is not the body of a macro. Stored frames therefore still open. Of about 1,000 random programs, in which nearly every expression reads `self`, 45 got another projection and 69 were refused by that first version. All of those compile
@@ -45,3 +45,6 @@ with the `yield` that the error proposes, which the generator now inserts.
 requests on production nodes must keep them adjacent. Without the fix, that check failed for 18 of 40 programs whose projection the fix changes. The quick test has ten of them, and a planted split.
 
 **Cost.** A repaired procedure has another fingerprint, so its durable instances must be drained before an upgrade. A statement that stays in its arms runs one message later, and a delegated activation can add a binding.
+
+**Still open.** If every arm of another name's branch leaves a `within` or `scope` by the same jump, the name still waits for a label at the branch, without an error. Counting those arms as identical refused
+a program of the language's tests, because the start of a `procedure` that another `procedure` calls first is assumed to follow an access. `identical_jumps_out_of_a_region_need_no_label` is expected to fail.

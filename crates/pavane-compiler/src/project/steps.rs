@@ -6,6 +6,7 @@
 //! counts as an earlier access, because its receiver could react before the rest of the step has run.
 
 use super::graph::NodeKind;
+use super::signature::Signature;
 use super::view::{END, View};
 use crate::local_code::analyze_code;
 use crate::program::{ActionId, ActionKind, Effect, NameId, Procedure, RegionKind, VariableId};
@@ -86,7 +87,8 @@ pub(super) struct Steps<'a> {
 impl<'a> Steps<'a> {
     pub fn new(view: &View<'a>) -> Self {
         let (procedure, graph) = (view.procedure, view.graph);
-        // The only action, end of a loop or `END` that can come next at each node.
+        // The only action, end of a loop or `END` that can come next at each node. One action stands for
+        // its copies in other arms, whether they are merged or not.
         let mut next_nodes = HashMap::from([(END, Some(END))]);
         for (&node, entry) in view.nodes.iter().rev() {
             let next_node = if view.get_own_action(node).is_some()
@@ -96,7 +98,13 @@ impl<'a> Steps<'a> {
             } else {
                 let mut options = (entry.successors.iter()).map(|successor| next_nodes[successor]);
                 let first = options.next().unwrap_or(Some(END));
-                first.filter(|_| options.all(|option| option == first))
+                first.filter(|&first| {
+                    options.all(|option| {
+                        option.is_some_and(|other| {
+                            have_same_access(view, &next_nodes, [first, other])
+                        })
+                    })
+                })
             };
             next_nodes.insert(node, next_node);
         }
@@ -150,6 +158,10 @@ impl<'a> Steps<'a> {
                 && !matches!(self.procedure[action].kind, ActionKind::Arm { .. })
         }));
         later_accesses.extend(outer.has_later.then_some(Position::Exit));
+        // A `scope` tests its condition again before each later step.
+        accesses.retain(|position| {
+            !matches!(position, Position::Action(action) if matches!(self.procedure[*action].kind, ActionKind::Enter(_)))
+        });
         accesses.extend(self.select_actions(|action| {
             matches!(self.procedure[action].kind, ActionKind::Send { message, .. }
                 if !exempt_receivers.contains(&self.procedure[message].receiver))
@@ -179,7 +191,11 @@ impl<'a> Steps<'a> {
         });
         let mut calls_by_participants = BTreeMap::<_, Vec<_>>::new();
         for call in calls {
-            let participants = BTreeSet::from_iter(self.list_participants(call));
+            let mut participants = BTreeSet::from_iter(self.list_participants(call));
+            // With a third participant, the label or binding may come from another name than the receiver.
+            if participants.len() > 2 {
+                participants.clear();
+            }
             calls_by_participants
                 .entry(participants)
                 .or_default()
@@ -268,6 +284,45 @@ impl<'a> Steps<'a> {
         }
         positions
     }
+}
+
+/// Returns whether identical actions lead the name from both `nodes` to an identical access, or to one node.
+fn have_same_access(
+    view: &View,
+    next_nodes: &HashMap<usize, Option<usize>>,
+    mut nodes: [usize; 2],
+) -> bool {
+    let procedure = view.procedure;
+    let mut signatures = nodes.map(|_| Signature::new(procedure));
+    while nodes[0] != nodes[1] {
+        let actions = nodes.map(|node| (node != END).then(|| view.get_own_action(node))?);
+        let [Some(left), Some(right)] = actions else {
+            return false;
+        };
+        for (action, signature) in [left, right].into_iter().zip(&mut signatures) {
+            signature.parts.clear();
+            if ends_step(&procedure[action].kind) || signature.add_action(action).is_none() {
+                return false;
+            }
+        }
+        // The arms of a jump out of a region count as different, since their exits have separate labels.
+        if signatures[0].parts != signatures[1].parts
+            || matches!(procedure[left].kind, ActionKind::Leave(_))
+        {
+            return false;
+        } else if accesses_state(procedure, left) {
+            return true;
+        }
+        let successors = nodes.map(|node| match view.nodes[&node].successors[..] {
+            [successor] => next_nodes[&successor],
+            _ => None,
+        });
+        let [Some(left), Some(right)] = successors else {
+            return false;
+        };
+        nodes = [left, right];
+    }
+    true
 }
 
 /// Returns whether the action ends a step even if the name could continue at once.

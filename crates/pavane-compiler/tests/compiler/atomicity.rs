@@ -196,6 +196,13 @@ fn a_split_without_a_repair_is_an_error_until_a_yield_ends_the_step() {
              procedure run() at a: A with b: B {",
             "YIELD let c: C = b.(member); a.(self.record()) -> c._: u32; yield a;",
         ),
+        // Identical statements that begin with a binding cannot move either.
+        (
+            REQUEST_HEADER,
+            "let x: u32 = a.(self.read()); YIELD
+             if b.(y) { let c: C = a.(member); a.(x) -> c._: u32; a.{ write(x); } b.{ log(); } }
+             else { let c: C = a.(member); a.(x) -> c._: u32; a.{ write(x); } }",
+        ),
         // The next iteration continues the step.
         (
             REQUEST_HEADER,
@@ -274,9 +281,10 @@ fn the_step_after_a_round_trip_stays_whole() {
 }
 
 #[test]
-#[should_panic(expected = "end step in Receive")]
-fn identical_arms_that_begin_with_a_binding_need_no_label() {
-    let arm = "let c: C = a.(member); a.{ write(x); } a.(x) -> c._: u32;";
-    let body = format!("let x: u32 = a.(self.read()); if b.(y) {{ {arm} }} else {{ {arm} }}");
-    assert_atomic(REQUEST_HEADER, &body, "self.read()", "write(");
+#[should_panic(expected = "if b.(y)")]
+fn identical_jumps_out_of_a_region_need_no_label() {
+    let body = "loop {
+        within a.(DELAY) { let b: B = a.(member); a.{ read(); } if b.(y) { break; } else { break; } }
+    } a.{ write(); }";
+    assert_refused(REQUEST_HEADER, body);
 }

@@ -20,6 +20,9 @@ Putting the declaration into the schema would have been a conversion, which the 
 
 **Not covered.** A log that 0.6.0 has already made unreadable in the third way stays so.
 
+**A regression.** A tester then showed that a wrapper which does not forward the optional `begin_rebuild` could not restart: its replay met a delta before the chunk. With stable changes it had never had one.
+A default value now takes a delta as the start of a rebuild (`delta_before_the_chunk_is_skipped_without_begin_rebuild`).
+
 **Cost.** The sequencer encodes its ledger for each cut again. [Many groups](../many-groups.md) measured that as 79 to 117 µs instead of 11 to 14 at 200 shards.
 
 **Tests.** `records_hold_only_values_and_deltas`, `record_of_a_returning_leader_follows_the_checkpoint_of_another_build`, `returning_leader_logs_a_wrapped_value_whole`, `stable_changes_need_their_declaration_until_a_value_supersedes_them`, and the stored cluster of 0.6.0.

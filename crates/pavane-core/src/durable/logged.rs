@@ -63,6 +63,8 @@ pub struct Logged<T> {
     /// Changes are ignored until the checkpoint, which contains them, has been applied.
     is_rebuilding: bool,
     is_changed: bool,
+    /// Whether it was created by `Default`, and not decoded.
+    is_default: bool,
     /// Whether the conversion of `value` has dropped an entry of a map or set.
     has_merged_keys: bool,
     /// The last logged encoding, in the types of the build that wrote it.
@@ -81,6 +83,7 @@ impl<T> Logged<T> {
             value: value.into(),
             is_rebuilding,
             is_changed: false,
+            is_default: false,
             has_merged_keys: false,
             encoding: Vec::new(),
             remaining_delta_count: 0,
@@ -170,7 +173,10 @@ const DECODING_MESSAGE: &str = "a `Logged` value decodes the encoding of its own
 
 impl<T: Default> Default for Logged<T> {
     fn default() -> Self {
-        Self::from_value(T::default(), false)
+        Self {
+            is_default: true,
+            ..Self::from_value(T::default(), false)
+        }
     }
 }
 
@@ -246,6 +252,8 @@ impl<T: Changeable> Durable for Logged<T> {
                     let encoding = start[..start.len() - input.len()].to_vec();
                     self.restore_value(Some(value), encoding, conversion);
                 }
+                // Only a rebuild begins with a delta. A `Durable` type that wraps this one need not announce it.
+                DELTA_TAG if self.is_default && self.encoding.is_empty() => self.begin_rebuild(),
                 DELTA_TAG => self.read_delta(input, conversion)?,
                 STABLE_CHANGE_TAG => {
                     (self.legacy_changes).read_stable_change::<T>(input, conversion)?
@@ -331,6 +339,19 @@ mod tests {
         let mut jobs = Logged::default();
         let tags = BTreeSet::from_iter((0..1000).map(|job| add_job(&mut jobs, job)[0]));
         assert_eq!(tags, [VALUE_TAG, DELTA_TAG].into());
+    }
+
+    #[test]
+    fn delta_before_the_chunk_is_skipped_without_begin_rebuild() {
+        let (mut leader, mut rebuilt) = (Logged::default(), Logged::<Jobs>::default());
+        (0..1000).for_each(|job| _ = add_job(&mut leader, job));
+        let record = add_job(&mut leader, 1000);
+        assert_eq!(record[0], DELTA_TAG);
+        rebuilt.apply_changes(&record, None).unwrap();
+        rebuilt.apply_chunk(&encode::<Jobs>(&leader)).unwrap();
+        let record = add_job(&mut leader, 1001);
+        rebuilt.apply_changes(&record, None).unwrap();
+        assert_eq!(rebuilt.0, leader.0);
     }
 
     #[test]

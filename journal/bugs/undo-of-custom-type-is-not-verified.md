@@ -17,3 +17,6 @@ The first attempt applied the undo to a decoded copy, and reported three scenari
 **Cost.** Those tests, for each new change of a custom type in the checker.
 
 **Test.** `snapshot_undo_starts_from_a_default_value`, `undo_is_verified_without_the_log`.
+
+**A regression.** A tester showed that a correct type with a recording flag in its `Debug` text then failed as "state outside its encoding". The verification now ends the recording first, as a node does before an undo.
+The type of `undo_is_verified_without_the_log` has such a flag.

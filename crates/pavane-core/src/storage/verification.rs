@@ -152,6 +152,7 @@ impl Verifier {
 
     /// Verifies that `field`, which reports no changes, has none.
     pub fn verify_unchanged(&mut self, field: &mut dyn Durable) {
+        end_undo_recording(field);
         self.verify_encoding(field);
         if self.current != self.logged {
             self.decode_field(field, &self.logged);
@@ -295,6 +296,14 @@ impl Verifier {
     }
 }
 
+/// A decoded value records no undo, and the `Debug` text of a custom type may show that. Each verification is
+/// followed by a call that resumes the recording.
+fn end_undo_recording(field: &mut dyn Durable) {
+    if is_custom_type(field) {
+        field.set_undo_recording(false);
+    }
+}
+
 /// A streaming hasher takes longer to initialize than these short inputs take to hash.
 fn hash_inputs<const COUNT: usize>(inputs: &[&[u8]; COUNT]) -> u128 {
     xxh3_128(
@@ -342,6 +351,7 @@ impl VerifiedField<'_> {
 
     fn verify_changes(&mut self, changes: Option<&[u8]>) {
         let (verifier, field) = (&mut *self.verifier, &mut *self.field);
+        end_undo_recording(field);
         verifier.record_current(field);
         let hash = match changes {
             Some(changes) => hash_inputs(&[&verifier.logged, changes, &verifier.current]),

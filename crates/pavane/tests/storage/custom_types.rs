@@ -28,6 +28,8 @@ pub struct Rows<const VARIANT: u8> {
     values: BTreeMap<u8, u8>,
     #[borsh(skip)]
     changes: Vec<Change>,
+    #[borsh(skip)]
+    is_undo_recorded: bool,
 }
 
 impl<const VARIANT: u8> Default for Rows<VARIANT> {
@@ -42,8 +44,11 @@ impl<const VARIANT: u8> Default for Rows<VARIANT> {
 
 impl<const VARIANT: u8> Rows<VARIANT> {
     fn from_values(values: BTreeMap<u8, u8>) -> Self {
-        let changes = Vec::new();
-        Self { values, changes }
+        Self {
+            values,
+            changes: Vec::new(),
+            is_undo_recorded: false,
+        }
     }
 
     fn put_row(&mut self, change: Change) {
@@ -100,6 +105,10 @@ impl<const VARIANT: u8> Durable for Rows<VARIANT> {
             WRONG_INVERSE => UndoMethod::Inverse,
             _ => UndoMethod::Rebuild,
         }
+    }
+
+    fn set_undo_recording(&mut self, is_enabled: bool) {
+        self.is_undo_recorded = is_enabled;
     }
 
     fn apply_undo(&mut self, _: &[u8]) -> io::Result<()> {

@@ -20,6 +20,10 @@ is stale, and is built again. The key of a result is now the inputs of the build
 
 A first version only invalidated the run of a build script whose watched file was replaced. Cargo repeated that run, but kept the library, so a library's record also has the time of the run.
 
-**Test.** `a_pass_is_not_reused_after_any_input_has_changed` in `crates/pavane-cli/tests/commands/stale_builds.rs`.
+A second model then found two defects. A source that was replaced after rustc had read it was recorded as compiled, so a unit now gets no record if an input changed while Cargo ran.
+A rename of the package's own directory in that period is still missed. And a log that git ignores, in a package whose build script watches everything, made each run of the script stale,
+until the build was refused. A build now repeats a script at most once; such a package is compiled again by each build.
+
+**Tests.** Both tests in `crates/pavane-cli/tests/commands/stale_builds.rs`.
 
 **Cost.** Local libraries that 0.6.0 or Cargo itself has compiled are compiled once more. Stored results of 0.6.0 are outdated for `--merge`. `--results` and `--mutations` run Cargo twice more for each crate, without compiling.

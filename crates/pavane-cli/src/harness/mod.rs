@@ -277,6 +277,7 @@ impl<'a> Harness<'a> {
         prefix: &str,
     ) -> Result<Artifacts> {
         let lock = BuildLock::acquire_lock(self.package)?;
+        let first_start_time = lock.read_file_time()?;
         for _ in 0..MAX_CARGO_RUN_COUNT {
             let start_time = lock.read_file_time()?;
             let mut artifacts = Artifacts {
@@ -285,7 +286,7 @@ impl<'a> Harness<'a> {
             };
             // A failed build has compiled libraries too, and a stale one may have caused its errors.
             let result = self.run_cargo(&mut command, prefix, &mut artifacts);
-            if !invalidate_stale_libraries(&artifacts, start_time)? {
+            if !invalidate_stale_libraries(&artifacts, &lock, first_start_time, start_time)? {
                 return result.map(|()| artifacts);
             }
         }

@@ -6,9 +6,10 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use cargo_metadata::{Artifact, BuildScript};
@@ -16,7 +17,7 @@ use pavane_runtime::BuildIdentity;
 
 use super::Artifacts;
 use super::build_id::DependencyInfo;
-use crate::files::{list_source_files, read_bytes, read_text, update_file};
+use crate::files::{list_source_files, normalize_path, read_bytes, read_text, update_file};
 use crate::workspace::ProtocolPackage;
 
 /// Excludes other commands from a run of Cargo until its outputs have records. They would otherwise
@@ -50,6 +51,8 @@ struct Unit<'a> {
     /// The root of the crate that is compiled or run.
     root_path: &'a Path,
     input_hash: String,
+    /// The files and directories whose change during the unit makes `input_hash` unreliable.
+    input_paths: Vec<PathBuf>,
     is_fresh: bool,
 }
 
@@ -68,7 +71,19 @@ impl<'a> Unit<'a> {
         }
         run_times.sort_unstable();
         let output_path = artifact.filenames[0].as_std_path();
+        let directory = artifact.manifest_path.as_std_path().with_file_name("");
+        let mut input_paths = Vec::new();
+        for path in paths.iter().map(|path| normalize_path(path)) {
+            if !(artifacts.build_scripts.iter()).any(|run| path.starts_with(&run.out_dir)) {
+                // Renaming a directory changes no time of its files.
+                let parents = (path.ancestors().skip(1))
+                    .take_while(|parent| parent.starts_with(&directory) && *parent != directory);
+                input_paths.extend(parents.map(Path::to_owned));
+                input_paths.push(path);
+            }
+        }
         Ok(Self {
+            input_paths,
             output_path: output_path.to_owned(),
             hashed_path: (output_path.parent())
                 .filter(|_| artifact.target.is_custom_build())
@@ -106,11 +121,13 @@ impl<'a> Unit<'a> {
             hashed_path,
             root_path: script.target.src_path.as_ref(),
             input_hash: BuildIdentity::compute_id(&versions),
+            input_paths: paths,
         })
     }
 
-    /// Returns whether the output may come from other inputs. If Cargo has just written it, records them.
-    fn is_stale(&self) -> Result<bool> {
+    /// Returns whether the output may come from other inputs. If Cargo has just written it, records them,
+    /// unless one has changed in `period`: the output may then have either version, and is stale next time.
+    fn is_stale(&self, period: &RangeInclusive<SystemTime>) -> Result<bool> {
         let output = fs::metadata(&self.output_path)?;
         let record = format!(
             "{} {} {}",
@@ -122,7 +139,16 @@ impl<'a> Unit<'a> {
         if self.is_fresh {
             return Ok(read_text(&record_path).ok() != Some(record));
         }
-        update_file(&record_path, record).map(|_| false)
+        let has_changed = |path: &PathBuf| {
+            fs::metadata(path).is_ok_and(|file| {
+                let time = Duration::new(file.ctime() as u64, file.ctime_nsec() as u32);
+                period.contains(&(SystemTime::UNIX_EPOCH + time))
+            })
+        };
+        if !self.input_paths.iter().any(has_changed) {
+            update_file(&record_path, record)?;
+        }
+        Ok(false)
     }
 
     fn find_fingerprint_directory(&self) -> Option<PathBuf> {
@@ -186,9 +212,11 @@ fn list_watched_files(output: &str, directory: &Path) -> Result<Vec<PathBuf>> {
 }
 
 /// Makes Cargo repeat each stale unit of the local packages in `artifacts`, and returns whether there was one.
-/// Cargo has started at `start_time`.
+/// The first run of Cargo for this build has started at `first_start_time`, and the last at `start_time`.
 pub(super) fn invalidate_stale_libraries(
     artifacts: &Artifacts,
+    lock: &BuildLock,
+    first_start_time: SystemTime,
     start_time: SystemTime,
 ) -> Result<bool> {
     let is_local = |unit: &&Artifact| unit.package_id.repr.starts_with("path+");
@@ -201,12 +229,16 @@ pub(super) fn invalidate_stale_libraries(
             artifact.target.is_custom_build() && run.package_id == artifact.package_id
         });
         for run in runs {
-            units.push(Unit::describe_run(run, artifact, start_time)?);
+            // A build runs a script once: a watched file, such as a log, may change all the time.
+            let run_time = fs::metadata(get_output_path(run))?.modified()?;
+            if !(first_start_time..start_time).contains(&run_time) {
+                units.push(Unit::describe_run(run, artifact, start_time)?);
+            }
         }
     }
-    let mut has_stale_unit = false;
+    let (period, mut has_stale_unit) = (start_time..=lock.read_file_time()?, false);
     for unit in units {
-        if unit.is_stale()? {
+        if unit.is_stale(&period)? {
             unit.invalidate_output()?;
             has_stale_unit = true;
         }

@@ -1,5 +1,6 @@
 //! A verdict belongs to the contents of the sources, whatever their modification times.
 
+use std::os::unix::fs::PermissionsExt;
 use std::time::SystemTime;
 
 use crate::*;
@@ -106,4 +107,62 @@ fn a_pass_is_not_reused_after_any_input_has_changed() {
         write_old_file(&project, name, text);
     }
     run_check(&project, "--results results --merge", "valid", 0);
+}
+
+/// It changes a file of its package in each run.
+const LOGGING_SCRIPT: &str = r#"
+use std::io::Write;
+
+fn main() {
+    println!("cargo::rerun-if-changed=service.log");
+    for name in ["SCRIPT_VALUE", "WATCHED_VALUE"] {
+        println!("cargo::rustc-env={name}=valid");
+    }
+    let mut log = std::fs::File::options().append(true).open("service.log").unwrap();
+    log.write_all(b"line").unwrap();
+    log.set_modified(std::time::UNIX_EPOCH).unwrap();
+}
+"#;
+
+/// After rustc has compiled the protocol's library, it replaces an included file, once.
+const REPLACING_WRAPPER: &str = r#"#!/bin/sh
+"$@" || exit
+case " $* " in *" --crate-name changing_inputs "*)
+    cd "$CARGO_MANIFEST_DIR" && [ -e replacement.txt ] && mv replacement.txt included.txt;;
+esac
+exit 0
+"#;
+
+#[test]
+fn an_input_that_changes_during_a_build_neither_blocks_it_nor_counts_as_compiled() {
+    let project = Project::create("changing-inputs");
+    for (name, text) in [
+        (
+            "src/lib.rs",
+            &*SOURCE.replace("stale_patch::VALUE", "\"valid\""),
+        ),
+        ("included.txt", "valid"),
+        ("replacement.txt", "wrong"),
+        ("build.rs", BUILD_SCRIPT),
+        ("watched.txt", "valid"),
+        ("service.log", ""),
+        ("../wrapper", REPLACING_WRAPPER),
+    ] {
+        write_old_file(&project, name, text);
+    }
+    let wrapper_path = project.directory.join("../wrapper");
+    fs::set_permissions(&wrapper_path, fs::Permissions::from_mode(0o755)).unwrap();
+    let mut command = create_command(&project.directory, "check --threads 2");
+    command
+        .env("TESTED_VALUE", "valid")
+        .env("RUSTC_WRAPPER", wrapper_path);
+    command.output().unwrap();
+    assert!(!project.directory.join("replacement.txt").exists());
+    run_check(&project, "", "valid", 1);
+
+    write_old_file(&project, "included.txt", "valid");
+    write_old_file(&project, "build.rs", LOGGING_SCRIPT);
+    for _ in 0..2 {
+        run_check(&project, "", "valid", 0);
+    }
 }

@@ -317,7 +317,7 @@ fn equally_long_histories_that_diverged_are_refused() {
 
 #[test]
 fn backup_under_load_is_consistent_and_no_restore_repeats_a_token() {
-    let store = Store::start();
+    let mut store = Store::start();
     let backup_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let backup_path = backup_directory.path().to_str().unwrap();
     store.expect_failure(&["restore", backup_path], "not a complete backup");
@@ -352,6 +352,8 @@ fn backup_under_load_is_consistent_and_no_restore_repeats_a_token() {
         }
         store.cluster.run_pavane(&["restore", backup_path]);
         store.cluster.run_pavane(&["up"]);
+        // A restore into an empty directory selects new loopback ports.
+        store.gateway = store.cluster.list_gateways().remove(0);
         let log = call_gateway(
             &store.gateway,
             "read_log",

@@ -25,7 +25,7 @@ pub(super) fn resolve_errors(program: &mut Program) {
     }
 }
 
-/// Like [`resolve_errors`], for the splits in the text of a program.
+/// Like `resolve_errors`, for the splits in the text of a program.
 pub fn resolve_splits(mut source: String) -> String {
     for _ in 0..MAX_ERROR_COUNT {
         let error = compile_source(&source).err();

@@ -1,5 +1,6 @@
 //! `pavane check --mutations`: every mutation must be caught, and its trace must replay.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,6 +10,7 @@ use serde_json::{Value, json};
 use super::checker::{Checker, Verdict};
 use super::flags::Flags;
 use super::mutation_file::{Mutation, load_mutations};
+use crate::files::read_text;
 use crate::harness::Overlay;
 use crate::output::{format_count, print_json, print_line};
 use crate::workspace::ProtocolPackage;
@@ -50,6 +52,8 @@ pub struct Candidate<'a> {
     pub package: &'a ProtocolPackage,
     pub mutation: Mutation,
     overlay: Overlay,
+    /// The unchanged text of the files that the selected mutations of `package` patch.
+    base_overlay: Rc<Overlay>,
     /// The checker without any mutation.
     pub original: Rc<Checker<'a>>,
 }
@@ -82,6 +86,7 @@ fn list_candidates<'a>(package: &'a ProtocolPackage, flags: &Flags) -> Result<Ve
             package,
             mutation,
             overlay,
+            base_overlay: Rc::default(),
             original: checker.clone(),
         };
         let mut scenario_flags = Flags::default();
@@ -96,6 +101,19 @@ fn list_candidates<'a>(package: &'a ProtocolPackage, flags: &Flags) -> Result<Ve
         {
             selected.push(candidate);
         }
+    }
+    // All mutants then copy the same crates. Cargo keeps a build of several hundred MB for each distinct set of copies.
+    let paths = BTreeSet::from_iter(
+        selected
+            .iter()
+            .flat_map(|candidate| candidate.overlay.keys()),
+    );
+    let texts = paths
+        .into_iter()
+        .map(|path| Ok((path.clone(), read_text(path)?)));
+    let base_overlay = Rc::new(texts.collect::<Result<Overlay>>()?);
+    for candidate in &mut selected {
+        candidate.base_overlay = base_overlay.clone();
     }
     Ok(selected)
 }
@@ -116,7 +134,9 @@ fn check_original(candidate: &Candidate, mut flags: Flags) -> Result<Outcome> {
 
 /// Returns the outcome and the path of the trace.
 fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Option<String>)> {
-    let checker = Checker::build(candidate.package, &candidate.overlay)?;
+    let mut overlay = Overlay::clone(&candidate.base_overlay);
+    overlay.extend(candidate.overlay.clone());
+    let checker = Checker::build(candidate.package, &overlay)?;
     let mut flags = flags.clone();
     flags.remove_flag("suite");
     flags.remove_flag("scenario");

@@ -14,7 +14,7 @@ impl Project {
         let parent = tempfile::tempdir_in(&self.directory).unwrap();
         let directory = parent.path().to_owned();
         let copy = Self {
-            package_name: self.package_name.clone(),
+            package_name: None,
             directory,
             parent,
         };

@@ -43,7 +43,8 @@ fn every_example_answers_requests() {
         let name = source.file_name().unwrap().to_str().unwrap();
         let parent = tempfile::tempdir().unwrap();
         let project = Project {
-            package_name: name.to_owned(),
+            // The stored traces replay on that package.
+            package_name: (name != "textbook-two-phase-commit").then(|| name.to_owned()),
             directory: parent.path().into(),
             parent,
         };

@@ -112,7 +112,8 @@ fn read_response(mut stream: TcpStream) -> Value {
 
 /// A crate from `pavane new`. Each test uses a name of its own.
 struct Project {
-    package_name: String,
+    /// The package whose executables are deleted with the project. It is `None` if another project uses them too.
+    package_name: Option<String>,
     directory: PathBuf,
     parent: TempDir,
 }
@@ -128,7 +129,7 @@ impl Project {
             0,
         );
         Self {
-            package_name: name.to_owned(),
+            package_name: Some(name.to_owned()),
             directory: parent.path().join(name),
             parent,
         }
@@ -181,7 +182,9 @@ impl Drop for Project {
     fn drop(&mut self) {
         // Fails harmlessly if the test started no cluster.
         let _ = create_command(&self.directory, "cluster down --data-dir data").output();
-        remove_executables(&self.package_name);
+        if let Some(package_name) = &self.package_name {
+            remove_executables(package_name);
+        }
     }
 }
 

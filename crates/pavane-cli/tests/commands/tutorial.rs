@@ -42,7 +42,7 @@ fn tutorial_works_as_written() {
     let markdown = fs::read_to_string(path).unwrap();
     let parent = tempfile::tempdir().unwrap();
     let project = Project {
-        package_name: "tickets".to_owned(),
+        package_name: Some("tickets".to_owned()),
         directory: parent.path().join("tickets"),
         parent,
     };

@@ -1,4 +1,4 @@
-"""K28 on three machines that each host a replica of the shard and of the sequencer. Both groups lose the same commits, so they agree."""
+"""A resumed snapshot on three machines that each host a replica of the shard and of the sequencer. Both groups lose the same commits, so they agree."""
 
 import sys
 import time

@@ -178,3 +178,4 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Suspected bugs of the runtime](leads-runtime.md)
 - [Suspected wrong answers of the store](leads-store.md)
 - [The independent check of release 0.6.0](release-check.md)
+- [What the fixes after 0.6.0 cost on the commit path](cost-of-0.7.0.md)

@@ -24,3 +24,5 @@ A snapshot from before later starts without writes stays current. Nodes with the
 need a rollback or a power loss that no node can detect now erase the proof, as a reboot does, so that they still reach the comparison of histories.
 
 **Cost.** The write to shared memory after each sync has 135 bytes instead of 24, and nodes with the only copy make it too. A proof of 0.6.0 is void.
+
+**Still open.** A model that wrote none of the code found two gaps. `use_permit` ignores the proof, so a snapshot from before the first start bootstraps an empty store. And a refused start without the volume writes a proof without the mirror, which erases the evidence.

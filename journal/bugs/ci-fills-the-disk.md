@@ -16,3 +16,5 @@
 With the builds for the open bugs' scripts beside the package stage, the peak was still 25.8 GB, so they now follow it.
 
 **Test.** None. Each run prints how far the free space fell.
+
+**Result.** The free space falls by 27 GB, of which 25.4 are in the checkout. That misses the aim of 25, and `STAGES_GB` is about 3 too low. Fewer lanes should meet it, but would lengthen the run of 21 minutes.

@@ -63,7 +63,7 @@ The first sequential model inserted markers before each commit with a known posi
 | A delayed request started a cancelled move again, since only a release raised the epoch | A cancellation reassigns the shard to its owner in the next epoch. It does so without a running move too, because the request may not have arrived yet. Scenario `request-after-cancellation` | |
 | A gateway that survived an `accept-loss` kept the epoch of an undone move, and never served that shard | A group's report replaces what the gateway believes about that group, apart from shards whose last chunk it has. `list_shards` replaces the whole map. Scenario `gateway-after-undone-move` | A generation from the time of the loss: the operator may skip groups, and a delayed report would bring the old epoch back |
 
-The first fix was withdrawn. Epochs order ownership, so after an `accept-loss` an uncommitted cancellation can outrank the release, and the owner would purge the shard. That bug is open.
+The first fix was withdrawn. Epochs order ownership, so after an `accept-loss` an uncommitted cancellation can outrank the release, and the owner would purge the shard. [The second fix](bugs/delayed-cancel-ends-later-move.md) keeps cancellations apart from ownership.
 
 A delayed report can now make a gateway forget a valid move. That costs one more refusal.
 

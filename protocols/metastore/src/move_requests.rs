@@ -14,7 +14,7 @@ pub struct ShardDescription {
     pub shard: u32,
     /// The index of the group that owns it.
     pub group: u32,
-    /// The number of times that it has moved.
+    /// Rises with each of its moves and cancellations.
     pub epoch: u64,
     /// The move that has yet to end.
     pub running_move: Option<MoveDescription>,
@@ -38,6 +38,7 @@ pub struct MoveDescription {
 #[pavane::data]
 pub(crate) struct GroupReport {
     reassignments: Reassignments,
+    cancellations: Reassignments,
     outgoing: Option<OutgoingMove>,
     copied_item_count: u64,
 }
@@ -59,10 +60,10 @@ choreography! {
 
     /// Has the owner of the shard at `shard_index` store its move to the group at `group_index`.
     procedure start_move(shard_index: u32, group_index: u32, epoch: Option<u64>) -> Result<(), Refusal> at gateway: Gateway {
-        let _shards: Vec<ShardDescription> = call describe_shards() at gateway?;
-        let current: Reassignment = gateway.(self.validate_move(shard_index, group_index))?;
+        let shards: Vec<ShardDescription> = call describe_shards() at gateway?;
+        let current: Reassignment = gateway.(self.validate_move(&shards, shard_index, group_index))?;
         if gateway.(epoch.is_some_and(|epoch| epoch != current.epoch)) {
-            return gateway.(if current.group_index == group_index { Ok(()) } else { Err(refuse_as_outdated(current)) });
+            return gateway.(answer_outdated_request(&shards[shard_index as usize], group_index));
         }
         let source: Shard = gateway.(self.groups[current.group_index as usize]);
         gateway.((current.interval, current.epoch, group_index)) -> source.request: (HashInterval, u64, u32) when (self.get_participant().can_move());
@@ -73,11 +74,17 @@ choreography! {
     }
 }
 
-fn refuse_as_outdated(current: Reassignment) -> Refusal {
-    refuse_as_invalid(format!(
+/// Answers a request whose epoch is not that of `shard`. It succeeds if the shard is at its group, and stays there.
+fn answer_outdated_request(shard: &ShardDescription, group_index: u32) -> Result<(), Refusal> {
+    let is_leaving =
+        (shard.running_move).is_some_and(|running| running.phase == MovePhase::Copying);
+    if shard.group == group_index && !is_leaving {
+        return Ok(());
+    }
+    Err(refuse_as_invalid(format!(
         "epoch is not the current one: the shard has epoch {}, at the group at index {}",
-        current.epoch, current.group_index
-    ))
+        shard.epoch, shard.group
+    )))
 }
 
 fn refuse_as_busy(group_index: u32) -> Refusal {
@@ -98,6 +105,7 @@ impl Shard {
     fn create_report(&self) -> Option<GroupReport> {
         Some(GroupReport {
             reassignments: self.get_covered_reassignments()?,
+            cancellations: self.get_participant().moves.cancellations.clone(),
             outgoing: self.get_participant().moves.outgoing,
             copied_item_count: self.get_participant().count_copied_items(),
         })
@@ -115,7 +123,9 @@ impl Gateway {
         }
         // The gateway's own map may have moves that an accepted loss has undone.
         let (mut reassignments, mut moves) = (Reassignments::default(), Vec::new());
+        let mut cancellations = Vec::new();
         for (group, report) in reports.into_map().into_iter_ordered::<Shard>() {
+            cancellations.push(report.cancellations);
             reassignments.merge_reassignments(&report.reassignments);
             moves.extend(report.outgoing.map(|outgoing| {
                 let description = MoveDescription {
@@ -131,7 +141,8 @@ impl Gateway {
         let describe_shard = |(shard, current): (u32, Reassignment)| ShardDescription {
             shard,
             group: current.group_index,
-            epoch: current.epoch,
+            epoch: (cancellations[current.group_index as usize].find_epoch(current.interval))
+                .max(current.epoch),
             running_move: moves
                 .iter()
                 .find(|pair| pair.0.overlaps(current.interval))
@@ -145,9 +156,13 @@ impl Gateway {
             .list_shards(self.groups.len(), self.shards_per_group)
     }
 
-    /// Returns the shard at `shard_index`, if it and the group at `group_index` exist.
-    fn validate_move(&self, shard_index: u32, group_index: u32) -> Result<Reassignment, Refusal> {
-        let shards = self.list_shards();
+    /// Returns the element of `shards` at `shard_index`, if it and the group at `group_index` exist.
+    fn validate_move(
+        &self,
+        shards: &[ShardDescription],
+        shard_index: u32,
+        group_index: u32,
+    ) -> Result<Reassignment, Refusal> {
         for (name, index, count) in [
             ("shard", shard_index, shards.len()),
             ("group", group_index, self.groups.len()),
@@ -158,6 +173,10 @@ impl Gateway {
                 )));
             }
         }
-        Ok(shards[shard_index as usize])
+        // `describe_shards` has set the map in this step.
+        Ok(Reassignment {
+            epoch: shards[shard_index as usize].epoch,
+            ..self.list_shards()[shard_index as usize]
+        })
     }
 }

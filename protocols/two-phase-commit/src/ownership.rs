@@ -6,7 +6,8 @@
 use crate::shard_export::OutgoingMove;
 use crate::shard_import::IncomingMove;
 use crate::{
-    Action, Attempt, Commit, MovePhase, OwnedShards, Participant, Reassignment, Reassignments,
+    Action, Attempt, Commit, HashInterval, MovePhase, OwnedShards, Participant, Reassignment,
+    Reassignments,
 };
 use pavane::prelude::*;
 use sequencer::Frontier;
@@ -42,6 +43,17 @@ pub struct Moves {
     pub(crate) needs_purge: bool,
     /// [`Recovery::operator_time_ms`] at the last [`Participant::reconcile_ownership`].
     reconciled_time_ms: u64,
+    /// The epoch after the last cancellation of each shard at this group. It never decides who owns a shard, since an
+    /// accepted loss can keep a cancellation that was never committed.
+    #[pavane(added)]
+    pub cancellations: Reassignments,
+}
+
+impl Moves {
+    /// Returns the epoch that a request must name to move `interval` from this group.
+    pub fn find_request_epoch(&self, interval: HashInterval) -> u64 {
+        (self.reassignments.find_epoch(interval)).max(self.cancellations.find_epoch(interval))
+    }
 }
 
 impl Participant {
@@ -74,20 +86,19 @@ impl Participant {
         moves.reassignments.merge_reassignments(reassignments);
         moves.needs_purge |= !moves.reassignments.is_empty() || !moves.incoming.is_empty();
         moves.incoming = MemberMap::new();
-        moves.outgoing.take_if(
-            |OutgoingMove {
-                 reassignment,
-                 phase,
-                 ..
-             }| {
-                *phase == MovePhase::Copying
-                    && moves.reassignments.find_epoch(reassignment.interval) >= reassignment.epoch
-            },
-        );
         moves.reconciled_time_ms =
             (self.unreconciled_time_ms.take()).expect("needs_reconciliation holds");
         self.has_gained_keys = true;
         self.update_owned_shards();
+        let moves = &mut *self.moves;
+        moves.outgoing.take_if(|outgoing| {
+            let Reassignment {
+                interval, epoch, ..
+            } = outgoing.reassignment;
+            outgoing.phase == MovePhase::Copying
+                && (moves.reassignments.find_epoch(interval) >= epoch
+                    || !self.owned_shards.contains_interval(interval))
+        });
     }
 
     /// Whether this group owns `key`, and has not frozen its shard.

@@ -153,18 +153,25 @@ impl Participant {
     /// group's own index. Returns false if this group lacks the shard in `epoch`, or runs another move. It must serve.
     pub fn request_move(&mut self, interval: HashInterval, epoch: u64, group_index: u32) -> bool {
         if !self.owned_shards.contains_interval(interval)
-            || self.moves.reassignments.find_epoch(interval) != epoch
+            || self.moves.find_request_epoch(interval) != epoch
         {
             return false;
         }
-        let is_own_index = group_index == self.owned_shards.group_index;
+        if group_index == self.owned_shards.group_index {
+            self.cancel_move(interval);
+            return true;
+        }
+        let reassignment = Reassignment {
+            interval,
+            epoch: epoch + 1,
+            group_index,
+        };
         match self.moves.outgoing {
-            None if !is_own_index => {
-                let reassignment = Reassignment {
-                    interval,
-                    epoch: epoch + 1,
-                    group_index,
-                };
+            Some(outgoing) => {
+                self.is_copying_interval(interval)
+                    && outgoing.reassignment.group_index == group_index
+            }
+            None => {
                 self.moves.outgoing = Some(OutgoingMove {
                     reassignment,
                     phase: MovePhase::Copying,
@@ -173,23 +180,30 @@ impl Participant {
                 });
                 true
             }
-            Some(outgoing)
-                if outgoing.phase == MovePhase::Copying
-                    && outgoing.reassignment.interval.overlaps(interval) =>
-            {
-                if is_own_index {
-                    let (phase, marker_id) = (MovePhase::Cancelled, self.append_marker());
-                    self.moves.outgoing = Some(OutgoingMove {
-                        phase,
-                        marker_id,
-                        ..outgoing
-                    });
-                    self.export = None;
-                }
-                is_own_index || outgoing.reassignment.group_index == group_index
-            }
-            _ => is_own_index,
         }
+    }
+
+    /// Ends the move of `interval`, and raises its epoch. Without a move, a request for one may have yet to arrive.
+    fn cancel_move(&mut self, interval: HashInterval) {
+        let cancellation = Reassignment {
+            interval,
+            epoch: self.moves.find_request_epoch(interval) + 1,
+            group_index: self.owned_shards.group_index,
+        };
+        self.moves.cancellations.add_reassignment(cancellation);
+        let marker_id = self.append_marker();
+        if self.is_copying_interval(interval)
+            && let Some(outgoing) = &mut self.moves.outgoing
+        {
+            (outgoing.phase, outgoing.marker_id) = (MovePhase::Cancelled, marker_id);
+            self.export = None;
+        }
+    }
+
+    fn is_copying_interval(&self, interval: HashInterval) -> bool {
+        self.is_copying()
+            && (self.moves.outgoing)
+                .is_some_and(|outgoing| outgoing.reassignment.interval.overlaps(interval))
     }
 
     /// Whether the outgoing move is in [`MovePhase::Copying`].

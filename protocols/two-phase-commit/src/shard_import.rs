@@ -50,11 +50,12 @@ impl Participant {
         self.source.is_serving() && !self.needs_reconciliation()
     }
 
-    /// Ends the copies that `source` began before `marker_id`. Returns whether one was in progress.
-    fn end_earlier_copies(&mut self, source: Member, marker_id: MarkerId) -> bool {
+    /// Ends the copies that `source` began before `marker_id`. Returns whether one was in progress, or `None` if they
+    /// had already ended.
+    fn end_earlier_copies(&mut self, source: Member, marker_id: MarkerId) -> Option<bool> {
         let earlier = self.get_incoming_move(source);
         if earlier.marker_id >= marker_id {
-            return false;
+            return None;
         }
         self.moves.incoming.insert(
             source,
@@ -63,12 +64,12 @@ impl Participant {
                 ..IncomingMove::default()
             },
         );
-        earlier.interval.is_some()
+        Some(earlier.interval.is_some())
     }
 
     /// Starts to delete a copy that precedes that of `chunk`. The source may have deleted some of its keys since.
     pub fn discard_earlier_copy(&mut self, source: Member, chunk: &Chunk) {
-        if self.end_earlier_copies(source, chunk.marker_id) {
+        if self.end_earlier_copies(source, chunk.marker_id) == Some(true) {
             self.begin_purge();
         }
     }
@@ -76,6 +77,13 @@ impl Participant {
     /// Whether the table has no key of the interval of `chunk`, apart from those of its copy.
     pub fn can_import(&self, chunk: &Chunk) -> bool {
         chunk.index > 0 || !self.moves.needs_purge
+    }
+
+    /// Whether `chunk` would begin a second copy of some keys. The other source may have released them, so only it can
+    /// end its copy.
+    fn overlaps_other_copy(&self, chunk: &Chunk) -> bool {
+        chunk.index == 0
+            && (self.list_imported_intervals().iter()).any(|other| other.overlaps(chunk.interval))
     }
 
     /// Stores `chunk`, if it is the next one. The reply must wait for [`Self::is_marker_covered`].
@@ -87,6 +95,7 @@ impl Participant {
             return ChunkReply::Stored;
         } else if !self.can_move()
             || !self.can_import(&chunk)
+            || self.overlaps_other_copy(&chunk)
             || shortage.memory.max(shortage.disk) != ShortageLevel::None
         {
             return ChunkReply::Busy;
@@ -115,15 +124,19 @@ impl Participant {
     /// Takes the shard that `source` has released, or deletes the copy of a cancelled move. The reply must wait for
     /// [`Self::is_marker_covered`].
     pub fn end_import(&mut self, source: Member, outgoing: OutgoingMove) {
-        if !self.end_earlier_copies(source, outgoing.marker_id) {
+        let Some(has_copy) = self.end_earlier_copies(source, outgoing.marker_id) else {
             return;
-        }
-        if outgoing.phase == MovePhase::Released {
+        };
+        if has_copy && outgoing.phase == MovePhase::Released {
             self.counters.version = self.counters.version.max(outgoing.version);
             self.change_ownership(outgoing.reassignment);
             self.has_gained_keys = true;
-        } else {
+            return;
+        }
+        if has_copy {
             self.begin_purge();
         }
+        // The source forgets the move, and old disks would keep its copy, or accept a delayed chunk.
+        self.append_marker();
     }
 }

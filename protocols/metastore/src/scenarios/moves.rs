@@ -12,8 +12,8 @@ use crate::{
 use pavane::Recovery;
 use pavane::checker::prelude::*;
 use std::collections::BTreeMap;
-use two_phase_commit::Participant;
 use two_phase_commit::scenarios::Model;
+use two_phase_commit::{Moves, Participant};
 
 /// No scenario has more distinct commits.
 const MAX_COMMIT_COUNT: u64 = 16;
@@ -265,6 +265,46 @@ fn create_random_move() -> Scenario {
         .set_suite(Suite::Extended)
 }
 
+/// The move is cancelled before its first chunk, which could still arrive at a target that has forgotten that.
+fn create_cancellation_with_old_disk() -> Scenario {
+    create_nodes("cancellation-with-old-shard", 1)
+        .set_parameter("trusts_disks", false)
+        .add_setup(Setup::exclude("continue_move"))
+        .add_setup(Setup::request("gateway", create_move(1)))
+        .add_setup(Setup::request("gateway", create_move(0)))
+        .allow_restarts("shard", 1, &[Disk::Old])
+        .allow_losses(0)
+        .add_global_invariant(
+            "a target that serves knows of the cancellation that its source has ended",
+            |node| {
+                let group = node.get_role::<Participant>()?;
+                let has_ended =
+                    !group.moves.cancellations.is_empty() && group.moves.outgoing.is_none();
+                Some((
+                    has_ended,
+                    group.can_move() && *group.moves == Moves::default(),
+                ))
+            },
+            |views: &[(bool, bool)]| {
+                !(views.contains(&(true, false)) && views.contains(&(false, true)))
+            },
+        )
+}
+
+/// A request for a move arrives after its cancellation.
+fn create_request_after_cancellation() -> Scenario {
+    let [cancellation, request] = [0, 1].map(|group| move_shard::Request {
+        epoch: Some(0),
+        ..create_move(group)
+    });
+    create_nodes("request-after-cancellation", 1)
+        .add_setup(Setup::request("gateway", cancellation))
+        .add_request("gateway", request)
+        .add_node_invariant("no move starts", |node| {
+            (node.get_role::<Participant>()).is_none_or(|group| group.moves.outgoing.is_none())
+        })
+}
+
 fn create_deletion_with_failover(name: &str) -> Scenario {
     create_running_move(name)
         .set_parameter("reroute_limit", 0)
@@ -366,6 +406,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 .send("gateway", create_move(0))
                 .send("gateway", list_shards::Request {}),
         ),
+        create_cancellation_with_old_disk(),
+        create_request_after_cancellation(),
         create_undone_move(),
         // The source has issued more versions than the target, and keeps the last outcome only as its client's floor.
         (2..8)

@@ -9,6 +9,7 @@ use pavane::RefusalKind;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use two_phase_commit::{Participant, Reassignment, Reassignments};
 
 const CLIENT_COUNT: usize = 24;
 /// Shorter than a gateway's retries, so that attempts of one request overlap.
@@ -312,6 +313,18 @@ fn list_workloads() -> [Workload; 2] {
     )
 }
 
+/// Returns the group that owns each of twice [`SHARD_COUNT`] shards.
+fn list_owner_indices(cluster: &mut Cluster) -> Vec<Option<usize>> {
+    let shards = Reassignments::default().list_shards(SHARD_COUNT, 2);
+    let find_owner = |shard: &Reassignment| {
+        (0..SHARD_COUNT).find(|&index| {
+            let group = cluster.get_node(index).get_role::<Participant>();
+            group.is_some_and(|group| group.owned_shards.contains_interval(shard.interval))
+        })
+    };
+    shards.iter().map(find_owner).collect()
+}
+
 fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
     let has_moves = workload.move_probability > 0.0;
     let parameters = [
@@ -325,7 +338,18 @@ fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
     if has_faults {
         (cluster.loss_probability, cluster.delay_probability) = (0.0005, 0.0005);
     }
+    // A cancellation raises the epoch too, so the moves are counted at the groups.
+    let (mut owner_indices, mut move_count) = (list_owner_indices(&mut cluster), 0);
     while workload.operations.len() < 15_000 {
+        if has_moves {
+            for (known, current) in owner_indices
+                .iter_mut()
+                .zip(list_owner_indices(&mut cluster))
+            {
+                move_count += usize::from(current.is_some() && *known != current);
+                *known = current.or(*known);
+            }
+        }
         assert!(
             cluster.now < Duration::from_secs(600),
             "only {} operations have ended",
@@ -360,10 +384,7 @@ fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
             shards.iter().all(|shard| shard.running_move.is_none()),
             "{shards:?}"
         );
-        assert!(
-            shards.iter().map(|shard| shard.epoch).sum::<u64>() >= 20,
-            "{shards:?}"
-        );
+        assert!(move_count >= 20, "move_count is {move_count}");
     }
 
     let bounds = cluster

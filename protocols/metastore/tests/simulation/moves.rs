@@ -1,12 +1,13 @@
 //! Moves of shards over time. `history.rs` checks random ones under faults.
 
-use crate::cluster::{Cluster, GATEWAYS, SHARD_COUNT};
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::{create_put, find_key};
 use metastore::{
     MovePhase, ShardDescription, assign_leases, commit, get_holder_statistics, list_shards,
     move_shard, read,
 };
-use pavane::RefusalKind;
+use pavane::{Recovery, RefusalKind};
+use pavane_simulation::Records;
 use std::time::Duration;
 
 fn describe_shard(cluster: &mut Cluster, shard: u32) -> ShardDescription {
@@ -194,9 +195,7 @@ fn an_unknown_shard_or_group_is_refused() {
     }
 }
 
-/// An open bug: a cancellation does not increment the shard's epoch.
 #[test]
-#[should_panic(expected = "the delayed request restarted the cancelled move")]
 fn a_delayed_retry_does_not_restart_a_cancelled_move() {
     let mut cluster = Cluster::start(0, &[]);
     let [request, cancellation] = [1, 0].map(|group| move_shard::Request {
@@ -219,4 +218,163 @@ fn a_delayed_retry_does_not_restart_a_cancelled_move() {
         0,
         "the delayed request restarted the cancelled move, with response {response:?}"
     );
+}
+
+fn request_move(cluster: &mut Cluster, group: u32, epoch: u64) -> Result<(), RefusalKind> {
+    let request = move_shard::Request {
+        shard: 0,
+        group,
+        epoch: Some(epoch),
+    };
+    cluster.call(&request).map_err(|refusal| refusal.kind)
+}
+
+fn wait_for_end(cluster: &mut Cluster) -> ShardDescription {
+    let deadline = cluster.now + Duration::from_secs(60);
+    loop {
+        let description = describe_shard(cluster, 0);
+        if description.running_move.is_none() {
+            return description;
+        }
+        assert!(
+            cluster.now < deadline,
+            "the move has not ended: {description:?}"
+        );
+    }
+}
+
+/// Writes 100 keys of shard 0, and returns that request.
+fn fill_shard(cluster: &mut Cluster) -> commit::Request {
+    let tag = find_key("tag", 0);
+    let keys = Vec::from_iter((0..100).map(|number| format!("{{{tag}}}{number}")));
+    let pairs = Vec::from_iter(keys.iter().map(|key| (key.as_str(), "1")));
+    let request = create_put(1, &pairs);
+    cluster.call(&request).unwrap();
+    request
+}
+
+/// Returns once group 1 has some keys of shard 0.
+fn begin_partial_copy(cluster: &mut Cluster) {
+    request_move(cluster, 1, 0).unwrap();
+    let count_copied_items = |cluster: &mut Cluster| {
+        let running_move = describe_shard(cluster, 0).running_move;
+        running_move.unwrap().copied_item_count
+    };
+    while count_copied_items(cluster) < 10 {}
+}
+
+/// Restarts the nodes at `node_indices` as after `accept-loss`, and group 0 on `disk`.
+pub fn accept_loss(cluster: &mut Cluster, disk: Records, node_indices: &[usize]) {
+    const TIME_MS: u64 = 3_600_000;
+    (node_indices.iter()).for_each(|&index| cluster.kill_node(index));
+    cluster.messages.clear();
+    cluster.machines[0].replace_disk(disk);
+    for &index in node_indices {
+        cluster.machines[index].recovery = Recovery {
+            accepts_loss: true,
+            operator_time_ms: TIME_MS,
+            restore_time_ms: TIME_MS,
+            start_time_ms: TIME_MS,
+            ..Recovery::default()
+        };
+        cluster.start_node(index);
+    }
+    cluster.run_for(Duration::from_secs(3));
+}
+
+#[test]
+fn a_delayed_cancellation_does_not_end_a_later_move() {
+    let mut cluster = Cluster::start(0, &[]);
+    request_move(&mut cluster, 1, 0).unwrap();
+    cluster.broken_links = vec![(1, 0), (2, 0)];
+    for _ in 0..2 {
+        request_move(&mut cluster, 0, 0).unwrap();
+    }
+    cluster.broken_links = vec![(2, 0)];
+    let epoch = wait_for_end(&mut cluster).epoch;
+    request_move(&mut cluster, 2, epoch).unwrap();
+
+    assert_eq!(request_move(&mut cluster, 0, 0), Err(RefusalKind::Invalid));
+    cluster.broken_links.clear();
+    let description = wait_for_end(&mut cluster);
+    assert_eq!((description.group, description.epoch), (2, epoch + 1));
+}
+
+#[test]
+fn a_cancellation_also_ends_a_request_that_has_yet_to_arrive() {
+    let mut cluster = Cluster::start(0, &[("shards_per_group", 2)]);
+    request_move(&mut cluster, 0, 0).unwrap();
+    cluster.run_for(Duration::from_millis(100));
+    cluster.restart_node(0);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(request_move(&mut cluster, 1, 0), Err(RefusalKind::Invalid));
+    assert_eq!(describe_shard(&mut cluster, 1).epoch, 0);
+}
+
+#[test]
+fn the_rollback_of_a_target_to_before_a_cancellation_is_detected() {
+    let mut cluster = Cluster::start(0, &[("step_weight_limit", 2)]);
+    fill_shard(&mut cluster);
+    begin_partial_copy(&mut cluster);
+    let disk = cluster.machines[1].copy_disk();
+    request_move(&mut cluster, 0, 0).unwrap();
+    assert_eq!(wait_for_end(&mut cluster).group, 0);
+
+    cluster.kill_node(1);
+    cluster.machines[1].replace_disk(disk);
+    cluster.start_node(1);
+    cluster.run_for(Duration::from_secs(3));
+    let problem = cluster.get_node(1).get_problem();
+    assert!(
+        problem.is_some_and(|problem| problem.contains("accept-loss")),
+        "the target serves with the partial copy of a cancelled move"
+    );
+}
+
+/// The operator has skipped the target, so it keeps the copy of a move that the source has lost.
+#[test]
+fn a_copy_is_not_merged_with_that_of_another_source() {
+    let mut cluster = Cluster::start(0, &[("step_weight_limit", 2)]);
+    let mut request = fill_shard(&mut cluster);
+    let disk = cluster.machines[0].copy_disk();
+    begin_partial_copy(&mut cluster);
+    accept_loss(&mut cluster, disk, &[0, SEQUENCER]);
+
+    request.request_id += 1;
+    (request.writes.iter_mut()).for_each(|write| write.value = None);
+    cluster.call(&request).unwrap();
+    request_move(&mut cluster, 2, 0).unwrap();
+    let epoch = wait_for_end(&mut cluster).epoch;
+    request_move(&mut cluster, 1, epoch).unwrap();
+    cluster.run_for(Duration::from_secs(3));
+    let keys = request.writes.into_iter().map(|write| write.key).collect();
+    let items = cluster.call(&read::Request { keys }).unwrap().items;
+    assert_eq!(items.iter().find(|item| item.value.is_some()), None);
+}
+
+/// The old disk has a cancellation and a later request that were never committed. Their epoch exceeds that of the release.
+#[test]
+fn a_group_drops_its_move_of_a_shard_that_it_has_lost() {
+    let mut cluster = Cluster::start(0, &[]);
+    let key = find_key("key", 0);
+    cluster.call(&create_put(1, &[(&key, "1")])).unwrap();
+    cluster.run_for(Duration::from_millis(100));
+    let first_disk = cluster.machines[0].copy_disk();
+    cluster.broken_links = vec![(0, SEQUENCER)];
+    request_move(&mut cluster, 0, 0).unwrap();
+    let epoch = describe_shard(&mut cluster, 0).epoch;
+    request_move(&mut cluster, 2, epoch).unwrap();
+    let forked_disk = cluster.machines[0].copy_disk();
+    cluster.kill_node(0);
+    cluster.machines[0].replace_disk(first_disk);
+    cluster.broken_links.clear();
+    cluster.start_node(0);
+    cluster.run_for(Duration::from_secs(1));
+    run_move(&mut cluster, 0, 1);
+
+    accept_loss(&mut cluster, forked_disk, &[0, 1, 2, 3, SEQUENCER]);
+    assert_eq!(wait_for_end(&mut cluster).group, 1);
+    let keys = vec![key.into()];
+    let items = cluster.call(&read::Request { keys }).unwrap().items;
+    assert_eq!(items[0].value, Some("1".into()));
 }

@@ -11,6 +11,7 @@ import _thread
 import argparse
 import contextlib
 import copy
+import encodings.idna  # noqa: F401 - A child would inherit the lock of its import by a name lookup.
 import http.client
 import io
 import json
@@ -27,7 +28,7 @@ import threading
 import time
 import uuid
 import weakref
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from enum import Enum
 from functools import partial
@@ -40,7 +41,9 @@ if sys.platform != "win32":
     import fcntl
 
 ASSIGNMENT_PROCEDURES = frozenset({"assign_leases", "release_assigned_leases"})
-MAX_FORK_DELAY_SECONDS = 30.0
+MAX_FORK_DELAY_SECONDS, FORK_POLL_SECONDS = 30.0, 0.0005
+# How long after its deadline a caller waits for the worker that describes the timeout.
+REPORT_DELAY_SECONDS = 1.0
 # The least time between two requests for the list of gateways.
 DISCOVERY_INTERVAL_SECONDS = 3.0
 # The longest time for which a response is not covered by the saved watermark.
@@ -163,6 +166,8 @@ class _Gateway:
     diversion_time: float = 0.0
     failure_time: float = 0.0
     answer_time: float = 0.0
+    # When any call was last repeated here.
+    repeat_time: float = 0.0
     refusal_end: float = 0.0
     silence_deadline: float = math.inf
     # When that deadline last passed.
@@ -273,6 +278,8 @@ class _Balancer:
         # other call each time, the failures of those attempts would multiply.
         is_stranded = not call.repeat_count and last.failure_time > call.first_time
         is_retry = call.is_refused or is_stranded or last.silence_time > call.last_time
+        # An attempt at a gateway that is down does not delay those at the others.
+        is_retry |= last.is_down and not all(one.is_down for one in self.gateways)
         factor = 1 << min(call.repeat_count, 10)
         if is_retry:
             delay = min(MIN_BACKOFF_SECONDS * factor, MAX_BACKOFF_SECONDS)
@@ -287,19 +294,33 @@ class _Balancer:
         def get_rank(one: _Gateway) -> tuple[float, ...]:
             is_avoided = now < one.refusal_end or one.get_weight() < 1
             is_slow, is_first = one.get_host() in slow_hosts, one is call.first_gateway
-            return one.is_down, one is last, is_avoided, is_slow, is_first, self._random.random()
+            if one.is_down:
+                return True, one is last, one.repeat_time, self._random.random()
+            return False, one is last, is_avoided, is_slow, is_first, self._random.random()
 
         gateway = min(self.gateways, key=get_rank)
         # The other gateways may refuse only the calls for a stopped shard, and have not seen this one.
         is_cheap = is_retry and (is_stranded or now >= gateway.refusal_end)
         if not self._spend_tokens(RETRY_COST if is_cheap else 1):
             return POLL_SECONDS
-        if gateway is last and call.repeat_count % 2:
-            # The gateways that are down may have recovered.
-            gateway = min(self.gateways, key=lambda one: (one is last, self._random.random()))
+        if call.repeat_count % 2:
+            gateway = self._find_due_gateway(call, now) or gateway
+        gateway.repeat_time = now
         call.last_gateway, call.last_time, call.is_refused = gateway, now, False
         call.repeat_count += 1
         return gateway
+
+    def _find_due_gateway(self, call: _Call, now: float) -> _Gateway | None:
+        """Return a gateway that is down and may have recovered. No new call may come to probe it."""
+        due = [
+            one
+            for one in self.gateways
+            if one.is_down and now >= max(one.repeat_time, one.failure_time) + MAX_BACKOFF_SECONDS
+        ]
+        # A firewall may hide any number of discovered gateways, but not the first one.
+        if call.repeat_count % 4 == 1 and call.first_gateway in due:
+            return call.first_gateway
+        return min(due, key=lambda one: one.repeat_time, default=None)
 
     def record_status(self, call: _Call, gateway: _Gateway, status: int | None, now: float) -> None:
         """Record the end of an attempt. `status` is None if its connection failed."""
@@ -419,12 +440,20 @@ class _OpenAttempts:
         return open_count - stalled_count < 2 and open_count + self._slow_count < self._max_count
 
 
+def _resolve_address(address: str) -> list[Any]:
+    """Return the entries of `getaddrinfo`. A node whose host is a name listens on IPv4, which is first."""
+    host, _, port = address.rpartition(":")
+    resolve_host = partial(socket.getaddrinfo, host.strip("[]"), int(port), type=socket.SOCK_STREAM)
+    entries = _LOOKUP_GUARD.run_operation(resolve_host)
+    return sorted(entries, key=lambda entry: entry[0] != socket.AF_INET)
+
+
 def _is_remote(address: str) -> bool:
     """Only an address of this machine can be bound."""
     try:
-        family, *_, local_address = socket.getaddrinfo(address.rpartition(":")[0].strip("[]"), 0)[0]
+        family, *_, (host, _, *scope) = _resolve_address(address)[0]
         with socket.socket(family, socket.SOCK_DGRAM) as local_socket:
-            local_socket.bind(local_address)
+            local_socket.bind((host, 0, *scope))
     except OSError:
         return True
     return False
@@ -449,6 +478,10 @@ class _WatermarkFile:
         self._path = Path(directory, "metastore/watermarks", f"{quote(cluster_id, safe='')}.json")
         # A watermark, and whether the store lacked it at the last verification.
         self.record = self._last_record = self._read_record()
+        # Another client's watermark that the history of `record` is known to contain.
+        self.verified_watermark = ""
+        # Whether a watermark of another epoch has prevented the last save, and the next call verifies it.
+        self._is_unsaved = self.needs_verification = False
         self._save_time = -math.inf
         # The process in which a delayed save is pending. A child or a copy does not inherit that thread.
         self._saving_process_id: int | None = None
@@ -461,9 +494,22 @@ class _WatermarkFile:
         self.record = watermark, is_lost
         if abs(time.monotonic() - self._save_time) >= SAVE_INTERVAL_SECONDS or sys.is_finalizing():
             self.save_record()
-        elif self.record != self._last_record and self._saving_process_id != os.getpid():
+        elif self._needs_save() and self._saving_process_id != os.getpid():
             self._saving_process_id = os.getpid()
             _get_workers().start_task(self._save_after_interval)
+
+    def _needs_save(self) -> bool:
+        return self._is_unsaved or self.record != self._last_record
+
+    def find_unverified_watermark(self, own: str) -> str:
+        """Return the stored watermark if only the store can tell whether `own` covers it."""
+        stored, self.needs_verification = self._read_record()[0], False
+        is_other_epoch = _select_later_watermark(own, stored) is None
+        return stored if is_other_epoch and not self._covers_watermark(own, stored) else ""
+
+    def _covers_watermark(self, own: str, stored: str) -> bool:
+        watermarks = own, self._last_record[0], self.verified_watermark
+        return any(_select_later_watermark(known, stored) == known for known in watermarks)
 
     def _save_after_interval(self) -> None:
         time.sleep(SAVE_INTERVAL_SECONDS)
@@ -473,7 +519,7 @@ class _WatermarkFile:
     def save_record(self) -> None:
         """Save `record`, unless another client has saved a watermark that it may not cover."""
         record, self._save_time = self.record, time.monotonic()
-        if record == self._last_record:
+        if not self._needs_save():
             return
         # A full disk or a paused holder of the lock must not fail the calls that have succeeded.
         with contextlib.suppress(OSError, ValueError):
@@ -483,8 +529,10 @@ class _WatermarkFile:
                 if sys.platform != "win32":
                     fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 stored, _ = self._read_record()
-                watermarks = record[0], self._last_record[0]
-                if any(_select_later_watermark(own, stored) == own for own in watermarks):
+                is_covered = self._covers_watermark(record[0], stored)
+                is_blocked = not (is_covered or _select_later_watermark(record[0], stored))
+                self._is_unsaved = self.needs_verification = is_blocked
+                if is_covered:
                     text = json.dumps({"watermark": record[0], "is_lost": record[1]})
                     file.write(f"{text:127}\n".encode())
                 if sys.platform != "win32":
@@ -525,13 +573,17 @@ class _Endpoint:
         return _Gateway(self.address, self.cluster_id)
 
 
-def _merge_node_list(
-    endpoints: Sequence[_Endpoint], source_address: str, node_list: Any
-) -> list[_Endpoint]:
-    """A list without `source_address` is ignored, since the client is then behind a proxy or a NAT."""
+def _is_listed(address: str, node_list: Any) -> bool:
+    """Return whether the list has `address`, or one that it resolves to. Otherwise it is a proxy's."""
+    listed = {str(node["address"]).lower() for node in node_list["nodes"]}
+    return address.lower() in listed or any(
+        (f"[{host}]:{port}" if family == socket.AF_INET6 else f"{host}:{port}") in listed
+        for family, *_, (host, port, *_) in _resolve_address(address)
+    )
+
+
+def _merge_node_list(endpoints: Sequence[_Endpoint], node_list: Any) -> list[_Endpoint]:
     merged, cluster_id = list(endpoints), node_list["cluster_id"]
-    if all(node["address"] != source_address for node in node_list["nodes"]):
-        return merged
     indices = {one.name or one.address: index for index, one in enumerate(endpoints)}
     for node in node_list["nodes"]:
         listed = _Endpoint(
@@ -563,8 +615,6 @@ class _Process:
         # The time from which an attempt first requests the list of gateways.
         self.discovery_time = -math.inf
         self.lock = threading.Lock()
-        # Each is a client id and its last request id.
-        self.idle_identities: list[tuple[str, int]] = []
 
     def update_gateways(self, endpoints: Sequence[_Endpoint]) -> set[_Gateway]:
         """Return the gateways that are no longer used. An unchanged one keeps its state."""
@@ -616,7 +666,8 @@ class _Workers:
     held. A worker never ends: it would then hold a lock of OpenSSL that a fork cannot wait for.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, depth: int) -> None:
+        self.depth = depth
         self._idle_queues: list[queue.SimpleQueue[Callable[[], None]]] = []
 
     def start_task(self, task: Callable[[], None]) -> None:
@@ -635,58 +686,94 @@ class _Workers:
         tasks.put(task)
 
     def _run_tasks(self, tasks: queue.SimpleQueue[Callable[[], None]]) -> None:
+        _THREAD.depth = self.depth
         while True:
             tasks.get()()
             self._idle_queues.append(tasks)
 
 
 # By process id, for a fork in C code, which runs no hook. A descendant may get the same id again.
-_WORKERS: dict[tuple[int, bool], _Workers] = {}
+_WORKERS: dict[tuple[int, bool, int], _Workers] = {}
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_WORKERS.clear)
+# A worker has a `depth`: the count of calls that wait for it on other workers.
+_THREAD = threading.local()
 
 
-def _get_workers() -> _Workers:
+def _get_workers(depth: int | None = None) -> _Workers:
     """The result also identifies the current process. At its exit, a stopped worker may hold a lock."""
-    key = os.getpid(), sys.is_finalizing()
-    return _WORKERS.get(key) or _WORKERS.setdefault(key, _Workers())
+    depth = int(getattr(_THREAD, "depth", 0)) if depth is None else depth
+    key = os.getpid(), sys.is_finalizing(), depth
+    return _WORKERS.get(key) or _WORKERS.setdefault(key, _Workers(depth))
 
 
 class _ForkGuard:
-    """Delays `os.fork` until no thread is inside: the child could inherit a C library's held lock."""
+    """Delays `os.fork` until no thread is inside: the child could inherit a C library's held lock.
+
+    It has no lock, and only built-in functions change its state in a fork. A signal handler or a
+    finalizer can run, and raise, inside any other.
+    """
 
     def __init__(self) -> None:
-        self._reset_state()
+        self._thread_ids: set[int] = set()
+        # One element for each fork in progress.
+        self._forks: list[None] = []
+        self._thread = threading.local()
         if hasattr(os, "register_at_fork"):
+            set_forking = partial(setattr, self._thread, "is_forking")
+            # The second wait replaces one that an exception has ended.
+            for _ in range(2):
+                os.register_at_fork(before=self._wait_for_threads)
             os.register_at_fork(
-                before=self._wait_for_threads,
-                after_in_parent=lambda: self._entry_lock.release(),
-                after_in_child=self._reset_state,
+                before=partial(set_forking, True),
+                after_in_parent=partial(set_forking, False),
+                after_in_child=partial(set_forking, False),
             )
+            os.register_at_fork(
+                before=partial(self._forks.append, None),
+                after_in_parent=self._forks.pop,
+                after_in_child=self._forks.clear,
+            )
+            os.register_at_fork(after_in_child=self._thread_ids.clear)
 
     def run_operation(self, operation: Callable[[], _ResultType]) -> _ResultType:
         """A waiting fork delays new operations, so `operation` must not wait for a gateway."""
-        if sys.is_finalizing():
-            return operation()
-        with self._entry_lock, self._condition:
-            self._thread_count += 1
         try:
+            self._enter_guard()
             return operation()
         finally:
-            with self._condition:
-                self._thread_count -= 1
-                self._condition.notify_all()
+            self._thread_ids.discard(threading.get_ident())
 
-    def _reset_state(self) -> None:
-        self._entry_lock, self._count_lock = threading.RLock(), threading.RLock()
-        self._condition = threading.Condition(self._count_lock)
-        self._thread_count = 0
+    @contextlib.contextmanager
+    def suspend_thread(self) -> Iterator[None]:
+        """Withdraw the operation or the fork of this thread, which a call of the client interrupts."""
+        is_inside = threading.get_ident() in self._thread_ids
+        is_forking = getattr(self._thread, "is_forking", False)
+        try:
+            self._thread_ids.discard(threading.get_ident())
+            if is_forking:
+                self._thread.is_forking = False
+                self._forks.pop()
+            yield
+        finally:
+            if is_forking:
+                self._thread.is_forking = True
+                self._forks.append(None)
+                self._wait_for_threads()
+            if is_inside:
+                self._enter_guard()
+
+    def _enter_guard(self) -> None:
+        self._thread_ids.add(thread_id := threading.get_ident())
+        while self._forks and not sys.is_finalizing():
+            self._thread_ids.discard(thread_id)
+            time.sleep(FORK_POLL_SECONDS)
+            self._thread_ids.add(thread_id)
 
     def _wait_for_threads(self) -> None:
-        self._entry_lock.acquire()
-        # A signal can interrupt `Condition.__exit__`, which is Python code, before it unlocks.
-        with self._count_lock:
-            self._condition.wait_for(lambda: self._thread_count <= 0, MAX_FORK_DELAY_SECONDS)
+        deadline = time.monotonic() + MAX_FORK_DELAY_SECONDS / 2
+        while self._thread_ids - {threading.get_ident()} and time.monotonic() < deadline:
+            time.sleep(FORK_POLL_SECONDS)
 
 
 # A fork waits for the second one first, so a slow name lookup blocks no open connection.
@@ -701,14 +788,36 @@ def _is_readable(connection: socket.socket) -> bool:
         return bool(selector.select(0))
 
 
-class _TlsConnection(HTTPConnection):
+class _Connection(HTTPConnection):
+    """Resolves its host inside the fork guard."""
+
+    def __init__(self, address: str, timeout_seconds: float) -> None:
+        super().__init__(address)
+        self._address, self._timeout_seconds = address, timeout_seconds
+
+    def connect(self) -> None:
+        self._connect_socket()
+
+    def _connect_socket(self) -> None:
+        entries = _resolve_address(self._address)
+        for index, (family, *_, address) in enumerate(entries):
+            try:
+                self.sock = socket.socket(family)
+                self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                self.sock.settimeout(self._timeout_seconds)
+                return self.sock.connect(address)
+            except OSError:
+                self.close()
+                if index == len(entries) - 1:
+                    raise
+
+
+class _TlsConnection(_Connection):
     """Calls OpenSSL inside its fork guard, and waits for the network outside it."""
 
-    default_port = http.client.HTTPS_PORT
-
     def __init__(self, address: str, timeout_seconds: float, context: ssl.SSLContext) -> None:
-        super().__init__(address)
-        self._timeout_seconds, self._tls_context = timeout_seconds, context
+        super().__init__(address, timeout_seconds)
+        self._tls_context = context
 
     def connect(self) -> None:
         self._connect_socket()
@@ -720,24 +829,8 @@ class _TlsConnection(HTTPConnection):
             do_handshake_on_connect=False,
         )
         self.sock = _OPENSSL_GUARD.run_operation(wrap_socket)
-        self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.sock.setblocking(False)
         self.complete_operation(self.sock.do_handshake)
-
-    def _connect_socket(self) -> None:
-        resolve_host = partial(socket.getaddrinfo, self.host, self.port, type=socket.SOCK_STREAM)
-        entries = _LOOKUP_GUARD.run_operation(resolve_host)
-        # A node whose host is a name listens on IPv4.
-        entries = sorted(entries, key=lambda entry: entry[0] != socket.AF_INET)
-        for index, (family, *_, address) in enumerate(entries):
-            try:
-                self.sock = socket.socket(family)
-                self.sock.settimeout(self._timeout_seconds)
-                return self.sock.connect(address)
-            except OSError:
-                self.close()
-                if index == len(entries) - 1:
-                    raise
 
     def send(self, data: Any) -> None:
         if self.sock is None:
@@ -808,10 +901,14 @@ class MetastoreClient:
         self._tls_context = tls_context
         # The source of `_tls_context`, which cannot be pickled.
         self._tls_directory: Path | None = None
+        # The certificates with which a connection last loaded it.
+        self._tls_contents: list[bytes] = []
         self._timeout_seconds = timeout_seconds
         self._attempt_timeout_seconds = attempt_timeout_seconds
         # A child could inherit its parent's lock in the locked state.
         self._processes: dict[_Workers, _Process] = {}
+        # Each is a client id and its last request id.
+        self._idle_identities: dict[_Workers, list[tuple[str, int]]] = {}
         # Covers every response that the client has returned. A child process inherits it.
         self._watermark = ""
         self._has_found_loss = False
@@ -827,7 +924,7 @@ class MetastoreClient:
     def __getstate__(self) -> dict[str, Any]:
         """Keep the connections and ids out of a copied or pickled client."""
         tls_context = None if self._tls_directory else self._tls_context
-        return {**vars(self), "_processes": {}, "_tls_context": tls_context}
+        return {**vars(self), "_processes": {}, "_idle_identities": {}, "_tls_context": tls_context}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
@@ -852,7 +949,8 @@ class MetastoreClient:
 
     def close(self) -> None:
         """Close the connections."""
-        self._close_process(_get_workers())
+        for workers in list(self._processes):
+            self._close_process(workers)
 
     def _close_process(self, workers: _Workers) -> None:
         if process := self._processes.pop(workers, None):
@@ -890,7 +988,7 @@ class MetastoreClient:
             ],
             "writes": [{"key": key, "value": value} for key, value in writes.items()],
         }
-        identities = self._get_process().idle_identities
+        identities = self._idle_identities.setdefault(_get_workers(), [])
         try:
             client_id, request_id = identities.pop()
         except IndexError:
@@ -936,8 +1034,13 @@ class MetastoreClient:
                 outcomes.put(error)
 
         try:
-            _get_workers().start_task(report_outcome)
-            outcome = outcomes.get()
+            with _OPENSSL_GUARD.suspend_thread(), _LOOKUP_GUARD.suspend_thread():
+                # The garbage collector can run a finalizer on a worker that holds a lock.
+                _get_workers(getattr(_THREAD, "depth", -1) + 1).start_task(report_outcome)
+                seconds = max(deadline - time.monotonic(), 0) + REPORT_DELAY_SECONDS
+                outcome = outcomes.get(timeout=min(seconds, threading.TIMEOUT_MAX / 2))
+        except queue.Empty:
+            raise TimeoutError(f"`{name}` had no result for {self._timeout_seconds} s") from None
         finally:
             is_waiting = False
         if isinstance(outcome, Exception):
@@ -1041,7 +1144,7 @@ class MetastoreClient:
                         f"`{name}` was refused with {cause}; if the store was restored, "
                         "create a new client from its cluster.json"
                     )
-                # The balancer would not retry a gateway that is down while others refuse.
+                # The balancer would take several backoffs to reach each gateway that is down.
                 if not open_attempts.transfers:
                     targets.append(others.pop())
                 foreign_gateways.add(gateway)
@@ -1062,8 +1165,9 @@ class MetastoreClient:
     def _get_process(self) -> _Process:
         workers = _get_workers()
         # Closing an inherited socket sends nothing.
-        for inherited in set(self._processes) - {workers}:
-            self._close_process(inherited)
+        for known in list(self._processes):
+            if known is not _get_workers(known.depth):
+                self._close_process(known)
         process = self._processes.get(workers)
         return process or self._processes.setdefault(
             workers, _Process(self._endpoints, self._given_count)
@@ -1082,20 +1186,14 @@ class MetastoreClient:
         response = self._send_request(process, gateway, request, _Transfer())
         if response.status != http.client.OK:
             return None if response.status else response
-        with process.lock:
-            try:
-                merged = _merge_node_list(
-                    self._endpoints, gateway.address, json.loads(response.text)
-                )
-            except (ValueError, KeyError, TypeError):
-                # A proxy may answer the path itself.
-                return None
-            if merged == self._endpoints:
-                return None
-            self._endpoints = merged
-            removed_gateways = process.update_gateways(merged)
-        for removed in removed_gateways:
-            self._close_idle_connections(removed)
+        # A proxy may answer the path itself.
+        with contextlib.suppress(ValueError, KeyError, TypeError, OSError):
+            if _is_listed(gateway.address, node_list := json.loads(response.text)):
+                with process.lock:
+                    self._endpoints = _merge_node_list(self._endpoints, node_list)
+                    removed_gateways = process.update_gateways(self._endpoints)
+                for removed in removed_gateways:
+                    self._close_idle_connections(removed)
         return None
 
     def _close_idle_connections(self, gateway: _Gateway) -> None:
@@ -1105,9 +1203,18 @@ class MetastoreClient:
 
     def _create_connection(self, address: str) -> HTTPConnection:
         timeout = self._attempt_timeout_seconds
+        if self._tls_directory:
+            # While the files are being replaced, the previous context stays.
+            with contextlib.suppress(OSError):
+                names = "ca.pem", "client.pem"
+                contents = [(self._tls_directory / name).read_bytes() for name in names]
+                if contents != self._tls_contents:
+                    load_context = partial(_load_tls_context, self._tls_directory)
+                    self._tls_context = _OPENSSL_GUARD.run_operation(load_context)
+                    self._tls_contents = contents
         if self._tls_context:
             return _TlsConnection(address, timeout, self._tls_context)
-        return HTTPConnection(address, timeout=timeout)
+        return _Connection(address, timeout)
 
     def _close_connection(self, connection: HTTPConnection) -> None:
         """Only a worker may call this, since it takes a lock."""
@@ -1123,17 +1230,37 @@ class MetastoreClient:
         if self._has_found_loss and (failure := self._verify_history(process, gateway)):
             return failure
         response = self._post_request(process, gateway, name, body, transfer)
-        with process.lock:
-            later = _select_later_watermark(self._watermark, response.watermark)
-            if later is not None:
-                self._watermark = later
-        if later is None and (
-            failure := self._verify_history(process, gateway, response.watermark)
-        ):
+        is_new_epoch = not self._raise_watermark(response.watermark)
+        if is_new_epoch and (failure := self._verify_history(process, gateway, response.watermark)):
             return failure
+        if (file := self._watermark_file) and (is_new_epoch or file.needs_verification):
+            self._verify_stored_watermark(process, gateway, file)
         return (
             self._verify_log(process, gateway, response.watermark, name == "read_log") or response
         )
+
+    def _raise_watermark(self, received: str) -> bool:
+        """Return False if `received` is from another epoch."""
+        while (later := _select_later_watermark(known := self._watermark, received)) is not None:
+            # No lock excludes a finalizer's call, but neither a thread nor the collector runs here.
+            if self._watermark is known:
+                self._watermark = later
+                return True
+        return False
+
+    def _verify_stored_watermark(
+        self, process: _Process, gateway: _Gateway, file: _WatermarkFile
+    ) -> None:
+        """Let `file` replace another client's watermark, unless that is lost. A failure is no error."""
+        if stored := file.find_unverified_watermark(self._watermark):
+            body = json.dumps({"watermarks": [stored]}).encode()
+            response = self._post_request(process, gateway, "verify_history", body, _Transfer())
+            if response.status == http.client.OK:
+                history = json.loads(response.text)
+                if history["status"] != "lost" and self._raise_watermark(history["watermark"]):
+                    # A save must not pair `verified_watermark` with an earlier record.
+                    file.record = self._watermark, self._has_found_loss
+                    file.verified_watermark = stored
 
     def _verify_log(
         self, process: _Process, gateway: _Gateway, received: str, is_log_read: bool
@@ -1143,6 +1270,8 @@ class MetastoreClient:
             with process.lock:
                 verified = self._log_watermark
                 if (later := _select_later_watermark(verified, received)) is not None:
+                    if self._log_watermark is not verified:
+                        continue
                     self._log_watermark = later
                     break
             # Another late response from a discarded history says nothing about the log.
@@ -1156,10 +1285,8 @@ class MetastoreClient:
                 self._has_found_loss = True
                 return _Response(response.status, verified, is_history_lost=True)
             received = history["watermark"]
+            self._raise_watermark(received)
             with process.lock:
-                self._watermark = (
-                    _select_later_watermark(self._watermark, received) or self._watermark
-                )
                 if history["status"] == "discarded":
                     self._has_found_discard = True
                 elif self._log_watermark == verified:
@@ -1180,12 +1307,12 @@ class MetastoreClient:
         self._has_found_loss = history["status"] == "lost"
         if history["status"] == "lost":
             return _Response(response.status, verified, is_history_lost=True)
-        with process.lock:
-            # A concurrent call may have raised it since. The next response verifies that.
-            unverified = "" if self._watermark == verified else self._watermark
-            self._watermark = (
-                _select_later_watermark(unverified, history["watermark"]) or unverified
-            )
+        current = history["watermark"]
+        if self._watermark == verified:
+            self._watermark = current
+        else:
+            # A concurrent call has raised it since. The next response verifies that.
+            self._raise_watermark(current)
         return None
 
     def _post_request(

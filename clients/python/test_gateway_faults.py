@@ -41,6 +41,59 @@ class Registration:
 registration = Registration()
 atexit.register(registration.client.commit_writes, {"key": "value"})
 """
+COLLECTION_PROGRAM = """
+import gc, sys
+from metastore_client import MetastoreClient, _Balancer
+
+client, positions = MetastoreClient(sys.argv[1:]), []
+start_call = _Balancer.start_call
+
+class Registration:
+    def __del__(self):
+        positions.append(client.commit_writes({"key": None}))
+
+def collect_and_start(*arguments):
+    gc.collect()
+    return start_call(*arguments)
+
+gc.disable()
+registration = Registration()
+registration.cycle = registration
+del registration
+_Balancer.start_call = collect_and_start
+positions.append(client.commit_writes({"key": "value"}))
+print(positions)
+"""
+# Both of its hooks run while the client's hooks hold up other threads, as a signal handler can.
+FORK_PROGRAM = """
+import os, sys
+
+def raise_in_client(frame, *_):
+    if frame.f_globals["__name__"] == "metastore_client":
+        raise KeyboardInterrupt
+
+def commit_key():
+    print(client.commit_writes({"key": None}), flush=True)
+
+os.register_at_fork(before=commit_key, after_in_parent=lambda: sys.settrace(raise_in_client))
+from metastore_client import MetastoreClient, _OPENSSL_GUARD
+
+client = MetastoreClient(sys.argv[1:], timeout_seconds=20)
+send_request = client._send_request
+client._send_request = lambda *arguments: _OPENSSL_GUARD.run_operation(int) or send_request(*arguments)
+if not os.fork():
+    os._exit(0)
+sys.settrace(None)
+commit_key()
+"""
+IMPORT_PROGRAM = """
+import sys
+from metastore_client import MetastoreClient
+
+modules = set(sys.modules)
+MetastoreClient(sys.argv[1:]).commit_writes({"key": "value"})
+print(set(sys.modules) - modules)
+"""
 
 
 def format_response(status: int, body: bytes = b'{"status": "committed", "position": 7}') -> bytes:
@@ -181,7 +234,7 @@ class GatewayFaultTest(unittest.TestCase):
         endpoints = [metastore_client._Endpoint("b:1", None)]
         for node, expected in ((("a:1", 0), "a:1"), (("c:1", 1), "c:1"), (("a:1", 0), "c:1")):
             node_list = create_node_list(node, ("b:1", 0))
-            endpoints = metastore_client._merge_node_list(endpoints, "b:1", node_list)
+            endpoints = metastore_client._merge_node_list(endpoints, node_list)
             targets = [(endpoint.address, endpoint.cluster_id) for endpoint in endpoints]
             self.assertEqual(targets, [("b:1", None), (expected, "1")])
 
@@ -304,7 +357,8 @@ class GatewayFaultTest(unittest.TestCase):
         def answer_request(*arguments: Any) -> metastore_client._Response:
             names.append(arguments[2])
             if names == ["commit"]:
-                client.call_procedure("read", {})
+                with ThreadPoolExecutor() as executor:
+                    executor.submit(client.call_procedure, "read", {}).result()
                 return metastore_client._Response(None, "timed out")
             return metastore_client._Response(200, "{}")
 
@@ -326,11 +380,56 @@ class GatewayFaultTest(unittest.TestCase):
         self.run_in_child(commit_as_ancestor)
         self.assertNotIn(self.client_ports[-1], parent_ports)
 
-    def test_call_at_the_exit_of_the_interpreter_returns(self) -> None:
-        command = [sys.executable, "-c", FINALIZER_PROGRAM, self.start_constant_gateway(200)]
-        directory, timeout = Path(__file__).parent, TIMEOUT_SECONDS / 4
+    def assert_program_prints(self, program: str, expected: bytes) -> None:
+        """Run `program` with the address of a gateway."""
+        command = [sys.executable, "-Wignore", "-c", program, self.start_constant_gateway(200)]
+        directory, timeout = Path(__file__).parent, TIMEOUT_SECONDS / 2
         process = subprocess.run(command, cwd=directory, capture_output=True, timeout=timeout)
-        self.assertEqual((process.stdout, process.stderr), (b"7\n", b""))
+        self.assertEqual((process.stdout, process.stderr), (expected, b""))
+
+    def test_call_at_the_exit_of_the_interpreter_returns(self) -> None:
+        self.assert_program_prints(FINALIZER_PROGRAM, b"7\n")
+
+    def test_call_of_a_finalizer_on_a_thread_that_holds_the_lock_returns(self) -> None:
+        self.assert_program_prints(COLLECTION_PROGRAM, b"[7, 7]\n")
+
+    def test_call_and_exception_during_a_fork_block_no_call(self) -> None:
+        self.assert_program_prints(FORK_PROGRAM, b"7\n7\n")
+
+    def test_call_imports_no_module_whose_lock_a_child_could_inherit(self) -> None:
+        self.assert_program_prints(IMPORT_PROGRAM, b"set()\n")
+
+    def test_call_ends_at_its_timeout_while_a_name_lookup_hangs(self) -> None:
+        test_end = threading.Event()
+        self.addCleanup(test_end.set)
+        lookup_ends = []
+
+        def resolve_host(*_: object, **__: object) -> None:
+            lookup_ends.append(test_end.wait(TIMEOUT_SECONDS / 4))
+            raise ConnectionRefusedError
+
+        with mock.patch("socket.getaddrinfo", resolve_host), self.assertRaises(TimeoutError):
+            MetastoreClient(["store.test:1"], timeout_seconds=0.05).commit_writes({"key": "value"})
+        self.assertEqual(lookup_ends, [])
+
+    def test_gateway_that_is_given_by_name_lists_fallbacks(self) -> None:
+        given, other = (self.start_constant_gateway(200) for _ in range(2))
+        self.node_list = json.dumps(create_node_list((given, 0), (other, 0))).encode()
+        client = self.create_client(given.replace("127.0.0.1", "localhost"))
+        self.assertEqual(client.commit_writes({"key": "value"}), 7)
+        self.assertIn(other, client.list_gateways())
+
+    def test_new_connection_uses_the_replaced_certificates(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        client = MetastoreClient(["127.0.0.1:1"], initial := mock.Mock())
+        client._tls_directory, replaced = directory, mock.Mock()
+        for name in ("ca.pem", "client.pem"):
+            (directory / name).touch()
+        # The first load finds a copy in progress.
+        with mock.patch("metastore_client._load_tls_context", side_effect=[OSError, replaced]):
+            connections: list[Any] = [client._create_connection("127.0.0.1:1") for _ in range(3)]
+        contexts = [connection._tls_context for connection in connections]
+        self.assertEqual(contexts, [initial, replaced, replaced])
 
     def run_in_child(self, function: Callable[[], None]) -> None:
         child = multiprocessing.get_context("fork").Process(target=function)
@@ -444,6 +543,30 @@ class RollbackTest(unittest.TestCase):
         while metastore_client._WatermarkFile("cluster").record[0] != "a-0-2":
             self.assertLess(time.monotonic(), deadline)
             time.sleep(0.01)
+
+    def test_watermark_of_another_client_is_replaced_unless_it_is_lost(self) -> None:
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        self.enterContext(mock.patch.dict(os.environ, XDG_STATE_HOME=directory))
+        self.enterContext(mock.patch("metastore_client.SAVE_INTERVAL_SECONDS", 0))
+
+        def read_at(client: MetastoreClient, watermark: str, lost: str = "") -> None:
+            def answer_request(*arguments: Any) -> metastore_client._Response:
+                is_lost = lost in json.loads(arguments[3]).get("watermarks", ())
+                history = {"status": "lost" if is_lost else "intact", "watermark": watermark}
+                return metastore_client._Response(200, json.dumps(history), watermark)
+
+            with mock.patch.object(client, "_post_request", answer_request):
+                client.call_procedure("scan", {})
+
+        for cluster_id, lost, expected in (("intact", "none", "b-0-7"), ("lost", "a-0-5", "a-0-5")):
+            service, command = (
+                MetastoreClient(["127.0.0.1:1"], cluster_id=cluster_id, uses_discovery=False)
+                for _ in range(2)
+            )
+            read_at(service, "a-0-1")
+            read_at(command, "a-0-5")
+            read_at(service, "b-0-7", lost)
+            self.assertEqual(metastore_client._WatermarkFile(cluster_id).record[0], expected)
 
     def test_new_client_detects_the_loss_of_what_an_earlier_one_has_seen(self) -> None:
         directory = self.enterContext(tempfile.TemporaryDirectory())

@@ -26,7 +26,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::balancer::{Balancer, Decision, Duplication};
-use crate::discovery::{Endpoint, merge_node_list};
+use crate::discovery::{Endpoint, is_listed, merge_node_list};
 use crate::open_attempts::{ClientCell, OpenAttempts, get_transfer, is_progressing};
 use crate::watermark_file::get_default_directory;
 use crate::witness::Witness;
@@ -227,16 +227,18 @@ impl Pool {
         let (pool, client, source) = (self.clone(), client.clone(), self.get_endpoint(gateway));
         tokio::spawn(timeout(SILENCE_TIMEOUT, async move {
             // After a failure, the next interval repeats the request.
-            if let Ok(list) = client.list_nodes(GATEWAY_KIND).await {
-                pool.update_endpoints(&source.address, list);
+            if let Ok(list) = client.list_nodes(GATEWAY_KIND).await
+                && is_listed(&source.address, &list).await
+            {
+                pool.update_endpoints(list);
             }
         }));
     }
 
-    fn update_endpoints(&self, source_address: &str, list: NodeList) {
+    fn update_endpoints(&self, list: NodeList) {
         let mut balancer = lock_mutex(&self.balancer);
         let mut endpoints = lock_mutex(&self.endpoints);
-        let moved_gateways = merge_node_list(&mut endpoints, source_address, list);
+        let moved_gateways = merge_node_list(&mut endpoints, list);
         let mut connections = lock_mutex(&self.connections);
         connections.resize_with(endpoints.len(), Connection::default);
         for &gateway in &moved_gateways {
@@ -569,7 +571,7 @@ impl StoreClient {
                     }
                     if is_from_other_cluster(&error) {
                         other_clusters.insert(gateway);
-                        // The balancer would not retry a gateway that is down while others reject.
+                        // The balancer would take several backoffs to reach each gateway that is down.
                         match (0..pool.count_gateways())
                             .find(|other| !other_clusters.contains(other))
                         {

@@ -1,4 +1,4 @@
-//! Merges the gateways that a cluster lists into those that a client was given. It does no I/O.
+//! Merges the gateways that a cluster lists into those that a client was given.
 //!
 //! clients/python/metastore_client.py repeats the rules.
 
@@ -38,21 +38,20 @@ impl Endpoint {
     }
 }
 
-/// Applies the `list` that was received from `source_address`, and returns the indices of the endpoints that have
-/// moved. Each endpoint keeps its index.
-///
-/// A list without `source_address` is ignored: the client is then behind a proxy or a NAT, where the listed
-/// addresses are unreachable, or belong to other hosts.
-pub fn merge_node_list(
-    endpoints: &mut Vec<Endpoint>,
-    source_address: &str,
-    list: NodeList,
-) -> Vec<usize> {
+/// Returns whether `list` has `address`, or one that it resolves to. Otherwise the client is behind a proxy or a
+/// NAT, where the listed addresses are unreachable, or belong to other hosts.
+pub async fn is_listed(address: &str, list: &NodeList) -> bool {
+    let has_address =
+        |text: &str| (list.nodes.iter()).any(|node| node.address.eq_ignore_ascii_case(text));
+    has_address(address)
+        || (tokio::net::lookup_host(address).await)
+            .is_ok_and(|mut resolved| resolved.any(|address| has_address(&address.to_string())))
+}
+
+/// Applies `list`, and returns the indices of the endpoints that have moved. Each endpoint keeps its index.
+pub fn merge_node_list(endpoints: &mut Vec<Endpoint>, list: NodeList) -> Vec<usize> {
     let NodeList { cluster_id, nodes } = list;
     let mut moved_indices = Vec::new();
-    if !nodes.iter().any(|node| node.address == source_address) {
-        return moved_indices;
-    }
     // A node's name has no colon, so it differs from every address.
     let indices: HashMap<String, usize> = (endpoints.iter())
         .map(|endpoint| match &endpoint.identity {
@@ -128,7 +127,7 @@ mod tests {
             (("c:1", 1), "c:1"),
             (("a:1", 0), "c:1"),
         ] {
-            merge_node_list(&mut endpoints, "b:1", create_list(&[listed, ("b:1", 0)]));
+            merge_node_list(&mut endpoints, create_list(&[listed, ("b:1", 0)]));
             assert_eq!(
                 list_targets(&endpoints),
                 [("b:1", None), (expected, Some(ClusterId(1)))]
@@ -136,10 +135,16 @@ mod tests {
         }
     }
 
-    #[test]
-    fn list_from_behind_a_proxy_is_ignored() {
-        let mut endpoints = vec![Endpoint::new("proxy:1".to_owned(), None)];
-        merge_node_list(&mut endpoints, "proxy:1", create_list(&[("a:1", 0)]));
-        assert_eq!(list_targets(&endpoints), [("proxy:1", None)]);
+    #[tokio::test]
+    async fn list_from_behind_a_proxy_is_ignored() {
+        let list = create_list(&[("127.0.0.1:1", 0), ("store.test:1", 0)]);
+        for (address, expected) in [
+            ("127.0.0.2:1", false),
+            ("localhost:2", false),
+            ("localhost:1", true),
+            ("STORE.test:1", true),
+        ] {
+            assert_eq!(is_listed(address, &list).await, expected, "{address}");
+        }
     }
 }

@@ -25,6 +25,10 @@ pub(crate) struct WatermarkFile {
     path: PathBuf,
     /// The last record that this client has loaded or tried to save. Its history contains that watermark.
     last_record: WatermarkRecord,
+    /// Another client's watermark that this one's history is known to contain.
+    pub verified_watermark: Watermark,
+    /// Whether a watermark of another epoch has prevented the last save.
+    pub is_blocked: bool,
 }
 
 impl WatermarkFile {
@@ -32,21 +36,40 @@ impl WatermarkFile {
         fs::create_dir_all(directory)?;
         let path = directory.join(format!("{cluster_id}.json"));
         let last_record = read_record(&open_file(&path)?);
-        Ok((Self { path, last_record }, last_record))
+        let file = Self {
+            path,
+            last_record,
+            verified_watermark: Watermark::default(),
+            is_blocked: false,
+        };
+        Ok((file, last_record))
+    }
+
+    fn covers_watermark(&self, own: Watermark, stored: Watermark) -> bool {
+        [own, self.last_record.watermark, self.verified_watermark]
+            .into_iter()
+            .any(|known| known.select_later(stored) == Some(known))
+    }
+
+    /// Returns the stored watermark if only the store can tell whether `own` covers it.
+    pub fn find_unverified_watermark(&self, own: Watermark) -> Option<Watermark> {
+        let stored = read_record(&File::open(&self.path).ok()?).watermark;
+        (own.select_later(stored).is_none() && !self.covers_watermark(own, stored))
+            .then_some(stored)
     }
 
     /// Saves `record`, unless another client has saved a watermark that `record` may not cover.
     pub fn save_record(&mut self, record: WatermarkRecord) -> io::Result<()> {
-        let last_record = self.last_record;
-        if record == last_record {
+        if record == self.last_record && !self.is_blocked {
             return Ok(());
         }
         let file = open_file(&self.path)?;
         // A paused client that holds the lock must not block this one.
         file.try_lock()?;
-        let stored = read_record(&file);
-        let covers_stored = |own: Watermark| own.select_later(stored.watermark) == Some(own);
-        if covers_stored(record.watermark) || covers_stored(last_record.watermark) {
+        let stored = read_record(&file).watermark;
+        let is_covered = self.covers_watermark(record.watermark, stored);
+        self.is_blocked = !is_covered && record.watermark.select_later(stored).is_none();
+        if is_covered {
             // One write of a constant length leaves either record after a crash.
             let text = format!("{:127}\n", serde_json::to_string(&record)?);
             file.write_all_at(text.as_bytes(), 0)?;

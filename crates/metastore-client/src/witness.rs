@@ -29,6 +29,8 @@ pub(crate) struct Witness {
     /// Opened by the first call, since only a gateway knows the cluster's id for certain.
     file: OnceLock<Option<Mutex<WatermarkFile>>>,
     is_save_scheduled: AtomicBool,
+    /// Whether the next call must verify the stored watermark, which may prevent a save.
+    needs_file_verification: AtomicBool,
 }
 
 /// Saves the watermark when it is dropped, also by a runtime that stops before the delay has passed.
@@ -66,11 +68,26 @@ impl Witness {
     /// A full disk at the client must not fail the calls that have succeeded, so errors are ignored.
     pub fn save_watermark(&self) {
         if let Some(Some(file)) = self.file.get() {
-            _ = lock_mutex(file).save_record(WatermarkRecord {
+            let mut file = lock_mutex(file);
+            _ = file.save_record(WatermarkRecord {
                 watermark: self.get_watermark(),
                 is_lost: self.has_found_loss.load(Ordering::Relaxed),
             });
+            (self.needs_file_verification).fetch_or(file.is_blocked, Ordering::Relaxed);
         }
+    }
+
+    /// Lets the file replace another client's watermark, unless that is lost. A failure is no error.
+    async fn verify_stored_watermark(&self, client: &Client) -> Option<()> {
+        let file = self.file.get()?.as_ref()?;
+        let stored = lock_mutex(file).find_unverified_watermark(self.get_watermark())?;
+        let watermarks = vec![stored];
+        let response = client
+            .call(&verify_history::Request { watermarks })
+            .await
+            .ok()?;
+        (response.status != HistoryStatus::Lost && self.raise_watermark(response.watermark))
+            .then(|| lock_mutex(file).verified_watermark = stored)
     }
 
     fn schedule_save(self: &Arc<Self>) {
@@ -120,6 +137,11 @@ impl Witness {
             }
             error => error,
         })?;
+        if self.needs_file_verification.load(Ordering::Relaxed)
+            && self.needs_file_verification.swap(false, Ordering::Relaxed)
+        {
+            self.verify_stored_watermark(client).await;
+        }
         self.schedule_save();
         Ok(is_intact.then_some(response))
     }
@@ -184,6 +206,7 @@ impl Witness {
         self.has_found_loss.store(is_lost, Ordering::Relaxed);
         let mut watermark = lock_mutex(&self.watermark);
         if !is_lost {
+            self.needs_file_verification.store(true, Ordering::Relaxed);
             // A concurrent call may have raised it beyond `verified`. The next response then verifies that.
             let fallback = if *watermark == verified {
                 response.watermark

@@ -145,6 +145,39 @@ async fn new_client_is_not_served_after_a_rollback_of_every_disk() {
     );
 }
 
+#[tokio::test]
+async fn running_client_saves_its_watermark_after_another_client_and_a_restart() {
+    let cluster = Cluster::start("single");
+    let directory = tempfile::tempdir().unwrap();
+    let create_client =
+        || (cluster.create_client()).with_watermark_directory(Some(directory.path().to_owned()));
+    let read_epoch = || {
+        let path = fs::read_dir(directory.path())
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path();
+        fs::read_to_string(path)
+            .unwrap()
+            .split('-')
+            .next()
+            .unwrap()
+            .to_owned()
+    };
+    let service = create_client();
+    commit_write(&service, "key", Vec::new()).await.unwrap();
+    commit_write(&create_client(), "key", Vec::new())
+        .await
+        .unwrap();
+    let first_epoch = read_epoch();
+    cluster.run_pavane(&["down"]);
+    cluster.run_pavane(&["up"]);
+    commit_write(&service, "key", Vec::new()).await.unwrap();
+    drop(service);
+    assert_ne!(read_epoch(), first_epoch);
+}
+
 /// Returns a client that accepts any cluster at the gateways' addresses, and so outlasts a restore.
 fn create_address_client(cluster: &Cluster) -> StoreClient {
     let mut gateways = metastore_client::Gateways::load(cluster.get_directory()).unwrap();

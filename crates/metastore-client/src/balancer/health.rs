@@ -28,6 +28,8 @@ pub struct Health {
     needs_probe: bool,
     failure_time_us: Option<u64>,
     answer_time_us: u64,
+    /// When any request was last repeated here.
+    pub repeat_time_us: u64,
     refusal_end_us: u64,
     /// It is down unless it answers any request by then.
     silence_deadline_us: Option<u64>,
@@ -62,6 +64,11 @@ impl Health {
     pub fn is_silent(&self, now_us: u64) -> bool {
         self.silence_deadline_us
             .is_some_and(|deadline_us| now_us >= deadline_us)
+    }
+
+    /// Whether it is down, and has neither failed nor got a repeated request after `time_us`.
+    pub fn is_untried_since(&self, time_us: u64) -> bool {
+        self.is_down && self.repeat_time_us <= time_us && !self.has_failed_since(time_us)
     }
 
     pub fn has_failed_since(&self, time_us: u64) -> bool {

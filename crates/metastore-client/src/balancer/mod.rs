@@ -6,6 +6,8 @@
 
 mod health;
 #[cfg(test)]
+mod retry_cases;
+#[cfg(test)]
 mod tests;
 
 use foldhash::HashMap;
@@ -288,8 +290,10 @@ impl Balancer {
     ) -> Decision {
         self.update_state(now_us);
         let (first, last) = (usize::from(attempts.first_gateway), attempts.get_gateway());
-        let is_retry =
-            attempts.is_refused || self.gateways[last].has_failed_since(attempts.last_time_us);
+        // An attempt at a gateway that is down does not delay those at the others.
+        let is_retry = attempts.is_refused
+            || self.gateways[last].has_failed_since(attempts.last_time_us)
+            || self.gateways[last].is_down() && !self.gateways.iter().all(Health::is_down);
         let exponent = attempts.repeat_count.min(10);
         let delay_us = match attempts.duplication {
             _ if is_retry => (MIN_BACKOFF_US << exponent).min(MAX_BACKOFF_US),
@@ -310,6 +314,7 @@ impl Balancer {
             (
                 health.is_down(),
                 index == last,
+                health.is_down().then_some(health.repeat_time_us),
                 is_avoided,
                 has_slow_host(index),
                 index == first,
@@ -327,16 +332,12 @@ impl Balancer {
             }
             return Decision::Wait(poll_time_us);
         }
-        // The gateways that are down may have recovered, and no new request may come to probe them.
-        let gateway = if gateway == last && attempts.repeat_count % 2 == 1 {
-            self.draw_gateway(|index, _| index == last)
-        } else {
-            gateway
-        };
+        let gateway = self.find_due_gateway(attempts, now_us).unwrap_or(gateway);
+        self.gateways[gateway].repeat_time_us = now_us;
         *attempts = Attempts {
             last_time_us: now_us,
             last_gateway: gateway as u16,
-            repeat_count: attempts.repeat_count.checked_add(1).unwrap_or(u8::MAX - 1),
+            repeat_count: attempts.repeat_count.checked_add(1).unwrap_or(u8::MAX - 3),
             is_refused: false,
             ..*attempts
         };
@@ -344,6 +345,22 @@ impl Balancer {
             Decision::Retry(gateway)
         } else {
             Decision::Hedge(gateway)
+        }
+    }
+
+    /// For every second repetition, returns a gateway that is down and may have recovered. No new request
+    /// may come to probe it.
+    fn find_due_gateway(&self, attempts: &Attempts, now_us: u64) -> Option<usize> {
+        let is_due = |&index: &usize| {
+            self.gateways[index].is_untried_since(now_us.saturating_sub(MAX_BACKOFF_US))
+        };
+        let first = usize::from(attempts.first_gateway);
+        match attempts.repeat_count % 4 {
+            // A firewall may hide any number of discovered gateways, but not the first one.
+            1 if is_due(&first) => Some(first),
+            1 | 3 => ((0..self.gateways.len()).filter(is_due))
+                .min_by_key(|&index| self.gateways[index].repeat_time_us),
+            _ => None,
         }
     }
 

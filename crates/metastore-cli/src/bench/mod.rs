@@ -54,7 +54,7 @@ use report::Environment;
 pub use report::Report;
 use run::{Run, RunId};
 use verification::{Input, verify_inputs};
-use verifier::{KeyState, Verifier};
+use verifier::{KeyState, Verifier, Violations};
 
 /// The memory that a run touches before the load, for each commit per second up to `MAX_RESERVING_RATE`.
 const RESERVED_BYTES_PER_RATE: usize = 2048;
@@ -202,7 +202,7 @@ pub async fn run_bench(
 
     let preload_start = Instant::now();
     let (written_states, mut first_position) = match options.log_source {
-        Some(_) => (None, 0),
+        Some(_) => (WrittenStates::None, 0),
         None => write_keys(&run, &clients, &options, &mut group, own_keys.clone()).await?,
     };
     let relay = listener.map(|listener| LogRelay::start(listener, &run, first_position));
@@ -226,12 +226,27 @@ pub async fn run_bench(
         is_stopping: is_stopping.clone(),
     };
     let log_reader = tokio::spawn(log_feed.feed_log(inputs.clone()));
-    let settle_seconds = written_states
-        .as_ref()
-        .map_or(0, |_| run.workload.settle_seconds);
+    let read_keys = || preload::read_keys(&run, &clients, own_keys.clone());
+    let (mut settle_seconds, mut preload_violations) = (0, Violations::default());
     let states = match written_states {
-        Some(states) => states,
-        None => preload::read_keys(&run, &clients, own_keys.clone()).await?,
+        WrittenStates::None => read_keys().await?,
+        WrittenStates::Current(states) => {
+            settle_seconds = run.workload.settle_seconds;
+            states
+        }
+        WrittenStates::Acknowledged(acknowledged, start_position) => {
+            let states = read_keys().await?;
+            preload_violations = preload::find_lost_writes(
+                &run,
+                &clients[0],
+                own_keys.start,
+                start_position,
+                &acknowledged,
+                &states,
+            )
+            .await?;
+            states
+        }
     };
     let states = preload::exchange_states(&run, &mut group, states).await?;
     let preload_end_position = clients[0].get_log_bounds().await?.end - 1;
@@ -326,6 +341,7 @@ pub async fn run_bench(
             .or(result.err().map(|error| format!("{error:#}")));
     }
     verification.log_error = verification.log_error.or(read_back_error);
+    verification.violations.merge(preload_violations);
     let share =
         (process_count > 1).then(|| Share::new(process_index, process_count, statistics.clone()));
     Ok(Report {
@@ -368,30 +384,39 @@ async fn form_group(
     }
 }
 
+/// The states that the preload has given this process's keys.
+enum WrittenStates {
+    None,
+    /// The log has grown by exactly the preload's commits.
+    Current(Vec<KeyState>),
+    /// From this position on, the log has further commits, or lacks some.
+    Acknowledged(Vec<KeyState>, u64),
+}
+
 /// Preloads, unless the keys are reused, and returns the position from which to follow the log.
-/// The keys' states are known only if no other commit came between the preload's own.
 async fn write_keys(
     run: &Arc<Run>,
     clients: &[Arc<StoreClient>],
     options: &Options,
     group: &mut Group,
     keys: Range<u32>,
-) -> Result<(Option<Vec<KeyState>>, u64)> {
+) -> Result<(WrittenStates, u64)> {
     let start_position = group
         .exchange_numbers(clients[0].get_log_bounds().await?.end)
         .await?[0];
     if options.reuse_keys {
-        return Ok((None, start_position));
+        return Ok((WrittenStates::None, start_position));
     }
     let (states, commit_count) = preload::write_keys(run, clients, keys).await?;
     let commit_count: u64 = group.exchange_numbers(commit_count).await?.iter().sum();
     let end_position = group
         .exchange_numbers(clients[0].get_log_bounds().await?.end)
         .await?[0];
-    Ok((
-        (end_position == start_position + commit_count).then_some(states),
-        end_position,
-    ))
+    let states = match end_position == start_position + commit_count {
+        true => WrittenStates::Current(states),
+        false => WrittenStates::Acknowledged(states, start_position),
+    };
+    Ok((states, end_position))
 }
 
 /// A failure shows as a clear error when the connections are opened.

@@ -1,5 +1,6 @@
 //! Writes or reads the keys of a workload, in large batches.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,9 +13,9 @@ use rand::{Rng, SeedableRng};
 use super::group::Group;
 use super::log_relay::{append_varint, read_u32, read_varint};
 use super::run::Run;
-use super::verifier::{Answers, KeyState, ReadItem, SendPoint};
+use super::verifier::{Answers, KeyState, ReadItem, SendPoint, ViolationKind, Violations};
 use crate::workload::{Nonce, append_value, verify_value};
-use metastore_client::StoreClient;
+use metastore_client::{LogReader, StoreClient};
 
 const MAX_BATCH_KEY_COUNT: usize = 500;
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -114,13 +115,13 @@ async fn write_batch(
             value,
         }
     });
-    let CommitResponse::Committed { version, .. } =
+    let CommitResponse::Committed { version, position } =
         client.commit_writes(Vec::new(), writes.collect()).await?
     else {
         bail!("a commit without conditions conflicted");
     };
     let states = nonces.into_iter().map(|nonce| {
-        nonce.map_or(KeyState::INITIAL, |nonce| {
+        nonce.map_or(KeyState::Absent { version, position }, |nonce| {
             KeyState::from_value(version, nonce)
         })
     });
@@ -186,6 +187,53 @@ pub async fn read_keys(
         states[start - keys.start as usize..][..batch.len()].copy_from_slice(&batch);
     }
     Ok(states)
+}
+
+/// Reports the keys from `first_key` on whose `states` precede those that the store has `acknowledged`.
+pub async fn find_lost_writes(
+    run: &Run,
+    client: &Arc<StoreClient>,
+    first_key: u32,
+    start_position: u64,
+    acknowledged: &[KeyState],
+    states: &[KeyState],
+) -> Result<Violations> {
+    let mut lost_versions = BTreeMap::new();
+    for (key, (&expected, &state)) in (first_key..).zip(acknowledged.iter().zip(states)) {
+        let version = expected.get_last_write_version();
+        if state.get_version() != expected.get_version() && state.get_last_write_version() < version
+        {
+            lost_versions.insert(key, version);
+        }
+    }
+    if !lost_versions.is_empty() {
+        // Another client may have deleted them.
+        let positions = start_position..client.get_log_bounds().await?.end;
+        let mut reader = LogReader::new(client.clone(), positions, |_, entries| entries);
+        let context = "keys of the preload are missing, and the log does not tell why";
+        while let Some(page) = reader.read_page().await.context(context)?
+            && !page.content.is_empty()
+        {
+            for entry in page.content {
+                let deletions = entry.writes.iter().filter(|write| write.value.is_none());
+                for key in deletions.filter_map(|write| run.keys.parse_key(&write.key)) {
+                    if lost_versions
+                        .get(&key)
+                        .is_some_and(|&version| version < entry.version)
+                    {
+                        lost_versions.remove(&key);
+                    }
+                }
+            }
+        }
+    }
+    let mut violations = Violations::default();
+    for (key, version) in lost_versions {
+        violations.add(ViolationKind::LostCommit, || {
+            format!("key {key} lacks the preload's acknowledged write with version {version}")
+        });
+    }
+    Ok(violations)
 }
 
 /// Reads `keys` once more, as claims for the verifier.

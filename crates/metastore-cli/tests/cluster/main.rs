@@ -3,6 +3,7 @@
 mod absent_replicas;
 mod backups;
 mod bench;
+mod bench_preload;
 mod broken_links;
 mod builds;
 mod certificates;

@@ -73,7 +73,7 @@ impl KeyState {
         matches!(self, Self::Present { .. }).then(|| self.get_last_write_version())
     }
 
-    fn get_last_write_version(self) -> u64 {
+    pub fn get_last_write_version(self) -> u64 {
         let (Self::Absent { version, .. } | Self::Present { version, .. }) = self;
         version
     }

@@ -185,6 +185,32 @@ fn outdated_directory_does_not_bring_a_removed_authority_back() {
 }
 
 #[test]
+fn client_configuration_outlasts_the_replacement_of_the_authority() {
+    let machines = Machines::start("tls = true\n");
+    let gateways = metastore_client::Gateways::load(&machines.get_path(OPERATOR)).unwrap();
+    for action in ["add-authority", "renew", "remove-old-authorities"] {
+        machines.run_pavane(OPERATOR, &format!("certificates {action}"));
+    }
+    block_on(query_status(&gateways.config, &gateways.addresses[0])).unwrap();
+}
+
+#[test]
+fn status_warns_of_the_certificates_of_its_own_directory() {
+    let machines = Machines::create();
+    expect_success(machines.run_init(&("tls = true\n".to_owned() + &format_topology(&[1, 2, 3]))));
+    machines.run_pavane(OPERATOR, "certificates renew --days 5 --skip-unreachable");
+    let output = machines
+        .create_command(OPERATOR, "status")
+        .output()
+        .unwrap();
+    let status = String::from_utf8(output.stdout).unwrap();
+    assert!(
+        status.contains("this directory, or one of its issuers, expires within 5 days"),
+        "{status}"
+    );
+}
+
+#[test]
 fn command_on_an_original_machine_keeps_the_host_of_an_added_one() {
     let machines = Machines::start("tls = true\n");
     let topology_path = machines.get_path("topology.toml");

@@ -479,7 +479,7 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                 // This revokes the permit of each node that serves without having used it.
                 bootstrap::offer_permits(&cluster, pavane_runtime::config::PermitScope::ThisBoot)?;
             }
-            status::print_status(survey, json)
+            status::print_status(&cluster, survey, json)
         }
         ClusterCommand::Address { node, directory } => print_line(survey::find_current_address(
             directory.open_cluster()?,

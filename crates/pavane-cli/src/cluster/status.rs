@@ -475,7 +475,7 @@ fn count_leaders(reports: &[NodeReport]) -> BTreeMap<&str, usize> {
     counts
 }
 
-pub fn print_status(survey: ClusterStatus, as_json: bool) -> Result<()> {
+pub fn print_status(cluster: &Cluster, survey: ClusterStatus, as_json: bool) -> Result<()> {
     #[derive(Serialize)]
     struct ClusterReport<'a> {
         is_serving: bool,
@@ -525,7 +525,7 @@ pub fn print_status(survey: ClusterStatus, as_json: bool) -> Result<()> {
         problems.iter().try_for_each(print_line)?;
     }
     broken_links.iter().try_for_each(print_line)?;
-    super::certificates::describe_expiry(&reports).map_or(Ok(()), print_line)?;
+    super::certificates::describe_expiry(cluster, &reports).map_or(Ok(()), print_line)?;
     for report in &reports {
         for resource in ["memory", "disk"] {
             if report.gauges.contains_key(&format!("{resource}_shortage")) {

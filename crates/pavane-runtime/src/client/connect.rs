@@ -1,7 +1,7 @@
 //! Opening client connections.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub struct ClientConfig {
     pub cluster_id: Option<ClusterId>,
     /// The certificates, if the cluster uses TLS.
     pub tls: Option<Arc<rustls::ClientConfig>>,
+    /// The directory from which each connection loads the current certificates. While it is unusable, `tls` applies.
+    pub tls_directory: Option<PathBuf>,
     /// The longest time for connecting, including the handshake. 5 s by default.
     pub connect_timeout: Duration,
 }
@@ -38,6 +40,7 @@ impl Default for ClientConfig {
         Self {
             cluster_id: None,
             tls: None,
+            tls_directory: None,
             connect_timeout: Duration::from_secs(5),
         }
     }
@@ -64,8 +67,17 @@ impl ClientConfig {
     pub fn with_tls_directory(self, directory: &Path) -> Result<Self, ConfigError> {
         Ok(Self {
             tls: Some(tls::load_client_config(directory, Identity::Client)?),
+            tls_directory: std::path::absolute(directory).ok(),
             ..self
         })
+    }
+
+    /// Returns the current certificates. It blocks while another process replaces them.
+    fn load_tls(&self) -> Option<Arc<rustls::ClientConfig>> {
+        let initial = self.tls.as_ref()?;
+        let current = (self.tls_directory.as_ref())
+            .and_then(|directory| tls::load_client_config(directory, Identity::Client).ok());
+        Some(current.unwrap_or_else(|| initial.clone()))
     }
 
     /// Connects to the node at `address` and completes the handshake. Use [`codec`] on the result.
@@ -104,9 +116,14 @@ impl ClientConfig {
                 Box::new(tokio::net::TcpStream::from_std(socket.into())?)
             }
         };
-        Ok(match &self.tls {
+        let config = self.clone();
+        let tls = match self.tls_directory {
+            Some(_) => tokio::task::spawn_blocking(move || config.load_tls()).await?,
+            None => config.tls,
+        };
+        Ok(match tls {
             Some(config) => Box::new(
-                tokio_rustls::TlsConnector::from(config.clone())
+                tokio_rustls::TlsConnector::from(config)
                     .connect(
                         tls::get_server_name(),
                         BufReader::with_capacity(TLS_READ_BYTES, socket),
@@ -152,7 +169,7 @@ impl ClientConfig {
         let open_channel = || {
             let socket = connect_socket_blocking(address, self.connect_timeout)?;
             let session = self
-                .tls
+                .load_tls()
                 .as_ref()
                 .map(tls::create_client_session)
                 .transpose()?;

@@ -22,7 +22,11 @@ impl Server {
 
     /// Returns the Unix time at which the node's certificate expires.
     pub(super) fn find_expiry_seconds(&self) -> Option<u64> {
-        let time = self.deployment.certificates.as_ref()?.get_expiry_time()?;
+        let time = self
+            .deployment
+            .certificates
+            .as_ref()?
+            .get_expiry_time(crate::tls::Identity::Node)?;
         Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs())
     }
 

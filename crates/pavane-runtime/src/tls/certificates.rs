@@ -404,9 +404,9 @@ impl Certificates {
 
     /// Verifies that a node with `host` can start with these files.
     pub(super) fn verify_start(&self, host: &str) -> Result<(), String> {
-        match self.get_expiry_time() {
+        match self.find_chain_expiry_time(Identity::Node) {
             Some(time) if time < SystemTime::now() => Err(format!(
-                "node.pem expired at {}; replace it with `pavane cluster certificates renew` or `issue-machine`",
+                "a certificate in node.pem expired at {}; replace it with `pavane cluster certificates renew` or `issue-machine`",
                 humantime::format_rfc3339_seconds(time)
             )),
             _ if self.is_for_one_machine() && !self.covers_host(host) => Err(format!(
@@ -416,9 +416,44 @@ impl Certificates {
         }
     }
 
-    /// Returns the time at which the node certificate expires.
-    pub fn get_expiry_time(&self) -> Option<SystemTime> {
-        self.find_expiry_time(&self.parse_chain(Identity::Node).ok()?[0])
+    /// Returns the time at which the certificate of `identity` expires, or an intermediate or authority that it needs.
+    pub fn get_expiry_time(&self, identity: Identity) -> Option<SystemTime> {
+        let chain = self.parse_chain(identity).ok()?;
+        let authorities = self.parse_file::<CertificateDer>(AUTHORITIES_FILE).ok()?;
+        // rustls ignores the expiry of an authority, but OpenSSL does not.
+        let authority_times = authorities.into_iter().filter_map(|authority| {
+            let time = self.find_expiry_time(&authority)?;
+            let mut roots = RootCertStore::empty();
+            roots.add(authority).ok()?;
+            let builder =
+                WebPkiClientVerifier::builder_with_provider(roots.into(), create_provider());
+            let result =
+                (builder.build().ok()?).verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
+            result.ok().map(|_| time)
+        });
+        let chain_time = self.find_chain_expiry_time(identity);
+        chain_time.into_iter().chain(authority_times.max()).min()
+    }
+
+    /// An intermediate certificate counts only if the chain is invalid without it.
+    fn find_chain_expiry_time(&self, identity: Identity) -> Option<SystemTime> {
+        let (chain, verifier) = (
+            self.parse_chain(identity).ok()?,
+            self.create_verifier().ok()?,
+        );
+        let is_valid_at = |time: SystemTime| {
+            let time = UnixTime::since_unix_epoch(
+                time.duration_since(SystemTime::UNIX_EPOCH)
+                    .unwrap_or_default(),
+            );
+            (verifier.verify_client_cert(&chain[0], &chain[1..], time)).is_ok()
+        };
+        let intermediate_times = (chain[1..].iter())
+            .filter_map(|certificate| self.find_expiry_time(certificate))
+            .filter(|&time| !is_valid_at(SystemTime::now().max(time + Duration::from_secs(1))));
+        intermediate_times
+            .chain(self.find_expiry_time(&chain[0]))
+            .min()
     }
 
     /// rustls reveals that time only in the error of a later verification.

@@ -79,7 +79,8 @@ fn node_refuses_older_files_and_a_certificate_without_its_host() {
 #[test]
 fn certificates_expire_before_their_authority() {
     let (certificates, issuer, directory) = create_certificates();
-    let lifetime = (certificates.get_expiry_time().unwrap()).duration_since(SystemTime::now());
+    let lifetime =
+        (certificates.get_expiry_time(Identity::Node).unwrap()).duration_since(SystemTime::now());
     assert!((729 * DAY..=730 * DAY).contains(&lifetime.unwrap()));
     assert_refused(
         Issuer::load(&certificates, directory.path(), 3651),
@@ -93,6 +94,49 @@ fn certificates_expire_before_their_authority() {
         certificates.with_files(&expired).verify_start(HOST),
         "expired at 2020-01-02",
     );
+}
+
+#[test]
+fn expiry_is_that_of_the_first_certificate_that_the_chain_needs() {
+    let create_issuer = |name: &str, year, parent: Option<&rcgen::Issuer<rcgen::KeyPair>>| {
+        let mut parameters = CertificateParams::new([NODE_DNS_NAME.to_owned()]).unwrap();
+        (parameters.distinguished_name).push(rcgen::DnType::CommonName, name);
+        parameters.not_after = rcgen::date_time_ymd(year, 1, 1);
+        if name != "leaf" {
+            parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        }
+        let key = rcgen::KeyPair::generate().unwrap();
+        let certificate = match parent {
+            Some(parent) => parameters.signed_by(&key, parent),
+            None => parameters.self_signed(&key),
+        };
+        (
+            certificate.unwrap().pem(),
+            rcgen::Issuer::new(parameters, key),
+        )
+    };
+    for (years, expected) in [
+        ([2300, 2200, 2100], "2100"),
+        ([2300, 2100, 2200], "2100"),
+        ([2100, 2200, 2300], "2100"),
+        ([2300, 2020, 2200], "2020"),
+    ] {
+        let (root, root_issuer) = create_issuer("root", years[0], None);
+        let (intermediate, issuer) = create_issuer("intermediate", years[1], Some(&root_issuer));
+        let (leaf, _) = create_issuer("leaf", years[2], Some(&issuer));
+        let (unused, _) = create_issuer("unused", 2021, None);
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("ca.pem"), root + &unused).unwrap();
+        fs::write(
+            directory.path().join("node.pem"),
+            leaf + &intermediate + &unused,
+        )
+        .unwrap();
+        let certificates = Certificates::load(directory.path()).unwrap();
+        let time = certificates.get_expiry_time(Identity::Node).unwrap();
+        assert_eq!(&humantime::format_rfc3339(time).to_string()[..4], expected);
+        assert_eq!(certificates.verify_start(HOST).is_ok(), expected == "2100");
+    }
 }
 
 #[test]

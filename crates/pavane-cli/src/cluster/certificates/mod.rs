@@ -10,7 +10,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
 use pavane_runtime::config::NodeEntry;
-use pavane_runtime::tls::{Certificates, DEFAULT_LIFETIME_DAYS, EXPIRY_GAUGE};
+use pavane_runtime::tls::{Certificates, DEFAULT_LIFETIME_DAYS, EXPIRY_GAUGE, Identity};
 
 use super::status::NodeReport;
 use super::{Cluster, DirectoryArgument};
@@ -107,18 +107,33 @@ pub fn is_on_this_machine(cluster: &Cluster, node: &NodeEntry) -> bool {
         || node.is_local()
 }
 
-/// Returns a warning if the certificate of one of `reports` expires soon.
-pub fn describe_expiry(reports: &[NodeReport]) -> Option<String> {
+/// Returns a warning if a certificate of one of `reports`, or of the cluster's directory, expires soon.
+pub fn describe_expiry(cluster: &Cluster, reports: &[NodeReport]) -> Option<String> {
     const WARNING_DAYS: u64 = 90;
 
-    let times = (reports.iter())
-        .filter_map(|report| Some((report.gauges.get(EXPIRY_GAUGE)?, &report.name)));
-    let (expiry_seconds, name) = times.min()?;
+    let node_times = reports.iter().filter_map(|report| {
+        Some((
+            *report.gauges.get(EXPIRY_GAUGE)?,
+            format!("node {}", report.name),
+        ))
+    });
+    let local = (Certificates::load(&cluster.directory.get_tls_directory()).ok())
+        .filter(|_| cluster.manifest.tls);
+    let local_times = [Identity::Node, Identity::Client]
+        .into_iter()
+        .filter_map(|identity| {
+            let time = local.as_ref()?.get_expiry_time(identity)?;
+            Some((
+                time.duration_since(UNIX_EPOCH).ok()?.as_secs(),
+                "this directory".to_owned(),
+            ))
+        });
+    let (expiry_seconds, owner) = node_times.chain(local_times).min()?;
     let remaining_seconds = expiry_seconds.saturating_sub(UNIX_EPOCH.elapsed().ok()?.as_secs());
     let day_count = remaining_seconds.div_ceil(24 * 60 * 60);
     (day_count <= WARNING_DAYS).then(|| {
         format!(
-            "the certificate of node {name} expires within {}; run `pavane cluster certificates renew`",
+            "the certificate of {owner}, or one of its issuers, expires within {}; run `pavane cluster certificates renew`",
             format_count(day_count as usize, "day")
         )
     })

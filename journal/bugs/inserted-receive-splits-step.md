@@ -46,5 +46,6 @@ requests on production nodes must keep them adjacent. Without the fix, that chec
 
 **Cost.** A repaired procedure has another fingerprint, so its durable instances must be drained before an upgrade. A statement that stays in its arms runs one message later, and a delegated activation can add a binding.
 
-**Still open.** If every arm of another name's branch leaves a `within` or `scope` by the same jump, the name still waits for a label at the branch, without an error. Counting those arms as identical refused
-a program of the language's tests, because the start of a `procedure` that another `procedure` calls first is assumed to follow an access. `identical_jumps_out_of_a_region_need_no_label` is expected to fail.
+**Jumps out of a region.** If every arm of another name's branch left a `within` or `scope` by the same jump, the name still waited for a label there, without an error. The verifier had counted such arms as different,
+because one program of the language's tests was otherwise refused: the start of a `procedure` that another `procedure` calls first is assumed to follow an access. That is the documented rule for every other
+shape, and a refusal with a remedy is better than a silent split, so the exception is gone and that program has a `yield`. `identical_jumps_out_of_a_region_do_not_hide_a_split` failed before.

@@ -305,10 +305,7 @@ fn have_same_access(
                 return false;
             }
         }
-        // The arms of a jump out of a region count as different, since their exits have separate labels.
-        if signatures[0].parts != signatures[1].parts
-            || matches!(procedure[left].kind, ActionKind::Leave(_))
-        {
+        if signatures[0].parts != signatures[1].parts {
             return false;
         } else if accesses_state(procedure, left) {
             return true;

@@ -281,8 +281,16 @@ fn the_step_after_a_round_trip_stays_whole() {
 }
 
 #[test]
-#[should_panic(expected = "if b.(y)")]
-fn identical_jumps_out_of_a_region_need_no_label() {
+fn identical_jumps_out_of_a_region_do_not_hide_a_split() {
+    for region in ["within a.(DELAY)", "scope a.(is_open)"] {
+        let body = format!(
+            "loop {{ {region} {{
+                let b: B = a.(member); a.{{ read(); }} if b.(y) {{ break; }} else {{ b.{{ log(); }} break; }}
+            }} }} a.{{ write(); }}"
+        );
+        assert_refused(REQUEST_HEADER, &body);
+        list_states(REQUEST_HEADER, &body.replace("if b.", "yield a; if b."));
+    }
     let body = "loop {
         within a.(DELAY) { let b: B = a.(member); a.{ read(); } if b.(y) { break; } else { break; } }
     } a.{ write(); }";

@@ -46,6 +46,8 @@ fn a_call_in_every_arm_does_not_block_the_activation_of_its_other_name() {
 fn a_result_that_every_arm_returns_from_a_region_arrives() {
     define_case!(
         case {
+            // An unknown caller's step would otherwise continue through the label in `fetch`.
+            yield a;
             let value: u32 = call fetch() at a with b;
             emit a.(value);
         }

@@ -49,3 +49,8 @@ requests on production nodes must keep them adjacent. Without the fix, that chec
 **Jumps out of a region.** If every arm of another name's branch left a `within` or `scope` by the same jump, the name still waited for a label there, without an error. The verifier had counted such arms as different,
 because one program of the language's tests was otherwise refused: the start of a `procedure` that another `procedure` calls first is assumed to follow an access. That is the documented rule for every other
 shape, and a refusal with a remedy is better than a silent split, so the exception is gone and that program has a `yield`. `identical_jumps_out_of_a_region_do_not_hide_a_split` failed before.
+
+**Branches of the name itself.** A further model that wrote none of the code lost about 320 of 400 confirmed deposits: both arms of another name's branch began with the same `?` or `if` of the name that writes. The comparison of the arms
+followed only a single successor, so it stopped at that branch. `project/next_nodes.rs` now follows every pair of paths. If one reaches an identical access, the step continues; if the paths only meet again, it continues
+from there. Counting every meeting as an identical arm was the first idea, and would refuse a `?` in both arms whose later writes differ. The same model saw three siblings in the projection: identical `par` blocks,
+a `cleanup` that a timeout runs, and `self` inside a format string. All count now. `identical_branches_of_the_name_do_not_hide_a_split` and `a_cleanup_after_a_timeout_and_a_format_string_access_the_state` failed before.

@@ -238,7 +238,9 @@ impl Visitor {
                     word.starts_with(|character: char| !character.is_numeric());
                 if is_word
                     && starts_with_letter
-                    && let Ok(mut ident) = syn::parse_str::<Ident>(word)
+                    && let Some(mut ident) = (word == "self")
+                        .then(|| Ident::new(word, literal.span()))
+                        .or_else(|| syn::parse_str::<Ident>(word).ok())
                 {
                     ident.set_span(literal.span());
                     self.add_identifier(&ident, Usage::Opaque);

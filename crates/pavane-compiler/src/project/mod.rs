@@ -29,6 +29,7 @@ mod lint;
 mod liveness;
 mod machine;
 mod merge;
+mod next_nodes;
 mod repair;
 mod signature;
 mod sparse_loop;

@@ -10,6 +10,7 @@ use crate::source_text::format_tokens;
 use std::collections::HashMap;
 use std::fmt::Debug;
 
+#[derive(Clone)]
 pub(super) struct Signature<'a> {
     procedure: &'a Procedure,
     /// The number of each declared id, by its `Debug` text, which includes its type.

@@ -6,7 +6,7 @@
 //! counts as an earlier access, because its receiver could react before the rest of the step has run.
 
 use super::graph::NodeKind;
-use super::signature::Signature;
+use super::next_nodes::NextNodes;
 use super::view::{END, View};
 use crate::local_code::analyze_code;
 use crate::program::{ActionId, ActionKind, Effect, NameId, Procedure, RegionKind, VariableId};
@@ -80,46 +80,30 @@ pub(super) struct Steps<'a> {
     pub edges: BTreeMap<Position, Vec<Position>>,
     /// The actions inside a `within` or `scope` of the name.
     interruptible_actions: BTreeSet<ActionId>,
-    /// The arms that follow a failed condition of a `scope`.
+    /// The arms that follow a failed condition of a `scope`, or an interruption that may run a `cleanup`.
     scope_failures: BTreeSet<ActionId>,
 }
 
 impl<'a> Steps<'a> {
     pub fn new(view: &View<'a>) -> Self {
         let (procedure, graph) = (view.procedure, view.graph);
-        // The only action, end of a loop or `END` that can come next at each node. One action stands for
-        // its copies in other arms, whether they are merged or not.
-        let mut next_nodes = HashMap::from([(END, Some(END))]);
-        for (&node, entry) in view.nodes.iter().rev() {
-            let next_node = if view.get_own_action(node).is_some()
-                || matches!(graph.nodes[node].kind, NodeKind::LoopEnd(_))
-            {
-                Some(node)
-            } else {
-                let mut options = (entry.successors.iter()).map(|successor| next_nodes[successor]);
-                let first = options.next().unwrap_or(Some(END));
-                first.filter(|&first| {
-                    options.all(|option| {
-                        option.is_some_and(|other| {
-                            have_same_access(view, &next_nodes, [first, other])
-                        })
-                    })
-                })
-            };
-            next_nodes.insert(node, next_node);
-        }
-        let get_position = |successor: &usize| {
-            let mut node = next_nodes[successor]?;
-            if let Some(NodeKind::LoopEnd(id)) = graph.nodes.get(node).map(|entry| entry.kind) {
-                node = next_nodes[&graph.loops[&id].start]?;
-            }
-            match node {
+        let next_nodes = NextNodes::new(view);
+        let list_positions = |&successor: &usize| {
+            let nodes = next_nodes.list_nodes(successor).flat_map(|node| {
+                match graph.nodes.get(node).map(|entry| entry.kind) {
+                    Some(NodeKind::LoopEnd(id)) => {
+                        Vec::from_iter(next_nodes.list_nodes(graph.loops[&id].start))
+                    }
+                    _ => vec![node],
+                }
+            });
+            nodes.filter_map(|node| match node {
                 END => Some(Position::Exit),
                 _ => view.get_own_action(node).map(Position::Action),
-            }
+            })
         };
         let edges = list_continuations(view)
-            .map(|(position, nodes)| (position, nodes.iter().filter_map(get_position).collect()));
+            .map(|(position, nodes)| (position, nodes.iter().flat_map(list_positions).collect()));
         let (mut interruptible_actions, mut scope_failures) = (BTreeSet::new(), BTreeSet::new());
         let mut region_end = 0;
         for (&node, entry) in &view.nodes {
@@ -131,6 +115,13 @@ impl<'a> Steps<'a> {
                 region_end = region_end.max(entry.successors[1]);
                 let is_scope = matches!(procedure[region].kind, RegionKind::Scope { .. });
                 scope_failures.extend(is_scope.then_some(procedure[region].exits[0]));
+                if let RegionKind::Scope {
+                    cleanup: Some(_), ..
+                } = procedure[region].kind
+                {
+                    let enclosing = procedure[region].enclosing_regions.iter();
+                    scope_failures.extend(enclosing.map(|&outer| procedure[outer].exits[0]));
+                }
             }
         }
         Self {
@@ -286,44 +277,8 @@ impl<'a> Steps<'a> {
     }
 }
 
-/// Returns whether identical actions lead the name from both `nodes` to an identical access, or to one node.
-fn have_same_access(
-    view: &View,
-    next_nodes: &HashMap<usize, Option<usize>>,
-    mut nodes: [usize; 2],
-) -> bool {
-    let procedure = view.procedure;
-    let mut signatures = nodes.map(|_| Signature::new(procedure));
-    while nodes[0] != nodes[1] {
-        let actions = nodes.map(|node| (node != END).then(|| view.get_own_action(node))?);
-        let [Some(left), Some(right)] = actions else {
-            return false;
-        };
-        for (action, signature) in [left, right].into_iter().zip(&mut signatures) {
-            signature.parts.clear();
-            if ends_step(&procedure[action].kind) || signature.add_action(action).is_none() {
-                return false;
-            }
-        }
-        if signatures[0].parts != signatures[1].parts {
-            return false;
-        } else if accesses_state(procedure, left) {
-            return true;
-        }
-        let successors = nodes.map(|node| match view.nodes[&node].successors[..] {
-            [successor] => next_nodes[&successor],
-            _ => None,
-        });
-        let [Some(left), Some(right)] = successors else {
-            return false;
-        };
-        nodes = [left, right];
-    }
-    true
-}
-
 /// Returns whether the action ends a step even if the name could continue at once.
-fn ends_step(kind: &ActionKind) -> bool {
+pub(super) fn ends_step(kind: &ActionKind) -> bool {
     matches!(
         kind,
         ActionKind::Receive { .. } | ActionKind::Sleep(_) | ActionKind::Yield
@@ -331,7 +286,7 @@ fn ends_step(kind: &ActionKind) -> bool {
 }
 
 /// Returns whether `action` can read or change something that other frames can observe or change.
-fn accesses_state(procedure: &Procedure, action: ActionId) -> bool {
+pub(super) fn accesses_state(procedure: &Procedure, action: ActionId) -> bool {
     let kind = &procedure[action].kind;
     let receivers: &[&str] = match kind {
         ActionKind::Local(Effect::Run | Effect::Emit | Effect::Defer, _)

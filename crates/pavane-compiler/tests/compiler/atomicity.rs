@@ -281,6 +281,49 @@ fn the_step_after_a_round_trip_stays_whole() {
 }
 
 #[test]
+fn identical_branches_of_the_name_do_not_hide_a_split() {
+    for (first_arm, second_arm, rest) in [
+        ("let y: u32 = a.(add(x))?; a.{ write(y); }", None, ""),
+        ("if a.(x > 0) { a.{ write(x); } }", None, ""),
+        ("if a.(x == 0) { return; } a.{ write(x); }", None, ""),
+        (
+            "if a.(x > 0) { a.{ one(); } }",
+            Some("if a.(x > 0) { a.{ two(); } }"),
+            "a.{ write(x); }",
+        ),
+        ("par { a.{ write(x); } } and { a.{ count(); } }", None, ""),
+    ] {
+        let second_arm = second_arm.unwrap_or(first_arm);
+        let body = format!(
+            "let x: u32 = a.(self.read());
+            if b.(z) {{ {first_arm} b.{{ one(); }} }} else {{ {second_arm} b.{{ two(); }} }} {rest}"
+        );
+        match compile_body(REQUEST_HEADER, &body).diagnostics.is_empty() {
+            true => assert_atomic(REQUEST_HEADER, &body, "self.read()", "write("),
+            false => assert_refused(REQUEST_HEADER, &body),
+        }
+    }
+}
+
+#[test]
+fn a_choice_that_decides_each_later_access_still_ends_the_step() {
+    let body = "let x: u32 = a.(self.read());
+        if b.(z) { let y: u32 = a.(add(x))?; a.{ one(y); } } else { let y: u32 = a.(add(x))?; a.{ two(y); } }";
+    assert!(list_states(REQUEST_HEADER, body).concat().contains("two("));
+}
+
+#[test]
+fn a_cleanup_after_a_timeout_and_a_format_string_access_the_state() {
+    let rest = "let c: C = b.(member); a.(self.read()) -> c.x: u32; a.{ write(); }";
+    for start in [
+        "within a.(DELAY) { scope a.(true) { wait a.(false); } cleanup { release(); } return; }",
+        r#"let text: String = a.(format!("{self:?}"));"#,
+    ] {
+        assert_refused(REQUEST_HEADER, &format!("{start} {rest}"));
+    }
+}
+
+#[test]
 fn identical_jumps_out_of_a_region_do_not_hide_a_split() {
     for region in ["within a.(DELAY)", "scope a.(is_open)"] {
         let body = format!(

@@ -227,6 +227,47 @@ impl Credits {
                 >= free_bytes.saturating_mul(CreditLimit::DEFAULT_FACTOR)
     }
 
+    /// Whether the member with `load` lacks credit. Members that stop one after another would each take
+    /// most of what is left, so it also does if it and those with greater loads have the share of as many stopped ones.
+    fn lacks_credit(&self, loads: &PoolLoads, load: Load, limit: CreditLimit) -> bool {
+        let exceeds_share = |get_amount: fn(&Load) -> usize,
+                             total: usize,
+                             limit: usize,
+                             factor: usize,
+                             weight: usize| {
+            let own = get_amount(&load);
+            let greater = loads
+                .by_member
+                .iter()
+                .map(get_amount)
+                .filter(|&amount| amount > own);
+            let (count, sum) =
+                greater.fold((1, own), |(count, sum), amount| (count + 1, sum + amount));
+            // A permit may name several of them.
+            let sum = sum.min(total);
+            sum.saturating_mul(weight)
+                >= limit
+                    .saturating_sub(sum)
+                    .saturating_mul(factor)
+                    .saturating_mul(count)
+        };
+        self.is_full(loads.total, load, limit)
+            || self.is_full(loads.total, loads.total, limit)
+                && (exceeds_share(
+                    |load| load.count,
+                    loads.total.count,
+                    limit.count,
+                    limit.count_factor,
+                    1,
+                ) || exceeds_share(
+                    |load| load.byte_count,
+                    loads.total.byte_count,
+                    limit.byte_count,
+                    CreditLimit::DEFAULT_FACTOR,
+                    limit.byte_weight,
+                ))
+    }
+
     /// Whether work for `members` may use the capacity that the full members have left. Any of its own
     /// may have stopped, so none gets more permits than if it were the only one.
     #[cold]
@@ -317,8 +358,7 @@ impl Context<'_> {
             return None;
         }
         let loads = credits.get_pool(pool);
-        let is_full =
-            |&member: &Member| credits.is_full(loads.total, loads.get_load(member), limit);
+        let is_full = |&member: &Member| credits.lacks_credit(loads, loads.get_load(member), limit);
         let member = members.iter().copied().find(is_full);
         member.filter(|_| !credits.can_use_reserve(loads, members, limit))
     }
@@ -326,7 +366,7 @@ impl Context<'_> {
     /// Returns whether the load of `member` is below its share of `limit`.
     pub fn has_credit(&self, pool: CreditPool, limit: CreditLimit, member: Member) -> bool {
         let loads = self.services.credits.get_pool(pool);
-        !(self.services.credits).is_full(loads.total, loads.get_load(member), limit)
+        !(self.services.credits).lacks_credit(loads, loads.get_load(member), limit)
     }
 
     /// Returns the sum of this role's permits in `pool`.

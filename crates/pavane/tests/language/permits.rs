@@ -34,6 +34,11 @@ choreography! {
         return server.(context.get_total_load().byte_count);
     }
 
+    on request hold_in_large_pool(index: usize) -> usize at server: Server {
+        server.(context.try_acquire_permit(POOL, CreditLimit::new(100), &[context.get_member_at::<Server>(index)], 0))?;
+        defer server.(|responder| self.responders.push(responder));
+    }
+
     procedure work(duration_seconds: u32) -> Result<usize, Refusal> at server: Server {
         let count: usize = server.(acquire_at(0, context))?;
         sleep server.(SECOND * duration_seconds);
@@ -80,6 +85,17 @@ fn a_full_member_leaves_credit_for_another_until_its_requests_are_answered() {
     assert_eq!(take_response(&mut cluster), None);
     cluster.send_request(0, release::Request { is_answered: true });
     assert_eq!(take_response(&mut cluster), Some(Ok(0)));
+}
+
+#[test]
+fn members_that_stop_one_after_another_leave_the_documented_share() {
+    let mut cluster = Cluster::start(describe_system(), nodes::server(), 4);
+    let counts = [0, 1, 2, 3].map(|index| {
+        (0..100).for_each(|_| cluster.send_request(0, hold_in_large_pool::Request { index }));
+        100 - std::mem::take(&mut cluster.responses).len()
+    });
+    // The first n have 8n / (1 + 8n) of the permits, rounded up.
+    assert_eq!(counts, [89, 6, 1, 1]);
 }
 
 #[test]

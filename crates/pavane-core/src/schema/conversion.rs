@@ -440,26 +440,45 @@ impl<'a> Planner<'a> {
         let mut steps = self.plan_children(old, new)?;
         let name = self.current.nodes[new].name.as_str();
         let (name, suffix) = name.split_once(' ').unwrap_or((name, ""));
-        let mut add_copy = |decode| self.add_step(NO_PAIR, Step::Copy(decode));
+        let mut add_step = |step| self.add_step(NO_PAIR, step);
         let create_record = |steps: Vec<usize>| Step::Record {
             sources: (0..steps.len()).map(Source::Stored).collect(),
             steps,
         };
+        let create_option = |step| Step::Variants(vec![(0, 0, None), (1, 1, Some(step))]);
         Ok(Some(match (name, steps.as_slice()) {
-            ("sequence" | "set" | "array", [_]) | ("map", [_, _]) => Step::Repeat {
+            ("sequence" | "set" | "array", [_]) | ("map" | "Table", [_, _]) => Step::Repeat {
                 count: suffix.parse().ok(),
                 steps,
             },
-            ("MemberMap", [_]) => {
-                steps.insert(0, add_copy(super::decode_type::<crate::Member>));
-                Step::Repeat { count: None, steps }
+            ("MemberMap" | "Replies", [_]) => {
+                steps.insert(0, add_step(Step::Copy(super::decode_type::<crate::Member>)));
+                let map = Step::Repeat { count: None, steps };
+                match name {
+                    "Replies" => create_record(vec![
+                        add_step(map),
+                        add_step(Step::Copy(super::decode_type::<u32>)),
+                    ]),
+                    _ => map,
+                }
             }
-            ("Option", &[step]) => Step::Variants(vec![(0, 0, None), (1, 1, Some(step))]),
+            ("Option", &[step]) => create_option(step),
+            ("Joined", &[step]) => create_record(vec![
+                add_step(create_option(step)),
+                add_step(Step::Copy(super::decode_type::<u32>)),
+            ]),
+            ("Sequence", [_]) => create_record(vec![
+                add_step(Step::Copy(super::decode_type::<u64>)),
+                add_step(Step::Repeat { count: None, steps }),
+            ]),
+            ("Logged", &[step]) => {
+                create_record(vec![step, add_step(Step::Copy(super::decode_type::<bool>))])
+            }
             ("Result", &[value, error]) => {
                 Step::Variants(vec![(0, 0, Some(error)), (1, 1, Some(value))])
             }
-            ("Range", &[step]) => create_record(vec![step, step]),
-            ("tuple" | "Max" | "Min", [_, ..]) => create_record(steps),
+            ("Range" | "RangeInclusive", &[step]) => create_record(vec![step, step]),
+            ("tuple" | "Max" | "Min" | "Cell", [_, ..]) => create_record(steps),
             _ => return Ok(None),
         }))
     }

@@ -44,6 +44,36 @@ fn fields_are_matched_by_name_inside_each_container() {
 }
 
 #[test]
+fn contents_of_nested_collections_are_converted() {
+    define_versions! {
+        old { #[derive(Copy, Default)] pub struct Job { pub size: u8 } }
+        new { #[derive(Copy, Default)] pub struct Job { pub owner: Option<u8>, pub size: u8 } }
+    }
+    fn nest<T: Copy + Default + Data + Schema>(job: T) -> impl Data + Schema {
+        let (mut sequence, mut table) = (pavane::Sequence::default(), pavane::Table::default());
+        let (mut cell, mut replies) = (pavane::Cell::default(), pavane::Replies::new(3));
+        sequence.push(job);
+        table.insert(7_u8, job);
+        *cell = job;
+        replies.add_reply(pavane::Member::from_bits(0), job);
+        let joined: pavane::Joined<T> =
+            pavane::decode(&pavane::encode(&(Some(job), 2_u32))).unwrap();
+        (sequence, table, cell, replies, joined, job..=job)
+    }
+    fn assert_same_encoding<New: Data + Schema>(old: impl Data + Schema, expected: New) {
+        let converted = convert_stored::<_, New>(&old).unwrap();
+        assert_eq!(pavane::encode(&converted), pavane::encode(&expected));
+    }
+    assert_same_encoding(
+        nest(old::Job { size: 9 }),
+        nest(new::Job {
+            owner: None,
+            size: 9,
+        }),
+    );
+}
+
+#[test]
 fn variants_of_a_generic_recursive_type_are_matched_by_name() {
     define_versions! {
         old { pub enum Tree<T> { Leaf(T), Branch { size: u8, children: Vec<Tree<T>> } } }

@@ -203,10 +203,13 @@ impl Build {
             for conflict in self.list_storage_conflicts(running)? {
                 if conflict.is_replicated && is_refused(&conflict, &cluster.manifest, &running.kind)
                 {
-                    reasons.push(format!(
-                        "it cannot read the running replicas' type of `{}`",
-                        conflict.field
-                    ));
+                    reasons.push(match conflict.needs_stop {
+                        true => conflict.message,
+                        false => format!(
+                            "it cannot read the running replicas' type of `{}`",
+                            conflict.field
+                        ),
+                    });
                 }
             }
         }
@@ -269,7 +272,9 @@ impl Build {
             .chain(undescribed)
         {
             let mut conflicts = self.list_storage_conflicts(running)?;
-            conflicts.retain(|conflict| is_refused(conflict, &cluster.manifest, &running.kind));
+            conflicts.retain(|conflict| {
+                !conflict.needs_stop && is_refused(conflict, &cluster.manifest, &running.kind)
+            });
             ensure!(
                 conflicts.is_empty(),
                 "the build in {} cannot open the data of the running nodes, so nothing was changed:\n  {}",
@@ -286,6 +291,7 @@ impl Build {
         // A cluster that is mixed already needs restarts to become uniform.
         if survey.incompatibilities.is_empty() {
             reasons.extend(survey.list_incompatibilities(cluster, self.descriptions.values())?);
+            reasons.extend(self.list_replicated_conflicts(cluster, survey)?);
             if has_other_release {
                 reasons.insert("the wire version differs from this command's; to keep the running release, use its `pavane`".to_owned());
             }

@@ -50,6 +50,8 @@ pub(crate) enum Mismatch {
         "a migration has consumed the stored field `{0}`, which this build still has; run a build that has no such field or, if it is a new one, give it another name"
     )]
     Consumed(String),
+    #[error("the running replicas cannot follow this build's conversion of `{0}`")]
+    Converted(String),
     #[error("in role `{0}`, {1}")]
     SkippedMigration(String, String),
     #[error(
@@ -371,6 +373,9 @@ pub struct StorageConflict {
     pub is_replicated: bool,
     /// Whether this build lacks the field, so that `drop_unknown_fields` discards it.
     pub is_unknown: bool,
+    /// Whether this build opens the field, but the other one cannot follow its entries afterwards.
+    #[serde(default)]
+    pub needs_stop: bool,
     /// The difference, and the remedy.
     pub message: String,
 }
@@ -395,7 +400,7 @@ impl NodeKind {
         description
     }
 
-    /// Lists the fields of `other`, which another build described, that this build would refuse.
+    /// Lists the fields of `other`, which another build described, that this build would refuse, or take only after a stop.
     pub fn list_storage_conflicts(&self, other: &StorageDescription) -> Vec<StorageConflict> {
         let (schemas, mut conflicts) = (Vec::from_iter(self.list_schemas()), Vec::new());
         for (role, &(is_replicated, ref types)) in &other.roles {
@@ -407,12 +412,22 @@ impl NodeKind {
                     field: field.to_owned(),
                     is_replicated,
                     is_unknown: matches!(mismatch, Mismatch::Unknown(_)),
+                    needs_stop: matches!(mismatch, Mismatch::Converted(_)),
                     message: mismatch.to_string(),
                 })
             };
             for field in types.keys() {
                 let mismatch = match schema {
-                    Some((_, _, schema)) => schema.find_target(types, field).err(),
+                    Some((_, _, schema)) => match schema.find_target(types, field) {
+                        // A replica drops a field that the leader has converted by other decisions than its own.
+                        Ok((index, conversion)) => (is_replicated
+                            && !schema
+                                .collect_decisions(field, index, &conversion)
+                                .hashes
+                                .is_empty())
+                        .then(|| Mismatch::Converted(field.clone())),
+                        Err(mismatch) => Some(mismatch),
+                    },
                     None => Some(Mismatch::Unknown(field.clone())),
                 };
                 if let Some(mismatch) = mismatch {

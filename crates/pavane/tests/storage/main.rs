@@ -24,6 +24,7 @@ mod names;
 mod namesakes;
 mod parameters;
 mod record_sizes;
+mod rolling_migrations;
 mod types;
 mod undo;
 mod verification;

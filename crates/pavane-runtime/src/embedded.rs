@@ -1,5 +1,6 @@
 //! A node inside the user's own program.
 
+use std::sync::Arc;
 use std::thread;
 
 use pavane_core::{DroppedEvents, Event, NodeKind, System};
@@ -9,10 +10,8 @@ use crate::NodeError;
 use crate::build_record::{identify_system, verify_installed_build};
 use crate::client::{Client, ClientConfig, ClientError};
 use crate::config::ClusterDirectory;
+use crate::event_queue::{EventQueue, EventSender};
 use crate::server::{Control, Server};
-
-/// The events that an application may lag behind before it loses the oldest.
-const EVENT_CAPACITY: usize = 16_384;
 
 /// A node that runs on a thread of this process. To its peers it is an ordinary node.
 ///
@@ -34,7 +33,7 @@ pub struct EmbeddedNode {
     control: Control,
     address: String,
     client_config: ClientConfig,
-    events: broadcast::Receiver<Event>,
+    events: Arc<EventQueue>,
     exit: oneshot::Receiver<Result<(), NodeError>>,
 }
 
@@ -50,7 +49,8 @@ impl EmbeddedNode {
         directory.verify_no_legacy_manifest()?;
         let manifest = directory.load_manifest()?;
         let system = verify_installed_build(identify_system(system)?, kind.name, directory)?;
-        let (event_sender, events) = broadcast::channel(EVENT_CAPACITY);
+        let events = Arc::new(EventQueue::default());
+        let event_sender = EventSender(events.clone());
         let (ready_sender, ready) = oneshot::channel();
         let (exit_sender, exit) = oneshot::channel();
         let control = Control::new()?;
@@ -98,11 +98,11 @@ impl EmbeddedNode {
     ///
     /// # Errors
     /// `Lagged(count)` if the application fell 16,384 events behind and lost `count` of them: the
-    /// node never waits for the application. Also if the node stopped, or stopped leading, before it knew
+    /// node never waits for the application. Host calls do not count. Also if the node stopped, or stopped leading, before it knew
     /// whether the steps of `count` events are committed. `Closed` if the node has stopped; [`Self::stop`] then
     /// returns the cause.
     pub async fn receive_event(&mut self) -> Result<Event, broadcast::error::RecvError> {
-        let event = self.events.recv().await?;
+        let event = self.events.receive_event().await?;
         match event.decode_as::<DroppedEvents>() {
             Some(dropped) => Err(broadcast::error::RecvError::Lagged(dropped.count)),
             None => Ok(event),

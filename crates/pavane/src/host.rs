@@ -75,6 +75,14 @@ impl<C: HostCall> PendingCall<C> {
     }
 }
 
+/// Notified with the id of a call that gets its result.
+const RESULT: Signal = Signal::new("host call result");
+
+/// A call from before the role's start enters `calls` only with its caller's next step.
+fn may_await_resumption(id: &[u8], context: &Context) -> bool {
+    context.has_paused_frames() && !id.starts_with(&crate::encode(&context.get_boot_nonce()))
+}
+
 choreography! {
     /// Calls of the host application.
     protocol HostCalls;
@@ -91,13 +99,14 @@ choreography! {
 
     /// Sends `request` to the host until a result arrives. A restart or a change of leader empties
     /// `calls`, so a durable caller then repeats its call at once.
+    #[__fingerprint_mask(0x422f12d2daac7bbc)]
     procedure call_host(request: HostRequest) -> HostReply at caller: HostCaller {
         let id: Vec<u8> = caller.(self.allocate_id(context));
         scope caller.(true) {
             while caller.(!matches!(self.calls.get(&id), Some(Some(_)))) {
                 caller.{ self.calls.insert(id.clone(), None); }
                 emit caller.(HostCallEvent { id: id.clone(), name: request.name.clone(), payload: request.payload.clone() });
-                wait caller.(self.calls.get(&id) != Some(&None)) timeout (self.host_call_timeout) else {}
+                wait caller.(RESULT.with(&id).until(self.calls.get(&id) != Some(&None))) timeout (self.host_call_timeout) else {}
             }
         } cleanup { self.calls.remove(&id); }
         let payload = caller.(self.calls.remove(&id).flatten().expect("the loop ends with a result"));
@@ -112,9 +121,13 @@ choreography! {
         /// The encoded result.
         payload: Vec<u8>,
     ) at caller: HostCaller {
+        if caller.(!self.calls.contains_key(&id) && may_await_resumption(&id, context)) {
+            refuse caller.(Refusal::new(RefusalKind::Unknown, "the caller may be paused, so its result is not stored"));
+        }
         caller.{
             if let Some(result) = self.calls.get_mut(&id) {
                 result.get_or_insert(payload);
+                context.notify(RESULT.with(&id));
             }
         }
         wait caller.(!matches!(self.calls.get(&id), Some(Some(_)))) timeout (self.host_call_timeout) else {

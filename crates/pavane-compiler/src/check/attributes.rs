@@ -16,6 +16,7 @@ pub(crate) fn check_attributes(choreography: &Choreography, diagnostics: &mut Di
                 "await_labels" | "never_shed" | "resume_legacy_frames" => {
                     matches!(attribute.meta, Meta::Path(_))
                 }
+                crate::project::MASK_ATTRIBUTE => attribute.parse_args::<syn::LitInt>().is_ok(),
                 "derive" | "serde" => is_request,
                 "key" => matches!(procedure.trigger, Trigger::Call),
                 _ => false,

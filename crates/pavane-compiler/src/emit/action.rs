@@ -295,6 +295,10 @@ impl PartEmitter<'_> {
         let group = self.emit_fact(Fact::Name(self.procedure[*message].sender));
         let declaration =
             self.emit_declaration(Some(*variable), self.procedure[*variable].ty.as_ref());
+        let is_partial =
+            (thresholds.iter()).any(|threshold| !matches!(threshold.quorum, Quorum::All));
+        let note = self.emit_missed_message(*message).filter(|_| is_partial);
+        let declaration = code!(#note #declaration);
         if !self.projection.points[message].is_join {
             let counts: Vec<_> = list_counts(thresholds)
                 .map(|count| self.emit_value(count))

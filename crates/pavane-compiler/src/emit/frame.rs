@@ -166,7 +166,10 @@ impl PartEmitter<'_> {
                 conditions.push((condition, self.emit_borrowing_code(condition)));
             }
             for &region in &self.part.vertices[state].regions {
-                if let RegionKind::Scope { condition, .. } = &self.procedure[region].kind {
+                // One that only has a `cleanup` must not make the frame polled.
+                if let RegionKind::Scope { condition, .. } = &self.procedure[region].kind
+                    && condition.expression.to_token_stream().to_string() != "true"
+                {
                     let holds = self.emit_borrowing_code(condition);
                     conditions.push((condition, code!(@holds => !#holds)));
                 }

@@ -352,8 +352,20 @@ impl PartEmitter<'_> {
         }
     }
 
+    /// Tells the node that the step may continue without `message`, unless a late one is dropped anyway.
+    pub(super) fn emit_missed_message(
+        &self,
+        message: crate::program::MessageId,
+    ) -> Option<TokenStream> {
+        let context = &self.context;
+        (self.procedure.can_be_durable() && !self.projection.points[&message].follows_start)
+            .then(|| code!(#context.note_missed_message();))
+    }
+
     fn fill_timeout(&self, action: ActionId, step: &mut StepCode) {
         step.wake = code!(pavane_core::Wake::Timeout(#STATEMENT_SLOT));
+        let message = self.procedure[action].kind.get_received_message();
+        (step.prologue).extend(message.and_then(|message| self.emit_missed_message(message)));
         if let ActionKind::Gather {
             message, variable, ..
         } = &self.procedure[action].kind

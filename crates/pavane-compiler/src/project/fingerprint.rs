@@ -12,6 +12,10 @@ use xxhash_rust::xxh3::Xxh3;
 /// The attribute of a procedure that keeps the layout which versions 0.1.0 and 0.2.0 gave it.
 pub(crate) const LEGACY_ATTRIBUTE: &str = "resume_legacy_frames";
 
+/// The attribute by which a procedure of Pavane's library keeps its fingerprint after an edit that its stored
+/// frames do not notice. Its number is the exclusive or of both fingerprints, so a further edit still counts.
+pub(crate) const MASK_ATTRIBUTE: &str = "__fingerprint_mask";
+
 /// Returns the text of a node that is a program point.
 fn describe_node(procedure: &Procedure, kind: NodeKind) -> Option<String> {
     let NodeKind::Action(action) = kind else {
@@ -238,5 +242,14 @@ pub(super) fn compute_fingerprint(projection: &Projection) -> u64 {
         hash_tokens(quote!((#(#parameters)*)), &mut hasher);
         hash_block(procedure, &body.statements, index > 0, &mut hasher);
     }
-    hasher.digest()
+    let mask = (procedure.header.attributes.iter())
+        .filter(|attribute| attribute.path().is_ident(MASK_ATTRIBUTE))
+        .find_map(|attribute| {
+            attribute
+                .parse_args::<syn::LitInt>()
+                .ok()?
+                .base10_parse::<u64>()
+                .ok()
+        });
+    hasher.digest() ^ mask.unwrap_or(0)
 }

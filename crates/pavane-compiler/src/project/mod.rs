@@ -41,7 +41,7 @@ pub use budget::MAX_PROJECTION_STEP_COUNT;
 pub(crate) use choice::BranchNotification;
 pub(crate) use early_timeout::{can_hold_removed_timeout, describe_conflict};
 pub(crate) use external_timeout::{describe_first_timeout, find_external_callees};
-pub(crate) use fingerprint::LEGACY_ATTRIBUTE;
+pub(crate) use fingerprint::{LEGACY_ATTRIBUTE, MASK_ATTRIBUTE};
 pub(crate) use flow::{Flow, Instruction};
 pub(crate) use graph::{Graph, NodeKind};
 pub(crate) use inner_timeout::find_inner_timeouts;

@@ -222,6 +222,19 @@ impl Context<'_> {
         }
     }
 
+    /// States that the frame may continue without a message that can arrive after its end.
+    #[inline]
+    pub fn note_missed_message(&mut self) {
+        if self.services.step_lineage.is_some() {
+            self.services.effects.push(Effect::MissedMessage);
+        }
+    }
+
+    /// Returns whether a durable frame of the role is suspended, or paused by flow control.
+    pub fn has_paused_frames(&self) -> bool {
+        self.services.has_paused_frames()
+    }
+
     /// Starts `frame` as an independent instance, within the same step.
     pub fn spawn(&mut self, part: &'static PartInfo, frame: Box<dyn Frame>) {
         self.services.effects.push(Effect::Spawn { part, frame });

@@ -1,6 +1,7 @@
 //! The table of a role's frames, with what the node keeps beside each.
 
 use super::pending_returns::PendingReturn;
+use super::suspension::Attribution;
 use super::{awaited_groups::AwaitedGroups, mailbox::Mailbox, waiters::Registration};
 use crate::Slots;
 use crate::credits::Permits;
@@ -46,6 +47,8 @@ pub(super) struct Extras {
     /// The number of [`Entry::parents`] that no longer wait for this keyed instance.
     pub unlinked_count: usize,
     pub pending_return: Option<Box<PendingReturn>>,
+    /// The number of the batch that first stores this instance, and the attribution of the step that created it.
+    pub creator: Option<(u64, Box<Attribution>)>,
     /// The outermost caller, while the entry counts in [`Entries::count_pending_calls`].
     pending_root: Option<FrameId>,
 }
@@ -78,7 +81,7 @@ pub(super) struct Entry {
     pub trigger_index: Option<u16>,
     pub registration: Registration,
     pub awaited_groups: AwaitedGroups,
-    /// Whether a region of the frame may have been interrupted, or a child may have left a tombstone,
+    /// Whether a region of the frame may have been interrupted, its loop may have missed a message, or a child may have left a tombstone,
     /// which the collector can remove before this frame ends.
     pub needs_tombstone: bool,
     generation: u32,

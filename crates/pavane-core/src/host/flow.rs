@@ -101,6 +101,10 @@ impl Windows {
         self.straggler_bytes += byte_count;
     }
 
+    pub fn has_paused_frames(&self) -> bool {
+        !self.paused_slots.is_empty()
+    }
+
     pub fn count_stragglers(&self) -> usize {
         self.stragglers.len()
     }

@@ -26,6 +26,7 @@ mod stored_build;
 mod stored_frames;
 mod stored_keys;
 mod suspension;
+mod tombstones;
 mod triggers;
 mod unknown_procedures;
 mod uptime;

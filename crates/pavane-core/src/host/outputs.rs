@@ -40,6 +40,8 @@ pub(super) struct HeldOutputs {
     /// The offset in the write-ahead log at which the last split record begins.
     #[borsh(skip)]
     split_offset: Option<u64>,
+    #[borsh(skip)]
+    pub released_count: u64,
 }
 
 impl HeldOutputs {
@@ -49,6 +51,11 @@ impl HeldOutputs {
 
     pub fn get_backlog_bytes(&self) -> usize {
         self.unsealed_bytes + self.sealed_bytes
+    }
+
+    /// Returns the number of the next batch. It is stored once `released_count` exceeds that.
+    pub fn count_batches(&self) -> u64 {
+        self.released_count + self.sealed.len() as u64
     }
 
     pub fn has_instance_changes(&self) -> bool {
@@ -262,6 +269,7 @@ impl RoleExecutor {
             }
         }
         self.held.sealed_bytes -= batch.backlog_bytes;
+        self.held.released_count += 1;
         if self.released.is_empty() {
             self.released = batch.outputs.into();
         } else {

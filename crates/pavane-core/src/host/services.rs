@@ -17,6 +17,7 @@ pub(crate) enum Effect {
     CancelTimeout(u8),
     /// The frame has left a region whose names may still send to it.
     Interruption,
+    MissedMessage,
     Call {
         part: &'static PartInfo,
         frame: Box<dyn Frame>,
@@ -70,6 +71,8 @@ pub(crate) struct Services {
     pub deferred: DeferredRequests,
     pub(super) sweeps: ResponderSweeps,
     pub waiters: Waiters,
+    /// Whether a durable frame was found to be suspended.
+    pub has_suspended_frames: bool,
     /// `None` unless a durable frame runs on a node with channels.
     pub step_lineage: Option<StepLineage>,
     /// The members that each durable frame with [`crate::Senders::BoundMembers`] has bound, if all are known.
@@ -105,6 +108,7 @@ impl Services {
             deferred: DeferredRequests::default(),
             sweeps: ResponderSweeps::default(),
             waiters: Waiters::default(),
+            has_suspended_frames: false,
             step_lineage: None,
             bound_members: BTreeMap::new(),
             role,
@@ -114,6 +118,10 @@ impl Services {
             channels: Channels::default(),
             awaited_groups: AwaitedGroups::default(),
         }
+    }
+
+    pub fn has_paused_frames(&self) -> bool {
+        self.has_suspended_frames || self.channels.windows.has_paused_frames()
     }
 
     /// Also discards what a step that panicked has left behind.

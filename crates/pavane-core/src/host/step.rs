@@ -394,22 +394,6 @@ impl RoleExecutor {
         }
     }
 
-    /// Returns the entry that replaces the durable frame at `slot`, if its senders may outlive it.
-    /// Their messages would otherwise look as if they had overtaken its start, and pause them for ever.
-    #[cold]
-    fn create_tombstone(&mut self, slot: usize) -> Option<Entry> {
-        let entry = &self.entries.slots[slot];
-        if !entry.can_end_before_senders() {
-            return None;
-        }
-        let mut tombstone = Entry::new(entry.id, entry.part, None, Wait::Done);
-        tombstone.add_lineage(entry.get_lineage());
-        if let Some(caller) = self.entries.find_caller(slot) {
-            self.entries.slots[caller].needs_tombstone = true;
-        }
-        Some(tombstone)
-    }
-
     /// `call_count` counts the calls and `par` blocks among the frame's effects.
     fn apply_effect(
         &mut self,
@@ -431,6 +415,7 @@ impl RoleExecutor {
             }
             Effect::CancelTimeout(slot) => entry.timeouts.retain(|timeout| timeout.slot != slot),
             Effect::Interruption => entry.needs_tombstone |= entry.part.has_unbounded_input,
+            Effect::MissedMessage => self.mark_enclosing_loop(slot),
             Effect::PublishVariables(payload) => {
                 self.publish_variables(step_context, slot, payload)
             }
@@ -465,6 +450,7 @@ impl RoleExecutor {
                 let child_slot = running_slot.unwrap_or_else(|| {
                     let mut child = self.create_root_entry(part, frame, true);
                     child.get_extras().key = Some(key);
+                    self.record_creator(&mut child, &self.copy_attribution());
                     let child_slot = self.entries.insert(child);
                     self.tasks.push_front(Task::BlockCaller {
                         parent: self.entries.get_handle(slot),
@@ -481,6 +467,7 @@ impl RoleExecutor {
                 let mut attribution = self.copy_attribution();
                 if part.procedure.is_durable && !step_context.environment.is_checked() {
                     self.inherit_trigger(slot, &mut child, &mut attribution);
+                    self.record_creator(&mut child, &attribution);
                 }
                 let child_slot = self.entries.insert(child);
                 let handle = self.entries.get_handle(child_slot);

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const SUSPENSION_LIMIT: usize = 256;
 
 /// The number of callers that the attribution of a step visits. It keeps deep recursion linear.
-const MAX_CALLER_COUNT: usize = 256;
+pub(super) const MAX_CALLER_COUNT: usize = 256;
 
 /// An operator's decision about a suspended instance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +116,7 @@ struct RunningStep {
 }
 
 /// The values of `running_step` and `running_caller_paths` in [`Suspensions`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Attribution(Option<RunningStep>, Vec<u64>);
 
 /// The suspensions of a node. The runtime shares it with the node, and reads it after a panic.
@@ -259,6 +259,13 @@ impl RoleExecutor {
         }
         let outermost_slot = self.list_callers(slot).take(MAX_CALLER_COUNT).last();
         let outermost = &self.entries.slots[outermost_slot.unwrap_or(slot)];
+        if let Some((batch_number, creator)) =
+            (outermost.extras.as_ref()).and_then(|extras| extras.creator.as_ref())
+            && *batch_number >= self.held.released_count
+        {
+            self.replace_attribution((**creator).clone());
+            return true;
+        }
         let is_triggered =
             outermost.trigger_index.is_some() && outermost.part.procedure.is_recurring;
         // A restart forgets the instance.
@@ -308,6 +315,13 @@ impl RoleExecutor {
                 };
                 *attribution = Some(Box::new(Attribution(Some(step), Vec::new())));
             }
+        }
+    }
+
+    /// Until the new `child` is stored, a restart would repeat the step with `attribution`, and give it another address.
+    pub(super) fn record_creator(&self, child: &mut Entry, attribution: &Option<Box<Attribution>>) {
+        if let Some(attribution) = attribution {
+            child.get_extras().creator = Some((self.held.count_batches(), attribution.clone()));
         }
     }
 
@@ -371,6 +385,7 @@ impl RoleExecutor {
         };
         if is_suspended {
             self.suspended.slots.insert(slot);
+            self.services.has_suspended_frames |= self.entries.slots[slot].id.is_durable();
         }
         is_suspended
     }
@@ -392,6 +407,7 @@ impl RoleExecutor {
 
     #[cold]
     pub(super) fn apply_resolutions(&mut self, step_context: &mut StepContext) {
+        self.services.has_suspended_frames = false;
         for slot in std::mem::take(&mut self.suspended.slots) {
             let Some(id) = self.entries.slots.get(slot).map(|entry| entry.id) else {
                 continue;

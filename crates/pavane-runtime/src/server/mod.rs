@@ -28,7 +28,6 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use foldhash::HashMap;
 use pavane_core::{DroppedEvents, Event, Membership, Node, Output};
-use tokio::sync::broadcast;
 
 use crate::NodeError;
 use crate::config::{ClusterId, Grant, NodeEntry, Settings};
@@ -105,7 +104,7 @@ pub(crate) struct Server {
     backups: backup::Backups,
     metrics: Metrics,
     /// The application's queue, if the node is embedded.
-    pub events: Option<broadcast::Sender<Event>>,
+    pub events: Option<crate::event_queue::EventSender>,
     /// The packets from this node to itself.
     local_packets: VecDeque<(Packet, Bytes)>,
     /// Whether the last dispatch has ended at `MAX_OUTPUT_COUNT`.
@@ -192,7 +191,7 @@ impl Server {
     fn report_held_events(&self) {
         let count = self.node.count_held_events();
         if let Some(events) = self.events.as_ref().filter(|_| count > 0) {
-            _ = events.send(Event {
+            events.send_event(Event {
                 type_name: std::any::type_name::<DroppedEvents>().into(),
                 payload: pavane_core::encode(&DroppedEvents { count }).into(),
             });
@@ -322,7 +321,7 @@ impl Server {
                 Output::Event(event) => {
                     tracing::debug!(event = %event.type_name, "emitted");
                     if let Some(events) = &self.events {
-                        _ = events.send(event);
+                        events.send_event(event);
                     }
                 }
             }

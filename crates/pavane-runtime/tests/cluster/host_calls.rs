@@ -45,6 +45,18 @@ choreography! {
         return server.(result);
     }
 
+    durable procedure write_chunk(id: u64) at server: Server {
+        let _reply: HostReply = call call_host(HostRequest::new(&WriteChunk { id })) at server;
+    }
+
+    on request start_writes(count: u64) at server: Server {
+        let mut id: u64 = server.(0);
+        while server.(id < count) {
+            spawn write_chunk(id) at server;
+            server.{ id += 1; }
+        }
+    }
+
     on request is_written(id: u64) -> bool at server: Server {
         return server.(self.written.contains_key(&id));
     }
@@ -171,4 +183,26 @@ pub async fn stopping_node_accepts_the_completion_that_it_waits_for() {
     client.call(&call.create_completion(&Ok(()))).await.unwrap();
     assert_eq!(response.await.unwrap(), Ok(()));
     node.stop().await.unwrap();
+}
+
+pub async fn host_gets_each_call_of_a_backlog_beyond_the_event_capacity() {
+    const CALL_COUNT: u64 = 20_000;
+
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::new(temporary.path());
+    let text = "parameters = { host_call_timeout = '1h' }\ngroup = [{ kind = 'server' }]";
+    directory
+        .apply_topology(&Topology::parse(text, "test.toml".as_ref()).unwrap())
+        .unwrap();
+    let mut node =
+        start_embedded_node(describe_system, nodes::server, &directory, "server-0").await;
+    let client = node.connect_client().await.unwrap();
+    client
+        .call(&start_writes::Request { count: CALL_COUNT })
+        .await
+        .unwrap();
+    for id in 0..CALL_COUNT {
+        let call = PendingCall::<WriteChunk>::from_event(&node.receive_event().await.unwrap());
+        assert_eq!(call.unwrap().arguments.id, id);
+    }
 }

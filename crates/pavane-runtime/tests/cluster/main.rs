@@ -90,6 +90,7 @@ fn main() {
             moved_node_does_not_start_on_another_machine,
         },
         host_calls::{
+            host_gets_each_call_of_a_backlog_beyond_the_event_capacity,
             durable_caller_completes_after_a_crash_of_its_host,
             stopping_node_accepts_the_completion_that_it_waits_for,
         },

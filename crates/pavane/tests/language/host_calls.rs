@@ -1,9 +1,12 @@
 //! The ids of host calls, and the moment at which a completion is confirmed.
 
+use crate::cluster::Cluster;
 use pavane::__private::{Membership, Mode, Node, NodeConfig, Output};
 use pavane::host::{HostCall, HostReply, HostRequest, PendingCall, call_host};
 use pavane::prelude::*;
 use pavane::{Call, NodeKind};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
 
 #[pavane::data]
 struct DrawNumber;
@@ -32,6 +35,17 @@ choreography! {
         let reply: HostReply = call call_host(HostRequest::new(&DrawNumber)) at server;
         server.{ *self.number = reply.decode_output::<DrawNumber>(); }
     }
+
+    durable on request divide() at server: Server {
+        let reply: HostReply = call call_host(HostRequest::new(&DrawNumber)) at server;
+        server.{ *self.number = 100 / reply.decode_output::<DrawNumber>(); }
+    }
+
+    on request await_signal() at server: Server {
+        scope server.(true) {
+            wait server.({ EVALUATION_COUNT.set(EVALUATION_COUNT.get() + 1); Signal::new("unused").until(false) });
+        }
+    }
 }
 
 fn send_request<C: Call>(node: &mut Node, request: C) {
@@ -57,11 +71,16 @@ fn start_call(kind: NodeKind, seed: u64) -> (Node, PendingCall<DrawNumber>) {
     if let Some(write) = node.take_write() {
         node.handle_synced(write.offset + write.bytes.len() as u64);
     }
+    let call = take_call(&mut node);
+    (node, call)
+}
+
+fn take_call(node: &mut Node) -> PendingCall<DrawNumber> {
     let call = std::iter::from_fn(|| node.poll_output()).find_map(|output| match output {
         Output::Event(event) => PendingCall::from_event(&event),
         _ => None,
     });
-    (node, call.unwrap())
+    call.unwrap()
 }
 
 #[test]
@@ -78,6 +97,67 @@ fn completion_is_confirmed_only_once_its_result_is_stored() {
     let responses =
         outputs.filter(|output| matches!(output, Output::Response { result: Ok(_), .. }));
     assert_eq!(responses.count(), 2);
+}
+
+/// The frames that version 0.6.0 has stored cannot be drained without their host.
+#[test]
+fn call_keeps_the_fingerprint_of_its_stored_frames() {
+    let (node, _) = start_call(nodes::server(), 1);
+    let mut procedures = node.list_frames().map(|frame| frame.part.procedure);
+    let procedure = procedures.find(|procedure| procedure.name == "call_host");
+    assert_eq!(procedure.unwrap().fingerprint, 0xe2c2dc62a4eacf96);
+}
+
+thread_local! {
+    static EVALUATION_COUNT: std::cell::Cell<u32> = const { std::cell::Cell::new(0) };
+}
+
+#[test]
+fn scope_that_cannot_fail_does_not_poll_a_signal() {
+    let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
+    cluster.send_request(0, await_signal::Request {});
+    let initial_count = EVALUATION_COUNT.get();
+    cluster.send_request(0, draw::Request {});
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(EVALUATION_COUNT.get(), initial_count);
+}
+
+#[test]
+fn completion_for_a_suspended_caller_is_not_confirmed() {
+    let (mut cluster, suspensions) = (
+        Cluster::start(describe_system(), nodes::server(), 1),
+        Rc::default(),
+    );
+    cluster.nodes[0].set_suspensions(&suspensions);
+    send_request(&mut cluster.nodes[0], divide::Request {});
+    let write = cluster.nodes[0].take_write().unwrap();
+    cluster.nodes[0].handle_synced(write.offset + write.bytes.len() as u64);
+    cluster.logs[0].push((write.offset, write.bytes));
+    let completion = take_call(&mut cluster.nodes[0]).create_completion(&0);
+    catch_unwind(AssertUnwindSafe(|| {
+        cluster.send_request(0, completion.clone())
+    }))
+    .unwrap_err();
+    suspensions.suspend_running_frame("a message").unwrap();
+
+    let (system, kind) = (describe_system(), nodes::server());
+    let mut cluster = Cluster::recover_with_suspensions(
+        system,
+        kind,
+        cluster.logs,
+        Default::default(),
+        Some(&suspensions),
+    )
+    .unwrap();
+    cluster.send_request(0, completion);
+    assert_eq!(
+        cluster
+            .responses
+            .pop()
+            .unwrap()
+            .map_err(|refusal| refusal.kind),
+        Err(RefusalKind::Unknown)
+    );
 }
 
 #[test]

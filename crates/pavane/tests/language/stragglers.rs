@@ -21,6 +21,28 @@ mod quorum {
             }
         }
 
+        procedure vote() at a: Peer with voters: [Peer] {
+            sleep voters.(Duration::from_secs(1));
+            voters.(()) -> a._: join () until majority;
+        }
+
+        procedure report() at a: Peer with b: Peer {
+            sleep b.(Duration::from_secs(1));
+            b.(()) -> a._: () timeout (Duration::from_secs(2)) else {}
+        }
+
+        durable on request run_calls(has_timeout: bool) at a: Peer {
+            let voters: [Peer] = a.(list_peers(context, &[1, 2, 3]));
+            let b: Peer = a.(get_peer(context, 3));
+            if a.(has_timeout) {
+                while a.(self.value < 20) { call report() at a with b; a.{ self.value += 1; } }
+                b.{ *self.stored += 1; }
+            } else {
+                while a.(self.value < 20) { call vote() at a with voters; a.{ self.value += 1; } }
+                voters.{ *self.stored += 1; }
+            }
+        }
+
         durable on request count_vote() at a: Peer {
             let voters: [Peer] = a.(list_peers(context, &[1, 2, 3]));
             voters.{ *self.stored += 1; }
@@ -81,6 +103,26 @@ fn stragglers_shed_no_request_and_reach_the_member_after_a_restart() {
     cluster.run_for(Duration::from_secs(5));
     assert_eq!(*cluster.nodes[3].get_role::<Peer>().unwrap().stored, 40);
     assert!(!cluster.nodes[0].has_durable_work());
+}
+
+#[test]
+fn a_member_that_returns_after_the_loop_runs_all_of_its_rounds() {
+    for has_timeout in [false, true] {
+        let mut cluster = start_cluster(vec![Log::new(); 4], &[("mailbox_limit", 4)]);
+        cluster.send_request(0, quorum::run_calls::Request { has_timeout });
+        for _ in 0..100 {
+            run_without_last_member(&mut cluster);
+            cluster.advance_time(Duration::from_secs(1));
+        }
+        assert_eq!(cluster.responses.len(), 1);
+        cluster.run_for(Duration::from_secs(300));
+        assert_eq!(
+            *cluster.nodes[3].get_role::<Peer>().unwrap().stored,
+            1,
+            "{has_timeout}"
+        );
+        assert_eq!(cluster.count_frames(), [0; 4]);
+    }
 }
 
 /// An open bug: the failed member is owed every round, and the sender's memory is bounded.

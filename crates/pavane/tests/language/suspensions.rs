@@ -133,6 +133,20 @@ choreography! {
         if gateway.(*self.timer_index == 7) { spawn divide_later() at gateway; } else { spawn divide_first() at gateway; }
     }
 
+    durable procedure divide_after_yield() at gateway: Gateway {
+        yield gateway;
+        call divide_at_once(0) at gateway;
+    }
+
+    durable on request start_child(is_spawned: bool) at gateway: Gateway {
+        sleep gateway.(Duration::from_secs(1));
+        if gateway.(is_spawned) {
+            spawn divide_after_yield() at gateway;
+        } else {
+            call divide_after_yield() at gateway key (0_u8);
+        }
+    }
+
     durable on request store_mean() at gateway: Gateway {
         sleep gateway.(Duration::from_secs(1));
         gateway.{ *self.mean = 0.0 / self.addend as f64; }
@@ -335,6 +349,15 @@ fn a_timer_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
         assert_eq!(*node.get_gateway().quotients, [20]);
         node.retry_after_repair();
         assert!(node.get_gateway().quotients.contains(&100));
+    }
+}
+
+#[test]
+fn a_panic_of_an_instance_that_is_not_stored_yet_suspends_its_creator() {
+    for is_spawned in [false, true] {
+        let mut node = RestartedNode::restart_after_panic(start_child::Request { is_spawned });
+        node.retry_after_repair();
+        assert_eq!(*node.get_gateway().quotients, [100]);
     }
 }
 

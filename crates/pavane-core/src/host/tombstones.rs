@@ -1,0 +1,39 @@
+//! The entries that durable frames leave if they end before their senders.
+
+use super::RoleExecutor;
+use super::entry::Entry;
+use super::suspension::MAX_CALLER_COUNT;
+use crate::Wait;
+
+impl RoleExecutor {
+    /// Returns the entry that replaces the durable frame at `slot`, if its senders may outlive it.
+    /// Their messages would otherwise look as if they had overtaken its start, and pause them for ever.
+    #[cold]
+    pub(super) fn create_tombstone(&mut self, slot: usize) -> Option<Entry> {
+        let entry = &self.entries.slots[slot];
+        if !entry.can_end_before_senders() {
+            return None;
+        }
+        let mut tombstone = Entry::new(entry.id, entry.part, None, Wait::Done);
+        tombstone.add_lineage(entry.get_lineage());
+        if let Some(caller) = self.entries.find_caller(slot) {
+            self.entries.slots[caller].needs_tombstone = true;
+        }
+        Some(tombstone)
+    }
+
+    /// The sender of a message that the frame at `slot` has missed can fall behind by all iterations of a loop.
+    pub(super) fn mark_enclosing_loop(&mut self, slot: usize) {
+        let is_in_loop = |&slot: &usize| {
+            (self.entries.slots[slot].frame.as_ref()).is_some_and(|frame| frame.is_in_loop())
+        };
+        let loop_slot = self
+            .list_callers(slot)
+            .take(MAX_CALLER_COUNT)
+            .find(is_in_loop);
+        if let Some(slot) = loop_slot {
+            let entry = &mut self.entries.slots[slot];
+            entry.needs_tombstone |= entry.part.has_unbounded_input;
+        }
+    }
+}

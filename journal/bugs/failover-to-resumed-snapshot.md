@@ -20,14 +20,11 @@ It also found that a late report of the former leader could order a lost entry a
 | Compare every report, also after a recovery | Such a leader appends before its report arrives, so a late one would seem to lack entries |
 | Let the leader report meanwhile | The sequencer would forget slices, and an earlier summary would seem to lack them |
 
-**What remains.** The commits are unavailable until the replica that has them returns. A new leader of the sequencer is not compared with the shards, so the same snapshot in its group is found
-only when a shard fails over or that replica returns.
+**What remains.** The commits are unavailable until the replica that has them returns.
 A message of the lost history that is delayed beyond the comparison can still order a lost entry, if it is a gateway's proposal, or if the new leader repeats its term. That needs a session for each leader.
 
 **Tests.** `tests/forked_rollbacks/failovers.rs` of the store, and the sequencer's scenario `failover-to-old-disk` with four mutations.
 
 **Cost.** A failover of a shard takes one round of the sequencer longer; that was not measured. A shard that fails over while the sequencer is down answers no reads until it is back.
 
-**Still open.** A model that wrote none of the code then showed the loss on machines that host replicas of both the shard and the sequencer, which is the default layout. Both groups lose the same suffix, so the comparison agrees.
-Only the running gateway has the evidence, and it compares nothing. `verify_history` can call the lost watermark `intact`, probably because a later term outranks every cut of an earlier one. In the sequencer's group alone,
-`handle_report` accepts an `applied_cut` beyond the ledger, and positions repeat. The fix to try: a new leader of the sequencer announces its term and first cut, and a shard or gateway with a later cut of an earlier term stops it.
+A model that wrote none of the code then showed the same snapshot [in the sequencer's group](sequencer-leader-lacks-cuts.md).

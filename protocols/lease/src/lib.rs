@@ -156,6 +156,12 @@ choreography! {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;
                 }
+            if coordinator.(!self.subscriber.accept_watermark(answer.watermark)) {
+                wait coordinator.(self.subscriber.is_verified(answer.watermark)) timeout (self.reply_timeout) else {
+                    coordinator.{ failures.count_missing_reply(); }
+                    continue;
+                }
+            }
             wait coordinator.(self.subscriber.is_covered(shard, answer.session, answer.required_count))
                 timeout (self.subscriber.cut_timeout) else {
                     coordinator.{ failures.count_failure(); }

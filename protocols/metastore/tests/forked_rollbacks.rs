@@ -2,6 +2,8 @@
 
 #[path = "forked_rollbacks/absent_shards.rs"]
 mod absent_shards;
+#[path = "forked_rollbacks/announcements.rs"]
+mod announcements;
 #[path = "forked_rollbacks/failovers.rs"]
 mod failovers;
 #[path = "forked_rollbacks/restores.rs"]

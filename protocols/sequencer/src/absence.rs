@@ -122,7 +122,8 @@ impl Sequencer {
     /// The first recovery after a restore or an accepted loss needs the claim of every source.
     fn can_omit_sources(&self, context: &Context) -> bool {
         !self.evidence_reports.is_empty()
-            && self.mismatch.is_none()
+            && self.get_mismatch().is_none()
+            && !self.is_announcing
             && !self.has_new_operator_time()
             && (self.list_awaited_sources(context))
                 .select_members(|source| !self.can_omit_source(source))

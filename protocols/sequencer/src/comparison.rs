@@ -12,14 +12,14 @@ use crate::{
 };
 use pavane::{Watermark, prelude::*};
 
-const REMEDY: &str = "Stop the whole group and put all of its current data directories back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
+pub(crate) const REMEDY: &str = "Stop the whole group and put all of its current data directories back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
 
 /// The latest session of each source.
 #[pavane::data]
 #[derive(Default)]
 pub struct Sessions {
     /// [`Recovery::id`] of the sequencer, once every source has confirmed its history.
-    recovery_id: RecoveryId,
+    pub(crate) recovery_id: RecoveryId,
     pub(crate) restore_time_ms: u64,
     #[pavane(added)]
     pub(crate) version_floor: u64,
@@ -28,7 +28,7 @@ pub struct Sessions {
     pub(crate) records: MemberMap<SessionRecord>,
     /// The term in which `recovery_id` was stored.
     #[pavane(added)]
-    recovery_term: u64,
+    pub(crate) recovery_term: u64,
 }
 
 #[pavane::data]
@@ -81,6 +81,7 @@ impl Sequencer {
             self.accepts_loss = recovery.accepts_loss;
             self.is_committed_backup = recovery.is_committed_backup;
             self.leader_term = context.get_term().unwrap_or(*self.term);
+            self.begin_announcement(context);
         }
         if self.has_recovered() {
             self.load_absence_mismatch();
@@ -91,7 +92,7 @@ impl Sequencer {
     /// Until the histories are compared, `term` remains that of the disks.
     pub(crate) fn store_terms(&mut self) {
         if self.is_serving() && self.leader_term != *self.term {
-            self.term.set(self.leader_term);
+            self.begin_term();
         }
         self.store_source_terms();
     }
@@ -139,7 +140,12 @@ impl Sequencer {
 
     /// Whether the sources have confirmed that the ledger lacks no cut.
     pub fn is_serving(&self) -> bool {
-        self.has_recovered() && self.mismatch.is_none()
+        self.has_recovered() && self.get_mismatch().is_none()
+    }
+
+    /// Returns why the sequencer needs an operator, if it does.
+    pub(crate) fn get_mismatch(&self) -> Option<&String> {
+        self.mismatch.as_ref().or(self.loss.as_ref())
     }
 
     pub(crate) fn has_recovered(&self) -> bool {
@@ -184,9 +190,21 @@ impl Sequencer {
     }
 
     /// Adds `report` to the next cut, unless its session of `source` has ended, or a later leader was compared without it.
-    pub fn handle_report(&mut self, source: Member, report: &Report) {
+    pub fn handle_report(&mut self, source: Member, report: &Report, context: &mut Context) {
         if report.term < self.get_source_term(source) {
             return;
+        }
+        if self.is_current(source, report.session) {
+            let count = compute_watermark_count(
+                report.applied_cut,
+                report.sequencer_term,
+                self.sessions.recovery_term,
+            );
+            let watermark = Watermark {
+                count,
+                ..self.get_watermark()
+            };
+            self.detect_loss(source, watermark, context);
         }
         if self.is_current(source, report.session) {
             self.raise_source_term(source, report.term);
@@ -263,7 +281,7 @@ impl Sequencer {
         {
             self.update_mismatch(context);
         }
-        if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
+        if self.get_mismatch().is_none() && self.list_awaited_sources(context).is_empty() {
             self.complete_recovery();
         }
         context.set_problem(self.get_health(context).into_problem());
@@ -299,7 +317,7 @@ impl Sequencer {
         let accepts_loss = self.has_new_acceptance();
         self.evidence_reports = MemberMap::new();
         let has_unproven_cuts = self.has_new_operator_time() && !self.is_committed_backup;
-        self.end_epoch(self.sessions.recovery_id);
+        self.end_epoch();
         self.sessions.recovery_id = self.recovery_id;
         self.sessions.recovery_term = self.leader_term;
         self.sessions.restore_time_ms = self.get_last_restore_time_ms().max(self.restore_time_ms);
@@ -312,7 +330,8 @@ impl Sequencer {
         let next_version = self.sessions.version_floor + 1;
         let offset = next_version.saturating_sub(self.ledger.end.position);
         self.sessions.version_offset = offset.max(self.sessions.version_offset);
-        self.store_terms();
+        self.term.set(self.leader_term);
+        self.store_source_terms();
     }
 
     fn open_claimed_sessions(&mut self, accepts_loss: bool) {
@@ -492,6 +511,20 @@ impl Sequencer {
             .then_some(session)
     }
 
+    /// Lists the first slices of `source` after `received_cut`, each with the term of its cut.
+    pub(crate) fn list_slices(
+        &self,
+        source: Member,
+        received_cut: u64,
+    ) -> Option<Vec<(u64, Slice)>> {
+        let slices = self.ledger.list_slices(source, received_cut)?.into_iter();
+        Some(
+            slices
+                .map(|slice| (self.find_term(slice.cut), slice))
+                .collect(),
+        )
+    }
+
     /// Returns the session of `claim` or the reason for its refusal, once either is known.
     pub(crate) fn answer_claim(
         &self,
@@ -501,20 +534,17 @@ impl Sequencer {
     ) -> Option<Result<Grant, String>> {
         let Some(session) = self.find_session(source, claim) else {
             let mismatch = self.describe_mismatch(source, claim, context);
-            return mismatch.or_else(|| self.mismatch.clone()).map(Err);
+            return mismatch.or_else(|| self.get_mismatch().cloned()).map(Err);
         };
         // A source that lacks the grant of its recovery has not served since, unless its disks have lost it.
         let lacks_grant = claim.last_session.source_recovery != claim.recovery_id;
         if lacks_grant && self.compare_claim(source, claim).is_source_behind {
             return self.describe_mismatch(source, claim, context).map(Err);
         }
-        let slices = self
-            .ledger
-            .list_slices(source, claim.cut)
-            .unwrap_or_default();
+        let slices = self.list_slices(source, claim.cut).unwrap_or_default();
         Some(Ok(Grant {
             session,
-            term: *self.term,
+            term: self.find_term(claim.cut),
             reported_count: self.get_record(source).first_count,
             operator_time_ms: self.epochs.operator_time_ms,
             slices,
@@ -572,7 +602,7 @@ impl Sequencer {
     }
 
     pub(crate) fn get_health(&self, context: &Context) -> Health {
-        match &self.mismatch {
+        match self.get_mismatch() {
             Some(mismatch) => Health::Refusing(mismatch.clone()),
             None if self.is_serving() => Health::Serving,
             None => Health::Waiting(format!(

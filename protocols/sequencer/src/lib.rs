@@ -11,8 +11,10 @@
 //! Each side is the witness of the other's history. After a start from disks alone, which may be old
 //! or empty, a role serves only once `open_session` has compared the two. After a failover, a source serves only once
 //! `report_term` has, since a machine that was resumed from a snapshot may have elected a replica with an old disk.
+//! For the same reason, each leader of the sequencer asks the sources and subscribers for their watermarks.
 
 mod absence;
+mod announcement;
 mod batch;
 mod comparison;
 mod contact;
@@ -27,13 +29,14 @@ mod session;
 mod source;
 mod subscriber;
 mod types;
+mod verification;
 mod votes;
 
 pub use absence::{Absence, EvidenceReports, SourceAbsence, SourcesOmitted};
 pub use batch::Batch;
 pub use comparison::Sessions;
 pub use contact::FailureDetector;
-pub use epochs::{Epochs, HistoryResponse, HistoryStatus};
+pub use epochs::{Epochs, HistoryResponse, HistoryStatus, TermRange};
 pub use health::Health;
 pub use ledger::{Cut, SequencerState};
 pub use scenarios::{describe_system, list_scenarios, nodes};
@@ -43,6 +46,7 @@ pub use session::{
 pub use source::AppliedState;
 pub use subscriber::RecentRuns;
 pub use types::*;
+pub use verification::{Verification, WatermarkState};
 pub use votes::{DirectVote, PartialVotes};
 
 use health::format_members;
@@ -60,6 +64,14 @@ const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 const SOURCES_PER_CLAIM_INTERVAL: usize = 64;
 /// The longest wait for one message of such an attempt.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest wait of a new leader for the watermarks of all members, apart from the time of their syncs.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Returns the time between two requests of the sequencer to the members that have not answered.
+fn get_repeat_interval(context: &Context) -> Duration {
+    let source_count = context.count_members::<Source>();
+    CLAIM_INTERVAL * source_count.div_ceil(SOURCES_PER_CLAIM_INTERVAL).max(1) as u32
+}
 
 choreography! {
     protocol Sequencing;
@@ -80,6 +92,16 @@ choreography! {
         durable log_start: Cell<u64>,
         /// The earlier epochs, which clients ask about.
         durable epochs: Cell<Epochs>,
+        /// The earlier terms of all epochs, from the oldest.
+        durable ended_ranges: Sequence<TermRange>,
+        /// How a member's watermark has shown that the ledger lacks a cut. Only an operator's command ends that.
+        durable loss: Cell<Option<String>>,
+        /// Whether this leader still waits for `uncompared_members`.
+        is_announcing: bool,
+        /// The sources and subscribers whose watermarks this leader has yet to compare.
+        uncompared_members: MemberSet,
+        /// The subscribers to which it has sent no [`Verification`].
+        unanswered_subscribers: MemberSet,
         /// [`Recovery::id`].
         recovery_id: RecoveryId,
         /// [`Recovery::restore_time_ms`].
@@ -138,8 +160,10 @@ choreography! {
         durable unproven_index: Cell<Option<u64>>,
         /// Whether the including role gives such entries new versions.
         can_renumber: bool,
-        /// The terms that the next entry and the next taken slice store, if they are higher.
+        /// Its `source` is the term that the next entry stores, if that is higher.
         pending_terms: Terms,
+        /// The sequencer's new terms in `inbox`, by the cut of their first slice.
+        inbox_terms: BTreeMap<u64, u64>,
         /// The term of the last call of [`Source::announce_term`].
         announced_term: u64,
         /// The highest announced term that the sequencer is known to have stored.
@@ -193,6 +217,8 @@ choreography! {
     role Subscriber[] {
         /// The number of the newest cut that was received.
         cut_number: u64,
+        /// The watermarks that it has used.
+        watermarks: WatermarkState,
         /// The recent runs of each source.
         runs: MemberMap<RecentRuns>,
         /// The transactions that the sequencer has yet to be asked for. Each belongs to a frame.
@@ -234,12 +260,12 @@ choreography! {
     procedure send_report() at source: Source {
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
         source.(self.take_report()) -> sequencer.report: Report;
-        sequencer.{ self.handle_report(source, &report); }
+        sequencer.{ self.handle_report(source, &report, context); }
     }
 
     /// Stores the next cut. Subscribers get all of it; a source gets its slice, if it has one.
     on condition create_cut at sequencer: Sequencer
-        when (self.batch.is_cut_needed()) interval (self.cut_interval)
+        when (self.batch.is_cut_needed() && self.can_create_cut()) interval (self.cut_interval)
     {
         sequencer.{ self.evict_votes(); }
         sequencer.{ self.store_terms(); }
@@ -250,6 +276,9 @@ choreography! {
 
         let subscribers: [Subscriber] = sequencer.(context.list_members::<Subscriber>());
         sequencer.(|subscriber| batch.build_notice(&cut, subscriber, self)) -> subscribers.notice: CutNotification;
+        if subscribers.(!self.accept_watermark(notice.watermark)) {
+            wait subscribers.(self.is_verified(notice.watermark)) timeout (self.cut_timeout) else {}
+        }
         subscribers.{ self.handle_notice(&notice, context); }
 
         let sources: [Source] = sequencer.(cut.slices.list_members());
@@ -262,15 +291,15 @@ choreography! {
     on timer pull at source: Source every (self.pull_interval) when (self.is_slice_expected() && self.can_send_reports()) {
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
         source.((self.take_report(), self.get_received_cut())) -> sequencer.request: (Report, u64);
-        sequencer.{ self.handle_report(source, &request.0); }
+        sequencer.{ self.handle_report(source, &request.0, context); }
 
         // A second name for the source, so that no frame waits for an answer that may not come.
         let receiver: Source = sequencer.(source);
-        sequencer.(self.ledger.list_slices(source, request.1).map(|slices| (self.recovery_id, *self.term, slices)))?
-            -> receiver.update: (RecoveryId, u64, Vec<Slice>);
+        sequencer.(self.list_slices(source, request.1).map(|slices| (self.recovery_id, slices)))?
+            -> receiver.update: (RecoveryId, Vec<(u64, Slice)>);
         receiver.{
-            for slice in update.2 {
-                self.handle_slice(update.0, update.1, slice, context);
+            for (term, slice) in update.1 {
+                self.handle_slice(update.0, term, slice, context);
             }
         }
     }
@@ -281,6 +310,7 @@ choreography! {
         source.{ self.term_timer.set(CLAIM_INTERVAL, context); }
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
         source.(self.create_term_report()) -> sequencer.report: TermReport;
+        wait sequencer.(self.has_announced());
         let answer: Option<TermAnswer> = sequencer.(self.store_announced_term(source, &report, context));
 
         // As in `pull`, no frame waits for the answer.
@@ -315,13 +345,17 @@ choreography! {
     procedure fetch_snapshot(is_slow: bool) -> Option<Snapshot> at subscriber: Subscriber {
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
         subscriber.(()) -> sequencer._: () when (self.is_serving());
-        sequencer.(Snapshot { watermark: self.get_watermark(), ..self.get_snapshot() }) -> subscriber.snapshot: Snapshot
+        wait sequencer.(self.has_announced());
+        sequencer.(self.is_serving().then(|| Snapshot { watermark: self.get_watermark(), ..self.get_snapshot() }))?
+            -> subscriber.snapshot: Snapshot
             timeout (self.cut_timeout * if is_slow { 3 } else { 1 }) else
         {
             return subscriber.(None);
         }
-        subscriber.{ context.raise_watermark(snapshot.watermark); }
-        return subscriber.(Some(snapshot));
+        if subscriber.(!self.accept_watermark(snapshot.watermark)) {
+            wait subscriber.(self.is_verified(snapshot.watermark)) timeout (self.cut_timeout) else {}
+        }
+        return subscriber.(self.use_watermark(snapshot.watermark, context).then_some(snapshot));
     }
 
     /// Returns whether the history contains `watermarks`, or `None` after a timeout.
@@ -331,6 +365,46 @@ choreography! {
         sequencer.(self.classify_watermarks(&watermarks)) -> subscriber.response: HistoryResponse
             timeout (CLAIM_TIMEOUT) else { return subscriber.(None); }
         return subscriber.(Some(response));
+    }
+
+    // The evidence of a loss that running members have.
+
+    /// Asks for the watermarks that this leader has yet to compare.
+    procedure announce_leader() at sequencer: Sequencer {
+        let subscribers: [Subscriber] = sequencer.(self.unanswered_subscribers.clone());
+        sequencer.(()) -> subscribers._: ();
+        call send_watermarks() at subscribers;
+
+        let sources: [Source] = sequencer.(self.list_uncompared_sources(context));
+        sequencer.(()) -> sources._: ();
+        // A second name for the sequencer, so that an answer counts however late it is.
+        let receiver: Sequencer = sources.(sequencer);
+        sources.((context.get_member(), self.get_session_watermark())) -> receiver.answer: (Member, Watermark);
+        receiver.{ self.compare_watermarks(answer.0, &[answer.1], context); }
+    }
+
+    on timer repeat_announcement at sequencer: Sequencer every (get_repeat_interval(context))
+        when (!self.uncompared_members.is_empty() || (!self.unanswered_subscribers.is_empty() && self.is_serving()))
+    {
+        call announce_leader() at sequencer;
+    }
+
+    on condition report_watermarks at subscriber: Subscriber
+        when (self.watermarks.is_report_due) interval (CLAIM_INTERVAL / 10)
+    {
+        call send_watermarks() at subscriber;
+    }
+
+    /// Stops the sequencer if its history lacks a watermark of the subscriber. Otherwise that may use the current epoch.
+    procedure send_watermarks() at subscriber: Subscriber {
+        let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
+        subscriber.(self.watermarks.take_report()) -> sequencer.watermarks: Vec<Watermark>;
+        sequencer.{ self.compare_watermarks(subscriber, &watermarks, context); }
+
+        // As in `pull`, no frame waits for the answer.
+        let receiver: Subscriber = sequencer.(subscriber);
+        sequencer.(self.create_verification(subscriber, watermarks))? -> receiver.verification: Verification;
+        receiver.{ self.handle_verification(verification, context); }
     }
 
     // Sessions. A failover ends none, and so sends none of these messages.
@@ -344,10 +418,16 @@ choreography! {
         if sequencer.(!self.has_recovered()) {
             call end_sessions() at sequencer;
         }
+        if sequencer.(self.is_announcing) {
+            call announce_leader() at sequencer;
+            // A silent member must not block the sequencer. Its watermark still stops it later.
+            wait sequencer.(self.uncompared_members.is_empty())
+                timeout (ANNOUNCEMENT_TIMEOUT + 2 * context.get_sync_delay()) else {}
+            sequencer.{ self.end_announcement(context); }
+        }
     }
 
-    on timer repeat_end_sessions at sequencer: Sequencer
-        every (CLAIM_INTERVAL * context.count_members::<Source>().div_ceil(SOURCES_PER_CLAIM_INTERVAL).max(1) as u32)
+    on timer repeat_end_sessions at sequencer: Sequencer every (get_repeat_interval(context))
         when (!self.has_recovered() || !self.absences.is_empty())
     {
         call end_sessions() at sequencer;
@@ -370,6 +450,7 @@ choreography! {
         }
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
         source.(()) -> sequencer._: ();
+        wait sequencer.(self.has_announced());
         let session: SessionId = sequencer.(self.get_session_id(source));
         sequencer.(()) -> source._: () timeout (CLAIM_TIMEOUT) else { return; }
 
@@ -380,7 +461,7 @@ choreography! {
                 self.add_claim(source, &claim, context);
             }
         }
-        wait sequencer.(self.is_serving() || self.mismatch.is_some()) timeout (CLAIM_TIMEOUT / 4) else {}
+        wait sequencer.(self.is_serving() || self.get_mismatch().is_some()) timeout (CLAIM_TIMEOUT / 4) else {}
         sequencer.(self.answer_claim(source, &claim, context)) -> source.answer: Option<Result<Grant, String>>
             timeout (CLAIM_TIMEOUT) else { return; }
         source.{

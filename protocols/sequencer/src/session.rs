@@ -108,13 +108,14 @@ pub type TermAnswer = (u64, Option<String>);
 #[pavane::data]
 pub struct Grant {
     pub(crate) session: Session,
-    /// The term of the sequencer's last cut or recovery. After an accepted loss it may be below the claim's.
+    /// The sequencer's term at the claim's cut. After an accepted loss it may be below the claim's.
     pub(crate) term: u64,
     /// The source's entries of which the sequencer had heard before `session`.
     pub(crate) reported_count: u64,
     /// When an operator last restored the cluster or accepted a loss. It is at most the `restore_time_ms` of `session`.
     pub(crate) operator_time_ms: u64,
-    pub(crate) slices: Vec<Slice>,
+    /// Each with the term of its cut.
+    pub(crate) slices: Vec<(u64, Slice)>,
 }
 
 /// Returns a number above the versions of every history that has ended before `restore_time_ms`, or
@@ -257,9 +258,9 @@ impl Source {
         self.is_claim_due = true;
     }
 
-    /// Returns the highest term that the sequencer has sent in this session.
+    /// Returns the sequencer's term at the last received cut.
     pub(crate) fn get_sequencer_term(&self) -> u64 {
-        self.terms.sequencer.max(self.pending_terms.sequencer)
+        (self.inbox_terms.last_key_value()).map_or(self.terms.sequencer, |(_, &term)| term)
     }
 
     pub(crate) fn create_claim(&self) -> HistorySummary {
@@ -312,12 +313,16 @@ impl Source {
             if self.is_recovering_from_restore(operator_time_ms) {
                 self.begin_renumbering(reported_count);
             }
+            // In the same session, slices may have arrived since the claim.
+            if session.id != self.session.id {
+                self.inbox_terms.clear();
+                self.terms.sequencer = term;
+            }
             self.session.set(session);
             self.has_session_ended.set(false);
-            self.pending_terms.sequencer = 0;
             self.terms.set(Terms {
-                sequencer: term,
-                ..self.pending_terms
+                source: self.pending_terms.source,
+                ..*self.terms
             });
             self.announce_term(context);
             self.forget_compared_transactions();
@@ -327,7 +332,7 @@ impl Source {
             self.claim_timer.cancel();
             self.is_report_due |=
                 self.get_uncovered_progress().is_some() || self.requested_floor > 0;
-            for slice in slices {
+            for (term, slice) in slices {
                 self.handle_slice(session.sequencer_recovery, term, slice, context);
             }
         }

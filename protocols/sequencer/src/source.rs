@@ -156,11 +156,12 @@ impl Source {
                 .all(|decision| is_prepared(decision.id))
         {
             self.inbox.clear();
+            self.inbox_terms.clear();
             self.inbox_timer.cancel();
             return None;
         }
-        if self.pending_terms.sequencer > self.terms.sequencer {
-            self.terms.sequencer = std::mem::take(&mut self.pending_terms.sequencer);
+        if let Some(term) = self.inbox_terms.remove(&slice.cut) {
+            self.terms.sequencer = term;
         }
         if slice.run.length > 0 {
             self.runs.push(slice.run);
@@ -240,6 +241,7 @@ impl Source {
                 false => self.progress,
             },
             applied_cut: self.applied.cut,
+            sequencer_term: self.terms.sequencer,
             abort_floor: self.requested_floor,
             log_start: self.dropped_count + 1,
             votes: std::mem::take(&mut self.votes),
@@ -264,7 +266,7 @@ impl Source {
                 self.inbox_timer.set(self.inbox_timeout, context);
             }
             if sequencer_term > self.get_sequencer_term() {
-                self.pending_terms.sequencer = sequencer_term;
+                self.inbox_terms.insert(slice.cut, sequencer_term);
             }
             if let Some(decision) = slice.decisions.last() {
                 self.transaction_position = decision.position;

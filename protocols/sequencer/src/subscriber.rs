@@ -80,7 +80,9 @@ impl Subscriber {
     }
 
     pub(crate) fn handle_notice(&mut self, notice: &CutNotification, context: &mut Context) {
-        context.raise_watermark(notice.watermark);
+        if !self.use_watermark(notice.watermark, context) {
+            return;
+        }
         self.cut_number = self.cut_number.max(notice.cut);
         for &(source, session, run) in &notice.runs {
             let recent = self.runs.get_or_default(source);

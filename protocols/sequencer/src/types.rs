@@ -26,6 +26,8 @@ pub struct Report {
     pub progress: Progress,
     /// The sequencer may forget the source's slices up to this cut.
     pub applied_cut: u64,
+    /// The sequencer's term at `applied_cut`.
+    pub sequencer_term: u64,
     /// Asks the sequencer to refuse the source's transactions with a lower base cut.
     pub abort_floor: u64,
     /// The position from which the source can serve the log.

@@ -233,9 +233,14 @@ choreography! {
                 coordinator.{ self.subscriber.suspect_source(participant); }
                 return coordinator.((batch, None));
             }
-        coordinator.{ context.raise_watermark(reply.watermark); self.add_part_replies(&mut batch, &mut reply, context); }
+        if coordinator.(!self.subscriber.accept_watermark(reply.watermark)) {
+            wait coordinator.(self.subscriber.is_verified(reply.watermark)) timeout (self.reply_timeout) else {}
+        }
+        let is_accepted: bool = coordinator.(self.subscriber.use_watermark(reply.watermark, context));
+        coordinator.{ if !is_accepted { reply = BatchReply::default(); } }
+        coordinator.{ self.add_part_replies(&mut batch, &mut reply, context); }
         coordinator.{ if reply.has_foreign_key { self.refusing_groups.insert(shard); } }
-        return coordinator.((batch, Some(reply)));
+        return coordinator.((batch, is_accepted.then_some(reply)));
     }
 
     /// Waits until `attempt` may take effect, which it must do in the same step. Otherwise it returns
@@ -400,9 +405,10 @@ choreography! {
             let joined: Vote = coordinator.(vote.unwrap_or(Vote::new(VoteOutcome::TimedOut)));
             let needs_confirmation: bool = coordinator.(joined.needs_confirmation);
             // No watermark covers the answers of shards in two epochs.
-            let tally: VoteOutcome = coordinator.(joined.watermark.map_or(VoteOutcome::TimedOut, |_| joined.tally));
-            let watermark: Watermark = coordinator.(joined.watermark.unwrap_or_default());
-            coordinator.{ context.raise_watermark(watermark); }
+            let accepted: Option<Watermark> =
+                coordinator.(joined.watermark.filter(|&watermark| self.subscriber.use_watermark(watermark, context)));
+            let tally: VoteOutcome = coordinator.(accepted.map_or(VoteOutcome::TimedOut, |_| joined.tally));
+            let watermark: Watermark = coordinator.(accepted.unwrap_or_default());
             coordinator.{ retries.min_base_cut = retries.min_base_cut.max(joined.abort_floor); }
 
             // This attempt can no longer commit. A lost abort is repaired by `expire_part`.

@@ -1,6 +1,6 @@
 //! The sequencer recovers without a writer that runs on the replicated log.
 
-use super::driver::{append, nodes};
+use super::driver::{append, forget_evidence, nodes};
 use crate::{Batch, Report, Sequencer, Source, SourcesOmitted};
 use pavane::checker::prelude::*;
 use pavane::prelude::*;
@@ -60,6 +60,7 @@ fn create_rolled_back_cut(name: &str, size: usize, disks: &[Disk]) -> Scenario {
     create_group(name, size)
         .add_setup(Setup::exclude("take_slices"))
         .add_setup(Setup::request("replica", store_cut::Request {}))
+        .add_setup(Setup::request("client", forget_evidence::Request {}))
         .limit_starts("open_session", 0)
         .allow_restarts("sequencer", 1, &[Disk::Old])
         .allow_restarts("replica", 1, disks)
@@ -87,6 +88,7 @@ fn create_late_evidence(name: &str, size: usize) -> Scenario {
     create_group(name, size)
         .add_setup(Setup::exclude("take_slices"))
         .add_setup(Setup::request("replica", store_cut::Request {}))
+        .add_setup(Setup::request("client", forget_evidence::Request {}))
         .allow_restarts("sequencer", 1, &[Disk::Old])
         .limit_starts("add_absent_slice", 1)
         .add_global_invariant(

@@ -162,6 +162,11 @@ choreography! {
         return client.(());
     }
 
+    /// Stands for a restart of the gateway through which the client has got its watermark.
+    on request forget_evidence() at client: Client {
+        client.{ self.subscriber.watermarks = Default::default(); context.notify(crate::verification::VERIFIED); }
+    }
+
     on request ping_cluster() at client: Client {
         call crate::check_contact() at client;
     }

@@ -1,6 +1,7 @@
 //! What the checker explores. Transactions are covered by the scenarios of `two-phase-commit`.
 
 mod absence;
+mod announcements;
 mod availability;
 mod claims;
 mod driver;
@@ -22,6 +23,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_order_scenarios();
     scenarios.extend(list_history_scenarios());
     scenarios.extend(absence::list_scenarios());
+    scenarios.extend(announcements::list_scenarios());
     scenarios.extend(availability::list_scenarios());
     scenarios.extend(claims::list_scenarios());
     scenarios.extend(positions::list_scenarios());
@@ -161,6 +163,7 @@ fn list_witness_scenarios() -> [Scenario; 2] {
     };
     [
         create_witness_scenario("witnessed-rollback", ANY_DISK)
+            .add_request("client", driver::forget_evidence::Request {})
             .add_node_invariant("a shorter history is not intact", move |node| {
                 get_verification(node) != Some((HistoryStatus::Intact, true))
             })

@@ -47,11 +47,14 @@ fn find_serving_sequencer<'a>(node: &'a NodeView) -> Option<&'a Sequencer> {
         .filter(|sequencer| sequencer.is_serving())
 }
 
-fn has_entry(sequencer: &Sequencer) -> bool {
+pub fn has_entry(sequencer: &Sequencer) -> bool {
     sequencer.ledger.end.position > 1
 }
 
-fn check_positions(positions: &mut BTreeSet<u64>, observation: &Observation) -> Result<(), String> {
+pub fn check_positions(
+    positions: &mut BTreeSet<u64>,
+    observation: &Observation,
+) -> Result<(), String> {
     let acknowledged = observation
         .get_response::<append::Request>()
         .map(|(_, position)| position);
@@ -103,6 +106,10 @@ fn create_forked_watermark() -> Scenario {
     };
     create_forked_sequencer("forked-watermark")
         .add_setup(Setup::request("client", fetch_watermark::Request {}))
+        .add_setup(Setup::request(
+            "client",
+            driver::forget_evidence::Request {},
+        ))
         .add_request("client", verify_history::Request {})
         .allow_restarts("writer", 1, &[Disk::Old])
         // A report would give the entry of an old disk a position again.

@@ -75,7 +75,7 @@ choreography! {
         let result: PartResult = call run_part(batch) at shards;
 
         shards.(result.1.clone())? -> sequencer.reports: join Reports until all;
-        sequencer.{ reports.into_value().expect("a plan has a shard").deliver_reports(self, &voters); }
+        sequencer.{ reports.into_value().expect("a plan has a shard").deliver_reports(self, &voters, context); }
 
         shards.(result.0) -> coordinator.rejection: join Option<Vote> until all or timeout (self.reply_timeout);
         let is_complete: bool = coordinator.(rejection.is_met());
@@ -147,7 +147,12 @@ impl Join for Reports {
 
 impl Reports {
     /// Passes the report of each of `shards` to `sequencer`. They acknowledge no slices.
-    fn deliver_reports(&self, sequencer: &mut sequencer::Sequencer, shards: &MemberSet) {
+    fn deliver_reports(
+        &self,
+        sequencer: &mut sequencer::Sequencer,
+        shards: &MemberSet,
+        context: &mut Context,
+    ) {
         let uncovered = &self.progress.uncovered;
         assert!(
             uncovered.len() <= 1,
@@ -160,7 +165,7 @@ impl Reports {
                 votes: self.votes.clone(),
                 ..Report::default()
             };
-            sequencer.handle_report(shard, &report);
+            sequencer.handle_report(shard, &report, context);
         }
     }
 }

@@ -1,0 +1,34 @@
+# The sequencer served without cuts that running nodes had seen
+
+**Found by** a model that wrote none of the code, testing snapshots on real processes.
+
+| Trigger | Result |
+|---|---|
+| A machine of the sequencer resumes a snapshot with its restart proof, while the leader is down | The new leader repeated 50 positions |
+| The same on a machine that also has a replica of the shard | 200 acknowledged commits were lost, and `verify_history` called their watermark `intact` |
+| The sequencer's disks return to snapshots before any shard has received the last cut | An acknowledged transaction was aborted, beside the gateway that had acknowledged it |
+
+**Cause.** A failover of the sequencer compared nothing, and a recovery heard only from the shards. A later term outranked every count of an earlier one, also those of lost cuts.
+
+**Fix.**
+
+- The sequencer stores the range of counts of each term. A count between two ranges is lost.
+- That requires a watermark to have the term of its own cut. A pull or a grant used to attach the current term to older slices, and a shard stored the term of its whole inbox with the first slice.
+- Each leader asks all gateways for their watermarks, and after a failover all shards too. It waits for up to 100 ms and two syncs, and repeats the question to the silent ones. Every report of a shard is compared as well.
+- A lost watermark stops the sequencer durably, until a restore or `accept-loss`. A client's watermark never does.
+- A gateway reveals nothing of another epoch until the sequencer has verified its watermarks. Of an ended epoch, it accepts only verified counts.
+
+| Rejected | Reason |
+|---|---|
+| Wait for every member | One dead gateway or group would stop the store |
+| Drop messages during the wait | Lost votes abort transactions. The leader collects them, and only holds back cuts, snapshots and comparisons |
+| A gateway also verifies each new term before it uses it | An idle shard keeps an old term, so reads of one key would need the sequencer. The gateway keeps the superseded watermark for its next report instead |
+| A volatile stop | A failover after the gateway's restart would forget the loss |
+
+**What remains.** If the only member with the evidence is silent during the wait, the store answers until it returns. If the new leader repeats the lost term, or 2^20 cuts of one term are lost,
+late evidence is recognized only until the new history reaches its count.
+
+**Tests.** `tests/forked_rollbacks/announcements.rs` of the store, and four scenarios with a mutation each in the sequencer's `scenarios/announcements.rs`.
+Four older scenarios need a loss that no running subscriber has seen, so their client now forgets its evidence.
+
+**Cost.** A failover or recovery of the sequencer takes one round trip longer, or the whole wait if a member is silent. A report has 8 more bytes.

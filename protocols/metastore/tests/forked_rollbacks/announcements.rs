@@ -1,0 +1,148 @@
+//! The sequencer lacks cuts that a running shard or gateway has seen.
+
+use crate::{Cluster, GATEWAY, SEQUENCER, SHARD};
+use metastore::commit;
+use pavane::RecoveryId;
+use sequencer::HistoryStatus;
+use std::ops::Range;
+
+const SEQUENCER_IS_BEHIND: &str = "the sequencer is behind";
+
+/// Commits two puts without one follower of each of `groups`, and then kills their leaders. If `is_rolled_back`,
+/// the other followers return to their disks from before those puts, with their restart proofs.
+fn fail_over(groups: &[Range<usize>], is_rolled_back: bool) -> Cluster {
+    let mut cluster = Cluster::start();
+    for (index, machine) in cluster.simulation.machines.iter_mut().enumerate() {
+        machine.recovery.continuity_id = Some(RecoveryId::hash_parts(&index));
+    }
+    cluster.roll_back_group(0..0, &[]);
+    cluster.commit_put(1);
+    let disks = cluster.copy_disks();
+    let replicas = Vec::from_iter(groups.iter().map(|group| {
+        let leader = cluster.find_leader(group.clone()).unwrap();
+        [0, 1, 2].map(|step| group.start + (leader + step) % group.len())
+    }));
+    for &[_, _, lagging] in &replicas {
+        cluster.simulation.kill_node(lagging);
+    }
+    cluster.commit_put(2);
+    cluster.commit_put(3);
+    for &[leader, resumed, lagging] in &replicas {
+        cluster.simulation.kill_node(leader);
+        cluster.simulation.kill_node(resumed);
+        if is_rolled_back {
+            cluster.simulation.machines[resumed].replace_disk(disks[resumed].clone());
+        }
+        cluster.simulation.start_node(resumed);
+        cluster.simulation.start_node(lagging);
+    }
+    cluster
+}
+
+impl Cluster {
+    fn assert_put_is_refused(&mut self, expected: &str) {
+        let token = self.send_put(100);
+        self.run_ticks(4000);
+        let response = self.simulation.take_response::<commit::Request>(token);
+        assert!(
+            !matches!(
+                response,
+                Some(Ok(metastore::CommitResponse::Committed { .. }))
+            ),
+            "response is {response:?}"
+        );
+        let problem = self.simulation.get_node(GATEWAY).get_problem();
+        assert!(
+            problem.is_some_and(|problem| problem.contains(expected)),
+            "problem is {problem:?}"
+        );
+    }
+
+    /// Restarts the replicas after `accept-loss`, while the gateway keeps running.
+    fn accept_loss_beside_gateway(&mut self) {
+        let time_ms = 7_200_000 + self.simulation.now.as_millis() as u64;
+        (0..GATEWAY).for_each(|index| self.simulation.kill_node(index));
+        for index in 0..GATEWAY {
+            let recovery = &mut self.simulation.machines[index].recovery;
+            (recovery.accepts_loss, recovery.continuity_id) = (true, None);
+            (recovery.operator_time_ms, recovery.restore_time_ms) = (time_ms, time_ms);
+            recovery.start_time_ms = time_ms;
+            self.simulation.start_node(index);
+        }
+        self.run_ticks(6000);
+    }
+}
+
+#[test]
+fn idle_shard_stops_a_new_leader_that_lacks_its_cuts() {
+    let mut cluster = fail_over(&[SEQUENCER], true);
+    cluster.simulation.restart_node(GATEWAY);
+    cluster.run_ticks(3000);
+    cluster.assert_put_is_refused("the sequencer is behind shard-0");
+}
+
+#[test]
+fn shard_that_was_silent_stops_the_new_leader_later() {
+    let mut cluster = fail_over(&[SEQUENCER], true);
+    cluster.simulation.restart_node(GATEWAY);
+    cluster.drops_reports = true;
+    cluster.run_ticks(3000);
+    let leader = cluster.find_leader(SEQUENCER).unwrap();
+    assert!(cluster.is_serving_sequencer(leader));
+    cluster.drops_reports = false;
+    cluster.run_ticks(1000);
+    assert!(!cluster.is_serving_sequencer(leader));
+}
+
+#[test]
+fn gateway_stops_two_groups_that_have_lost_the_same_commits() {
+    let mut cluster = fail_over(&[SHARD, SEQUENCER], true);
+    cluster.assert_put_is_refused(SEQUENCER_IS_BEHIND);
+    cluster.simulation.restart_node(GATEWAY);
+    let leader = cluster.find_leader(SEQUENCER).unwrap();
+    cluster.simulation.restart_node(leader);
+    cluster.assert_put_is_refused(SEQUENCER_IS_BEHIND);
+}
+
+#[test]
+fn later_term_does_not_make_a_lost_watermark_intact() {
+    let mut cluster = fail_over(&[SHARD, SEQUENCER], true);
+    cluster.simulation.restart_node(GATEWAY);
+    cluster.run_ticks(3000);
+    (4..8).for_each(|request_id| cluster.commit_put(request_id));
+    let statuses = (cluster.watermarks.clone().into_iter())
+        .map(|watermark| cluster.verify_history(vec![watermark]) == HistoryStatus::Intact);
+    assert_eq!(
+        Vec::from_iter(statuses),
+        [true, false, false, true, true, true, true]
+    );
+}
+
+#[test]
+fn gateway_stops_the_recovery_of_old_disks_until_the_loss_is_accepted() {
+    let mut cluster = Cluster::start();
+    cluster.commit_put(1);
+    let disks = cluster.copy_disks();
+    cluster.commit_put(2);
+    (0..GATEWAY).for_each(|index| cluster.simulation.kill_node(index));
+    for (index, disk) in disks.into_iter().enumerate().take(GATEWAY) {
+        cluster.simulation.machines[index].replace_disk(disk);
+        cluster.simulation.start_node(index);
+    }
+    cluster.assert_put_is_refused(SEQUENCER_IS_BEHIND);
+    cluster.accept_loss_beside_gateway();
+    cluster.commit_put(3);
+}
+
+#[test]
+fn running_members_stop_no_intact_history() {
+    for groups in [&[SEQUENCER][..], &[SHARD, SEQUENCER]] {
+        let mut cluster = fail_over(groups, false);
+        cluster.run_ticks(3000);
+        cluster.commit_put(4);
+        cluster.accept_loss_beside_gateway();
+        cluster.commit_put(5);
+        let watermarks = cluster.watermarks.clone();
+        assert_eq!(cluster.verify_history(watermarks), HistoryStatus::Intact);
+    }
+}

@@ -21,7 +21,7 @@ It also found that a late report of the former leader could order a lost entry a
 | Let the leader report meanwhile | The sequencer would forget slices, and an earlier summary would seem to lack them |
 
 **What remains.** The commits are unavailable until the replica that has them returns.
-A message of the lost history that is delayed beyond the comparison can still order a lost entry, if it is a gateway's proposal, or if the new leader repeats its term. That needs a session for each leader.
+[Other delayed messages](late-message-of-lost-history.md) were fenced later.
 
 **Tests.** `tests/forked_rollbacks/failovers.rs` of the store, and the sequencer's scenario `failover-to-old-disk` with four mutations.
 

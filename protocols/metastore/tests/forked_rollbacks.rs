@@ -575,3 +575,42 @@ fn conflict_outlasts_a_rollback_to_its_uncommitted_attempt() {
 fn conflict_without_the_sequencer_outlasts_a_rollback() {
     assert_conflict_outlasts_rollback(true);
 }
+
+/// The shard returns to its disks from before a conflict, after which it has had no write.
+fn assert_rollback_of_conflict_is_refused(drops_reports: bool) {
+    let mut cluster = Cluster::start();
+    cluster.commit_put(1);
+    let disks = cluster.copy_disks();
+    let request = commit::Request {
+        client_id: "client".into(),
+        request_id: 2,
+        conditions: vec![Condition {
+            key: "key".into(),
+            version: None,
+        }],
+        writes: Vec::new(),
+    };
+    cluster.drops_reports = drops_reports;
+    assert_eq!(
+        cluster.call_until_answered(&request),
+        CommitResponse::Conflict
+    );
+    cluster.drops_reports = false;
+    let problem = cluster.roll_back_group(SHARD, &disks);
+    assert!(
+        problem.contains("is behind the sequencer"),
+        "the rollback is not refused: {problem:?}"
+    );
+}
+
+#[test]
+fn rollback_to_before_a_conflict_is_refused() {
+    assert_rollback_of_conflict_is_refused(false);
+}
+
+/// A conflict does not wait until the sequencer has stored its count.
+#[test]
+#[should_panic(expected = "the rollback is not refused")]
+fn rollback_to_before_an_unreported_conflict_is_refused() {
+    assert_rollback_of_conflict_is_refused(true);
+}

@@ -105,14 +105,30 @@ impl Sequencer {
         context: &Context,
     ) -> Option<TermAnswer> {
         self.is_current(source, report.session).then(|| {
-            let mismatch = (report.history.as_ref())
-                .and_then(|history| self.describe_mismatch(source, history, context));
-            if mismatch.is_none() {
-                self.raise_source_term(source, report.term);
-                self.store_source_terms();
+            if let Some(history) = &report.history {
+                if let Some(mismatch) = self.describe_mismatch(source, history, context) {
+                    return (report.term, Err(mismatch));
+                }
+                self.refuse_lost_votes(source, history);
             }
-            (report.term, mismatch)
+            self.raise_source_term(source, report.term);
+            self.store_source_terms();
+            self.set_change_count(
+                source,
+                report.change_count.max(self.get_change_count(source)),
+            );
+            (report.term, Ok(report.change_count))
         })
+    }
+
+    fn get_change_count(&self, source: Member) -> u64 {
+        self.change_counts.get(source).copied().unwrap_or(0)
+    }
+
+    fn set_change_count(&mut self, source: Member, change_count: u64) {
+        if change_count != self.get_change_count(source) {
+            self.change_counts.insert(source, change_count);
+        }
     }
 
     fn raise_source_term(&mut self, source: Member, term: u64) {
@@ -238,14 +254,10 @@ impl Sequencer {
     }
 
     pub(crate) fn has_current_votes(&self, transaction: &Transaction) -> bool {
-        let get_session = |source| {
-            transaction
-                .sessions
-                .get(source)
-                .copied()
-                .unwrap_or_default()
+        let is_stale = |source| {
+            let (session, term) = (transaction.sessions.get(source).copied()).unwrap_or_default();
+            !self.is_current(source, session) || term < self.get_source_term(source)
         };
-        let is_stale = |source| !self.is_current(source, get_session(source));
         transaction.sources.select_members(is_stale).is_empty()
     }
 
@@ -345,6 +357,10 @@ impl Sequencer {
         self.sessions
             .records
             .merge(&records, |record, new| *record = *new);
+        let mut change_counts = (*self.change_counts).clone();
+        change_counts.merge(&claims, |count, claim| *count = claim.change_count);
+        change_counts.retain(|_, &count| count > 0);
+        self.change_counts.set(change_counts);
         self.end_absences(&records.list_members());
     }
 
@@ -354,6 +370,7 @@ impl Sequencer {
         let record = self.create_record(source, claim);
         self.sessions.records.insert(source, record);
         self.source_terms.remove(source);
+        self.set_change_count(source, claim.change_count);
         if self.absences.get(source).is_some() {
             self.absences.remove(source);
         }
@@ -421,6 +438,7 @@ impl Sequencer {
         let count = self.batch.get_count(&self.ledger, source);
         Comparison {
             is_source_behind: claim.progress.count < count
+                || claim.change_count < self.get_change_count(source)
                 || self.has_source_lost_term(source, claim)
                 || !self.can_continue_slices(source, claim)
                 || (!self.is_related(evidence) && evidence.session_number <= record.session.number),
@@ -485,6 +503,13 @@ impl Sequencer {
                 "; the data of {name} ends in its leader term {}, but the sequencer has seen its term {}",
                 claim.terms.source,
                 self.get_source_term(source)
+            );
+        }
+        if claim.change_count < self.get_change_count(source) {
+            term_details += &format!(
+                "; {name} has {} changes without an entry, such as conflicts, but the sequencer has seen {}",
+                claim.change_count,
+                self.get_change_count(source)
             );
         }
         let (last_cut, last_term) = self.get_history_end(source);

@@ -82,6 +82,8 @@ choreography! {
         durable ledger: Logged<SequencerState>,
         /// The latest session of each source.
         durable sessions: Cell<Sessions>,
+        /// The highest [`Source::change_count`] of each source in its latest session.
+        durable change_counts: Cell<MemberMap<u64>>,
         /// The term of the last cut or recovery. See [`Terms`].
         durable term: Cell<u64>,
         /// The term of this leader, which its first cut stores.
@@ -156,6 +158,8 @@ choreography! {
         durable has_session_ended: Cell<bool>,
         /// The latest leaders of `session`, as far as this source knows them.
         durable terms: Cell<Terms>,
+        /// The number of calls of [`Source::count_change`].
+        durable change_count: Cell<u64>,
         /// The first local entry that still needs a new version after a restore.
         durable unproven_index: Cell<Option<u64>>,
         /// Whether the including role gives such entries new versions.
@@ -304,8 +308,8 @@ choreography! {
         }
     }
 
-    /// Repeats the term of [`Source::announce_term`] until the sequencer has stored it. After a failover, the sequencer
-    /// first compares the histories. A refusal binds only this leader.
+    /// Repeats the term of [`Source::announce_term`] and the count of [`Source::count_change`] until the sequencer has stored
+    /// them. After a failover, the sequencer first compares the histories. A refusal binds only this leader.
     on timer report_term at source: Source from self.term_timer {
         source.{ self.term_timer.set(CLAIM_INTERVAL, context); }
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());

@@ -81,6 +81,7 @@ pub struct HistorySummary {
     pub(crate) last_session: Session,
     pub(crate) terms: Terms,
     pub(crate) progress: Progress,
+    pub(crate) change_count: u64,
     /// The cut of its last slice.
     pub(crate) cut: u64,
     pub(crate) covered_count: u64,
@@ -97,12 +98,13 @@ pub struct HistorySummary {
 pub struct TermReport {
     pub(crate) session: SessionId,
     pub(crate) term: u64,
+    pub(crate) change_count: u64,
     /// The history of a leader that has inherited `session`, and has not served yet.
     pub(crate) history: Option<HistorySummary>,
 }
 
-/// The term of a [`TermReport`], and why the sequencer has not stored it, if it has not.
-pub type TermAnswer = (u64, Option<String>);
+/// The term of a [`TermReport`], and its stored `change_count` or the reason for its refusal.
+pub type TermAnswer = (u64, Result<u64, String>);
 
 /// The sequencer's answer to a [`HistorySummary`] that agrees with its own history.
 #[pavane::data]
@@ -158,9 +160,9 @@ impl Source {
     }
 
     /// Returns this source's share of [`crate::Transaction::sessions`].
-    pub fn list_vote_sessions(&self, context: &Context) -> MemberMap<SessionId> {
-        let entry = (self.session.id != SessionId::default())
-            .then(|| (context.get_member(), self.session.id));
+    pub fn list_vote_sessions(&self, context: &Context) -> MemberMap<(SessionId, u64)> {
+        let voter = (self.session.id, self.terms.source);
+        let entry = (voter != Default::default()).then(|| (context.get_member(), voter));
         entry.into_iter().collect()
     }
 
@@ -190,15 +192,25 @@ impl Source {
     pub(crate) fn begin_recovery(&mut self, context: &mut Context) {
         if !self.trusts_disks.0 {
             self.recovery_id = context.get_recovery().id;
-            self.pending_terms.source = context.get_term().unwrap_or(self.terms.source);
+            let known_term = self.terms.source.max(self.pending_terms.source);
+            self.pending_terms.source = context.get_term().unwrap_or(known_term);
         }
         self.needs_comparison = !self.is_recovering() && self.pending_terms.source > 0;
         self.publish_evidence(context);
         self.is_claim_due = !self.has_session();
         if self.has_session() {
-            self.announce_term(context);
+            self.begin_term_reports(context);
         }
         context.set_problem(self.get_health().into_problem());
+    }
+
+    /// A leader that has inherited its session first reports the term of its disks. Its own would hide their age,
+    /// also from its successors.
+    fn begin_term_reports(&mut self, context: &Context) {
+        match self.needs_comparison {
+            true => self.term_timer.set(Duration::ZERO, context),
+            false => self.announce_term(context),
+        }
     }
 
     fn is_recovering(&self) -> bool {
@@ -218,7 +230,8 @@ impl Source {
     pub(crate) fn create_term_report(&self) -> TermReport {
         TermReport {
             session: self.get_session_id(),
-            term: self.announced_term,
+            term: self.terms.source,
+            change_count: *self.change_count,
             history: self.needs_comparison.then(|| self.create_claim()),
         }
     }
@@ -280,6 +293,7 @@ impl Source {
                 ..*self.terms
             },
             progress: self.progress,
+            change_count: *self.change_count,
             cut: self.get_received_cut(),
             covered_count: self.get_covered_count(),
             abort_floor: last_slice.map_or(self.applied.abort_floor, |slice| slice.abort_floor),
@@ -320,11 +334,7 @@ impl Source {
             }
             self.session.set(session);
             self.has_session_ended.set(false);
-            self.terms.set(Terms {
-                source: self.pending_terms.source,
-                ..*self.terms
-            });
-            self.announce_term(context);
+            self.begin_term_reports(context);
             self.forget_compared_transactions();
             self.publish_evidence(context);
             context.notify(SERVING);

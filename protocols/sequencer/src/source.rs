@@ -60,17 +60,35 @@ impl Source {
         }
     }
 
-    /// Records that the sequencer has stored or refused `term`, which may be that of an earlier leader.
-    pub(crate) fn confirm_term(&mut self, (term, mismatch): TermAnswer, context: &mut Context) {
-        if term != self.announced_term {
+    /// Counts a durable change of this step that appends no entry. Once the sequencer has stored the count, it refuses
+    /// the disks that lack the change.
+    pub fn count_change(&mut self, context: &Context) {
+        if !self.trusts_disks.0 {
+            *self.change_count += 1;
+            if !self.term_timer.is_set() {
+                self.term_timer.set(Duration::ZERO, context);
+            }
+        }
+    }
+
+    /// Handles the answer to a report of this leader or an earlier one.
+    pub(crate) fn confirm_term(&mut self, (term, result): TermAnswer, context: &mut Context) {
+        if term != self.terms.source {
             return;
         }
-        let is_stored = mismatch.is_none();
-        self.end_comparison(mismatch, context);
-        if is_stored {
-            self.confirmed_term = term;
-            self.term_timer.cancel();
-            context.notify(SERVING);
+        match result {
+            Err(mismatch) => self.end_comparison(Some(mismatch), context),
+            Ok(_) if self.needs_comparison && term < self.pending_terms.source => {
+                self.announce_term(context)
+            }
+            Ok(change_count) => {
+                self.end_comparison(None, context);
+                self.confirmed_term = term;
+                if change_count == *self.change_count {
+                    self.term_timer.cancel();
+                }
+                context.notify(SERVING);
+            }
         }
     }
 

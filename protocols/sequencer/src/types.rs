@@ -45,8 +45,8 @@ pub struct Transaction {
     pub base_cut: u64,
     /// The sources.
     pub sources: MemberSet,
-    /// The session in which each source voted. The session 0 is omitted.
-    pub sessions: MemberMap<SessionId>,
+    /// The session and the term in which each source voted. The default is omitted.
+    pub sessions: MemberMap<(SessionId, u64)>,
     /// The logs that had entries without a position when they voted. Those precede the transaction.
     pub uncovered: MemberMap<Progress>,
     /// The size of its entry in the global log.

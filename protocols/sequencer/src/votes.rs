@@ -4,7 +4,7 @@
 //! A source sends each vote at most once. So a transaction commits at most once, and never after the
 //! sequencer has dropped one of its votes.
 
-use crate::{Sequencer, Source, TransactionId};
+use crate::{HistorySummary, Sequencer, Source, TransactionId};
 use pavane::prelude::*;
 use std::collections::{BTreeMap, btree_map::Entry};
 
@@ -76,6 +76,17 @@ impl Sequencer {
             .extract_if(..(end_cut, TransactionId::default()), |_, (_, voters)| {
                 voters.contains(source)
             });
+        for ((_, id), (subscriber, _)) in refused {
+            self.batch.refuse_transaction(subscriber, id);
+        }
+    }
+
+    /// Refuses the transactions that have a vote of `source`, and no part in its new leader's `history`.
+    pub(crate) fn refuse_lost_votes(&mut self, source: Member, history: &HistorySummary) {
+        let is_lost = |id| (history.prepared.as_ref()).is_some_and(|ids| !ids.contains(&id));
+        let refused = (self.partial_votes.transactions).extract_if(.., |&(_, id), (_, voters)| {
+            voters.contains(source) && is_lost(id)
+        });
         for ((_, id), (subscriber, _)) in refused {
             self.batch.refuse_transaction(subscriber, id);
         }

@@ -131,6 +131,7 @@ impl Participant {
                 self.detect_first_outcome();
                 self.store
                     .record_conflict(&attempt.commit, content_hash, self.get_retry_limits());
+                self.source.count_change(context);
                 self.confirm_conflict(attempt);
             }
             return Some(BlockReason::Answered(CommitReply::create_conflict(

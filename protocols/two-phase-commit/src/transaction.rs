@@ -73,7 +73,7 @@ impl VoteOutcome {
 pub(crate) struct Vote {
     pub tally: VoteOutcome,
     pub uncovered: MemberMap<Progress>,
-    pub sessions: MemberMap<SessionId>,
+    pub sessions: MemberMap<(SessionId, u64)>,
     /// The least base cut that the next attempt needs, or 0.
     pub abort_floor: u64,
     /// Covers the outcomes that the shards found. It is `None` if they are in different epochs.
@@ -115,7 +115,7 @@ impl Join for Vote {
         let sessions = other
             .sessions
             .map_values(|shard, &id| match self.sessions.get(shard) {
-                Some(&own_id) if own_id != id => SessionId::default(),
+                Some(&own_id) if own_id != id => Default::default(),
                 _ => id,
             });
         self.sessions.merge(&sessions, |session, &id| *session = id);

@@ -2,7 +2,6 @@
 
 use crate::{Cluster, GATEWAY, SEQUENCER, SHARD};
 use metastore::commit;
-use pavane::RecoveryId;
 use sequencer::HistoryStatus;
 use std::ops::Range;
 
@@ -11,11 +10,7 @@ const SEQUENCER_IS_BEHIND: &str = "the sequencer is behind";
 /// Commits two puts without one follower of each of `groups`, and then kills their leaders. If `is_rolled_back`,
 /// the other followers return to their disks from before those puts, with their restart proofs.
 fn fail_over(groups: &[Range<usize>], is_rolled_back: bool) -> Cluster {
-    let mut cluster = Cluster::start();
-    for (index, machine) in cluster.simulation.machines.iter_mut().enumerate() {
-        machine.recovery.continuity_id = Some(RecoveryId::hash_parts(&index));
-    }
-    cluster.roll_back_group(0..0, &[]);
+    let mut cluster = Cluster::start_with_restart_proofs();
     cluster.commit_put(1);
     let disks = cluster.copy_disks();
     let replicas = Vec::from_iter(groups.iter().map(|group| {

@@ -56,7 +56,7 @@ choreography! {
             }
             self.source.set_progress(get_progress(*self.count));
             if self.raises_term && self.source.session.number > 0 {
-                self.source.terms.source += 1;
+                self.source.pending_terms.source = self.source.terms.source + 1;
                 self.source.begin_recovery(context);
             }
             if self.renumbers_entries {
@@ -110,6 +110,10 @@ choreography! {
             let cut = batch.build_cut(&self.ledger, self.get_required_bytes(), 0);
             self.ledger.apply_change(cut);
         }
+    }
+
+    on request count_change() at writer: Writer {
+        writer.{ self.source.count_change(context); }
     }
 
     on request announce_term() at writer: Writer {
@@ -184,7 +188,7 @@ choreography! {
     /// Commits a transaction of the only log, which stores no prepared part.
     on request commit_transaction() at client: Client {
         let writer: Writer = client.(context.get_single_member::<Writer>());
-        writer.(self.source.list_vote_sessions(context)) -> client.sessions: MemberMap<SessionId>;
+        writer.(self.source.list_vote_sessions(context)) -> client.sessions: MemberMap<(SessionId, u64)>;
         let transaction: Transaction = client.(Transaction {
             id: Default::default(),
             base_cut: 0,

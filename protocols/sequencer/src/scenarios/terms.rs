@@ -37,6 +37,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_announced_term(),
         create_repeated_announcement(),
         create_failover_to_old_disk(),
+        create_lost_change(),
+        create_late_proposal(),
+        create_forked_failover(),
+        create_lost_vote(),
         create_accepted_loss_of_term(),
         create_repeated_grant(),
     ]
@@ -155,21 +159,36 @@ fn create_announced_term() -> Scenario {
         })
 }
 
-/// A restart that keeps the id of the recovery stands for a failover. The oldest disks repeat a term.
+/// The writer has made a change without an entry, and makes another.
+fn create_lost_change() -> Scenario {
+    const KEEPS_CHANGE: &str = "a serving writer has its reported change";
+
+    create_cluster("lost-change", 1, 0)
+        .add_setup(Setup::request("writer", driver::count_change::Request {}))
+        .add_setup(Setup::start("report_term", "writer"))
+        .add_request("writer", driver::count_change::Request {})
+        .limit_starts("report_term", 1)
+        .allow_restarts("writer", 1, &[Disk::Intact, Disk::Old])
+        .allow_restarts("sequencer", 1, &[Disk::Intact])
+        .add_node_invariant(KEEPS_CHANGE, |node| {
+            node.get_role::<Source>()
+                .is_none_or(|source| !source.is_serving() || *source.change_count > 0)
+        })
+        .defer_invariant(KEEPS_CHANGE)
+        .expect_node("the old disk is refused", |node| {
+            has_mismatch(node, "changes without an entry")
+        })
+}
+
+/// The oldest disks repeat a term.
 fn create_failover_to_old_disk() -> Scenario {
     const KEEPS_ENTRY: &str = "a serving writer has its acknowledged entry";
 
-    create_announcement("failover-to-old-disk")
-        .set_parameter("raises_term", true)
+    let scenario = create_announcement("failover-to-old-disk");
+    allow_writer_failover(scenario, &[Disk::Intact, Disk::Old])
         .add_setup(Setup::start("report_term", "writer"))
         .add_setup(Setup::request("client", append::Request {}))
-        .allow_restarts("writer", 1, &[Disk::Intact, Disk::Old])
-        .map_recoveries("writer", |_, recovery| {
-            let id = RecoveryId::hash_parts(&1);
-            vec![Recovery { id, ..recovery }]
-        })
         .add_request("client", append::Request {})
-        .limit_starts("report_term", 2)
         .add_node_invariant(KEEPS_ENTRY, |node| {
             (node.get_role::<Source>())
                 .is_none_or(|source| !source.is_serving() || source.progress.count > 0)
@@ -180,6 +199,59 @@ fn create_failover_to_old_disk() -> Scenario {
                 && node
                     .get_role::<Source>()
                     .is_some_and(|source| source.needs_comparison)
+        })
+}
+
+/// A restart that keeps the id of the recovery stands for a failover. It takes two reports of a term.
+fn allow_writer_failover(scenario: Scenario, disks: &[Disk]) -> Scenario {
+    scenario
+        .set_parameter("raises_term", true)
+        .allow_restarts("writer", 1, disks)
+        .map_recoveries("writer", |_, recovery| {
+            let id = RecoveryId::hash_parts(&1);
+            vec![Recovery { id, ..recovery }]
+        })
+        .limit_starts("report_term", 3)
+}
+
+/// A proposal has the length of the log at its vote, and can arrive after the failover.
+fn create_late_proposal() -> Scenario {
+    allow_writer_failover(
+        create_cluster("proposal-of-lost-history", 1, 1),
+        &[Disk::Old],
+    )
+    .add_request("client", propose_transaction::Request {})
+    .add_pair_invariant(
+        "the sequencer orders no entry that a serving writer lacks",
+        |node| match node.get_role::<Source>() {
+            Some(source) => (source.is_serving() && source.progress.count == 0).then_some(false),
+            None => {
+                let sources = &node.get_role::<Sequencer>()?.ledger.sources;
+                (sources.count_values(|record| record.frontier.count > 0) > 0).then_some(true)
+            }
+        },
+        |left: &bool, right| left == right,
+    )
+}
+
+/// The disk with the replaced entry elects a leader, which repeats the term of the replacement.
+fn create_forked_failover() -> Scenario {
+    let scenario = create_forked_writer("failover-to-forked-writer");
+    allow_writer_failover(scenario, &[Disk::Old])
+}
+
+/// The sequencer has the vote for a part that the new leader lacks.
+fn create_lost_vote() -> Scenario {
+    allow_writer_failover(create_cluster("vote-of-lost-part", 1, 0), &[Disk::Intact])
+        .add_setup(Setup::request("client", driver::cast_votes::Request {}))
+        .add_node_invariant("a confirmed leader has the part of each vote", |node| {
+            node.get_role::<Sequencer>().is_none_or(|sequencer| {
+                sequencer.sessions.get_highest_term() == 0
+                    || sequencer.partial_votes == Default::default()
+            })
+        })
+        .expect_node("the new leader serves", |node| {
+            (node.get_role::<Source>()).is_some_and(|source| source.confirmed_term == 1)
         })
 }
 

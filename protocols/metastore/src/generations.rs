@@ -5,7 +5,8 @@
 //!
 //! A shard's last generation is at least its version floor, so a restore or an accepted loss repeats none.
 
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
+use sequencer::CommonWatermark;
 use two_phase_commit::Failures;
 
 /// The most by which a generation exceeds the highest one of the shards: some shard stores each multiple of it
@@ -33,6 +34,7 @@ impl Join for Generations {
 
 choreography! {
     protocol GenerationRecording;
+    use protocol sequencer::Sequencing;
     use role crate::Shard;
     use role two_phase_commit::Coordinator;
 
@@ -51,9 +53,11 @@ choreography! {
     {
         let recorder: GenerationRecorder = coordinator.(context.get_single_member::<GenerationRecorder>());
         coordinator.(minimum) -> recorder.minimum: Generations when (self.sequencer.is_serving());
-        recorder.(raise_generations(&mut self.generations, minimum)) -> coordinator.stored: Generations
+        recorder.((raise_generations(&mut self.generations, minimum), self.sequencer.get_watermark()))
+            -> coordinator.answer: (Generations, Watermark)
             timeout (if is_slow { self.reply_timeout } else { self.subscriber.cut_timeout }) else { return coordinator.(None); }
-        return coordinator.(Some(stored));
+        let is_verified: bool = call sequencer::await_verification(answer.1) at coordinator;
+        return coordinator.(is_verified.then_some(answer.0));
     }
 
     /// Raises the shards' generations to `minimum`, and returns the highest of all shards or, unless it
@@ -62,9 +66,13 @@ choreography! {
         let shards: [Shard] = coordinator.(context.list_members::<Shard>());
         let required_count: usize = coordinator.(if needs_all { shards.len() } else { 1 });
         coordinator.(minimum) -> shards.minimum: Generations when (self.grantor.participant.source.is_serving());
-        shards.(self.raise_generations(minimum)) -> coordinator.stored: join Generations
+        shards.((self.raise_generations(minimum), CommonWatermark(Some(self.grantor.participant.source.get_watermark()))))
+            -> coordinator.answers: join (Generations, CommonWatermark)
             until count(required_count) or timeout (self.reply_timeout);
-        return coordinator.(stored.into_value());
+        let answer: Option<(Generations, CommonWatermark)> = coordinator.(answers.into_value());
+        let watermark: Option<Watermark> = coordinator.(answer.and_then(|answer| answer.1.0));
+        let is_verified: bool = call sequencer::await_verification(watermark.unwrap_or_default()) at coordinator;
+        return coordinator.(answer.filter(|_| is_verified && watermark.is_some()).map(|answer| answer.0));
     }
 
     /// Makes one attempt to read the stored generations. A shard stores their last multiple of `GENERATION_GAP`.

@@ -41,10 +41,12 @@ pub(crate) struct GroupReport {
     cancellations: Reassignments,
     outgoing: Option<OutgoingMove>,
     copied_item_count: u64,
+    watermark: pavane::Watermark,
 }
 
 choreography! {
     protocol MoveRequests;
+    use protocol sequencer::Sequencing;
 
     use role crate::Gateway;
     use role crate::Shard;
@@ -55,6 +57,9 @@ choreography! {
         let groups: [Shard] = gateway.(context.list_members::<Shard>());
         wait groups.(self.get_participant().is_ownership_covered()) timeout (self.get_participant().wait_timeout) else {}
         groups.(self.create_report())? -> gateway.reports: GroupReport until all or timeout (self.coordinator.reply_timeout);
+        let watermark: Option<pavane::Watermark> = gateway.(find_common_watermark(&reports));
+        let is_verified: bool = call sequencer::await_verification(watermark.unwrap_or_default()) at gateway;
+        gateway.(watermark.filter(|_| is_verified).ok_or_else(refuse_as_unavailable))?;
         return gateway.(self.describe_shards(reports, context));
     }
 
@@ -87,6 +92,10 @@ fn answer_outdated_request(shard: &ShardDescription, group_index: u32) -> Result
     )))
 }
 
+fn find_common_watermark(reports: &Replies<GroupReport>) -> Option<pavane::Watermark> {
+    (reports.join_values(|report| sequencer::CommonWatermark(Some(report.watermark))))?.0
+}
+
 fn refuse_as_busy(group_index: u32) -> Refusal {
     let message = format!(
         "the group at index {group_index} runs another move; repeat the request once that has ended"
@@ -108,6 +117,7 @@ impl Shard {
             cancellations: self.get_participant().moves.cancellations.clone(),
             outgoing: self.get_participant().moves.outgoing,
             copied_item_count: self.get_participant().count_copied_items(),
+            watermark: self.get_participant().source.get_watermark(),
         })
     }
 }

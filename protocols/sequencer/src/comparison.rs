@@ -168,7 +168,8 @@ impl Sequencer {
         self.sessions.recovery_id == self.recovery_id
     }
 
-    pub(crate) fn get_watermark(&self) -> Watermark {
+    /// Returns the end of the history.
+    pub fn get_watermark(&self) -> Watermark {
         if self.trusts_disks.0 {
             return Watermark::default();
         }

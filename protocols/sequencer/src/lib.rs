@@ -46,7 +46,7 @@ pub use session::{
 pub use source::AppliedState;
 pub use subscriber::RecentRuns;
 pub use types::*;
-pub use verification::{Verification, WatermarkState};
+pub use verification::{CommonWatermark, Verification, WatermarkState};
 pub use votes::{DirectVote, PartialVotes};
 
 use health::format_members;
@@ -356,10 +356,8 @@ choreography! {
         {
             return subscriber.(None);
         }
-        if subscriber.(!self.accept_watermark(snapshot.watermark)) {
-            wait subscriber.(self.is_verified(snapshot.watermark)) timeout (self.cut_timeout) else {}
-        }
-        return subscriber.(self.use_watermark(snapshot.watermark, context).then_some(snapshot));
+        let is_verified: bool = call await_verification(snapshot.watermark) at subscriber;
+        return subscriber.(is_verified.then_some(snapshot));
     }
 
     /// Returns whether the history contains `watermarks`, or `None` after a timeout.
@@ -372,6 +370,14 @@ choreography! {
     }
 
     // The evidence of a loss that running members have.
+
+    /// Returns whether an answer with `watermark` may be revealed, and if so makes the responses of this step carry that.
+    procedure await_verification(watermark: Watermark) -> bool at subscriber: Subscriber {
+        if subscriber.(!self.accept_watermark(watermark)) {
+            wait subscriber.(self.is_verified(watermark)) timeout (self.cut_timeout) else {}
+        }
+        return subscriber.(self.use_watermark(watermark, context));
+    }
 
     /// Asks for the watermarks that this leader has yet to compare.
     procedure announce_leader() at sequencer: Sequencer {

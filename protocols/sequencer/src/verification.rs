@@ -34,6 +34,17 @@ pub struct Verification {
     pub(crate) current: Watermark,
 }
 
+/// Covers the answers of several sources. It is `None` if they are in different epochs.
+#[pavane::data]
+#[derive(Copy)]
+pub struct CommonWatermark(pub Option<Watermark>);
+
+impl Join for CommonWatermark {
+    fn join(self, other: Self) -> Self {
+        Self((self.0.zip(other.0)).and_then(|(own, other)| own.select_later(other)))
+    }
+}
+
 fn add_watermark(watermarks: &mut Vec<Watermark>, watermark: Watermark) {
     if !watermarks.contains(&watermark) {
         if watermarks.len() == MAX_WATERMARK_COUNT {

@@ -60,3 +60,29 @@ fn answers_of_a_shard_in_the_previous_epoch_do_not_change_the_watermarks_of_othe
         }
     }
 }
+
+fn assert_first_response_has_watermark<C: pavane::Call>(request: &C) {
+    let mut cluster = Cluster::start(0, &[]);
+    let epoch = recover_sequencer(&mut cluster, 1);
+    cluster.restart_node(GATEWAY);
+    let simulation: &mut Simulation = &mut cluster;
+    let token = simulation.send_request(GATEWAY, request);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.responses[&token].is_ok());
+    let watermark = cluster.watermarks.get(&token).copied().unwrap_or_default();
+    assert!(watermark.epoch == epoch, "watermark is {watermark}");
+}
+
+#[test]
+fn requests_for_shards_and_generations_have_watermarks() {
+    assert_first_response_has_watermark(&metastore::list_shards::Request {});
+    assert_first_response_has_watermark(&metastore::move_shard::Request {
+        shard: 0,
+        group: 0,
+        epoch: None,
+    });
+    assert_first_response_has_watermark(&metastore::get_assignment_generation::Request {});
+    assert_first_response_has_watermark(&metastore::release_assigned_leases::Request {
+        generation: None,
+    });
+}

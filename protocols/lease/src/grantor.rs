@@ -3,7 +3,7 @@
 use crate::relay::Lease;
 use crate::{Grantor, LEASE_PREFIX, Terms, Transfer};
 use pavane::{Watermark, prelude::*};
-use sequencer::SessionId;
+use sequencer::Origin;
 use two_phase_commit::{Action, Attempt, Blocker, Key, RequestError, Waiter};
 
 /// The client id of expiries in the global log. Their request id is the expired token.
@@ -38,7 +38,7 @@ pub(crate) struct RenewalAnswer {
     pub is_current: Result<bool, RequestError>,
     /// [`Renewal::required_count`], or 0 if the shard has that cut.
     pub required_count: u64,
-    pub session: SessionId,
+    pub session: Origin,
     /// Covers the positions that the shard knew.
     pub watermark: Watermark,
 }
@@ -174,7 +174,7 @@ impl Grantor {
             } else {
                 renewal.required_count
             },
-            session: source.get_session_id(),
+            session: source.get_origin(),
             watermark: source.get_watermark(),
         }
     }

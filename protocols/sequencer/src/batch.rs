@@ -263,6 +263,7 @@ impl Batch {
             (
                 source,
                 sequencer.get_session_id(source),
+                sequencer.get_succession(source, cut.slices[source].run),
                 cut.slices[source].run,
             )
         };

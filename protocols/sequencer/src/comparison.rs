@@ -4,7 +4,8 @@ use crate::absence::Evidence;
 use crate::epochs::compute_watermark_count;
 use crate::ledger::{Boundary, SourceRecord};
 use crate::session::{
-    Grant, HistorySummary, Session, TermAnswer, TermReport, compute_version_floor,
+    Grant, HistorySummary, Origin, Session, Succession, TermAnswer, TermReport,
+    compute_version_floor,
 };
 use crate::{
     Batch, Cut, Decision, Health, Report, Run, Sequencer, SessionId, Slice, Source, Transaction,
@@ -110,6 +111,17 @@ impl Sequencer {
                     return (report.term, Err(mismatch));
                 }
                 self.refuse_lost_votes(source, history);
+                let previous_term = self.get_source_term(source);
+                if report.term > previous_term {
+                    let inherited = Some((previous_term, history.progress.count));
+                    (self.successions).insert(
+                        source,
+                        Succession {
+                            term: report.term,
+                            inherited,
+                        },
+                    );
+                }
             }
             self.raise_source_term(source, report.term);
             self.store_source_terms();
@@ -119,6 +131,16 @@ impl Sequencer {
             );
             (report.term, Ok(report.change_count))
         })
+    }
+
+    /// Returns what subscribers need to match `run` with the answers of the leaders of `source`.
+    pub(crate) fn get_succession(&self, source: Member, run: Run) -> Succession {
+        let term = self.get_source_term(source);
+        let succession =
+            (self.successions.get(source)).filter(|succession| succession.term == term);
+        let inherited = (succession.and_then(|succession| succession.inherited))
+            .filter(|&(_, count)| run.first_index <= count);
+        Succession { term, inherited }
     }
 
     fn get_change_count(&self, source: Member) -> u64 {
@@ -256,7 +278,8 @@ impl Sequencer {
 
     pub(crate) fn has_current_votes(&self, transaction: &Transaction) -> bool {
         let is_stale = |source| {
-            let (session, term) = (transaction.sessions.get(source).copied()).unwrap_or_default();
+            let Origin { session, term } =
+                (transaction.sessions.get(source).copied()).unwrap_or_default();
             !self.is_current(source, session) || term < self.get_source_term(source)
         };
         transaction.sources.select_members(is_stale).is_empty()
@@ -280,7 +303,8 @@ impl Sequencer {
         if self.has_recovered() {
             self.compare_absent_source(source, claim, context);
             if self.is_serving()
-                && self.find_session(source, claim).is_none()
+                // A source can lose a grant after it has served, so it never gets that session again.
+                && (self.find_session(source, claim)).is_none_or(|session| session.id != claim.last_session.id)
                 && self.compare_claim(source, claim).is_match()
             {
                 self.open_session(source, claim);
@@ -371,6 +395,7 @@ impl Sequencer {
         let record = self.create_record(source, claim);
         self.sessions.records.insert(source, record);
         self.source_terms.remove(source);
+        self.successions.remove(source);
         self.set_change_count(source, claim.change_count);
         if self.absences.get(source).is_some() {
             self.absences.remove(source);
@@ -378,15 +403,11 @@ impl Sequencer {
     }
 
     fn create_record(&self, source: Member, claim: &HistorySummary) -> SessionRecord {
+        let number = (self.get_record(source).session.number).max(claim.last_session.number) + 1;
         SessionRecord {
             session: Session {
-                id: RecoveryId::hash_parts(&(self.recovery_id, claim.recovery_id)),
-                number: self
-                    .get_record(source)
-                    .session
-                    .number
-                    .max(claim.last_session.number)
-                    + 1,
+                id: RecoveryId::hash_parts(&(self.recovery_id, claim.recovery_id, number)),
+                number,
                 source_recovery: claim.recovery_id,
                 sequencer_recovery: self.recovery_id,
                 restore_time_ms: self.sessions.restore_time_ms,

@@ -41,7 +41,8 @@ pub use health::Health;
 pub use ledger::{Cut, SequencerState};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use session::{
-    Grant, HistorySummary, Session, SessionId, TermAnswer, TermReport, Terms, TransactionIds,
+    Grant, HistorySummary, Origin, Session, SessionId, Succession, TermAnswer, TermReport, Terms,
+    TransactionIds,
 };
 pub use source::AppliedState;
 pub use subscriber::RecentRuns;
@@ -90,6 +91,8 @@ choreography! {
         leader_term: u64,
         /// The terms of reports, which the next cut stores.
         source_terms: MemberMap<u64>,
+        /// The leaders that this one has confirmed after the failovers of their sources.
+        successions: MemberMap<Succession>,
         /// The position from which every source can serve the log, according to their reports.
         durable log_start: Cell<u64>,
         /// The earlier epochs, which clients ask about.

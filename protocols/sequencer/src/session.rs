@@ -63,6 +63,34 @@ pub struct Terms {
     pub sequencer: u64,
 }
 
+/// The session and the term in which a source has answered or voted. In others, its indices may belong to other entries.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct Origin {
+    pub(crate) session: SessionId,
+    pub(crate) term: u64,
+}
+
+/// The latest leader of a source, as the sequencer knows it.
+#[pavane::data]
+#[derive(Copy, Default, PartialOrd, Ord)]
+pub struct Succession {
+    pub(crate) term: u64,
+    /// The term of its predecessor, and the number of entries that it has from that one.
+    pub(crate) inherited: Option<(u64, u64)>,
+}
+
+impl Succession {
+    /// Returns the number of entries that the log is known to share with that of the leader of `term`.
+    pub(crate) fn count_shared_entries(self, term: u64) -> u64 {
+        match self.inherited {
+            _ if term >= self.term => u64::MAX,
+            Some((previous_term, count)) if term >= previous_term => count,
+            _ => 0,
+        }
+    }
+}
+
 /// A sorted list of ids. A shard can have hundreds of thousands, which the sequencer searches in one step.
 #[pavane::data]
 #[derive(Default)]
@@ -154,14 +182,17 @@ impl Source {
         SERVING.until(self.is_serving())
     }
 
-    /// Returns the id that must accompany an index or a count to a subscriber.
-    pub fn get_session_id(&self) -> SessionId {
-        self.session.id
+    /// Returns what must accompany an index or a count to a subscriber.
+    pub fn get_origin(&self) -> Origin {
+        Origin {
+            session: self.session.id,
+            term: self.terms.source,
+        }
     }
 
     /// Returns this source's share of [`crate::Transaction::sessions`].
-    pub fn list_vote_sessions(&self, context: &Context) -> MemberMap<(SessionId, u64)> {
-        let voter = (self.session.id, self.terms.source);
+    pub fn list_vote_sessions(&self, context: &Context) -> MemberMap<Origin> {
+        let voter = self.get_origin();
         let entry = (voter != Default::default()).then(|| (context.get_member(), voter));
         entry.into_iter().collect()
     }
@@ -229,7 +260,7 @@ impl Source {
 
     pub(crate) fn create_term_report(&self) -> TermReport {
         TermReport {
-            session: self.get_session_id(),
+            session: self.session.id,
             term: self.terms.source,
             change_count: *self.change_count,
             history: self.needs_comparison.then(|| self.create_claim()),

@@ -252,7 +252,7 @@ impl Source {
     pub fn take_report(&mut self) -> Report {
         self.is_report_due = false;
         Report {
-            session: self.get_session_id(),
+            session: self.session.id,
             term: self.terms.source,
             progress: match self.has_unproven_entry() {
                 true => Progress::default(),

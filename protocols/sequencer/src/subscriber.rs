@@ -1,6 +1,8 @@
 //! The local code of a [`Subscriber`].
 
-use crate::{CutNotification, Run, SessionId, Subscriber, TransactionId, Verdict};
+use crate::{
+    CutNotification, Origin, Run, SessionId, Subscriber, Succession, TransactionId, Verdict,
+};
 use pavane::{Watermark, prelude::*};
 use std::collections::VecDeque;
 
@@ -16,51 +18,58 @@ const RUN_LIMIT: usize = 256;
 pub struct RecentRuns {
     /// In another session, the same indices may belong to other entries.
     session: SessionId,
+    /// The same holds for the entries that a leader has appended, and its successor lacks.
+    succession: Succession,
     runs: VecDeque<Run>,
     /// Covers `runs`. A session belongs to one epoch.
     watermark: Watermark,
 }
 
 impl Subscriber {
-    fn find_runs(&self, source: Member, session: SessionId) -> Option<&VecDeque<Run>> {
+    /// Returns the runs of `source`, and the number of entries for which they apply to an answer from `origin`.
+    fn find_runs(&self, source: Member, origin: Origin) -> Option<(&VecDeque<Run>, u64)> {
         let recent = self.runs.get(source)?;
-        (recent.session == session).then_some(&recent.runs)
+        let shared_count = recent.succession.count_shared_entries(origin.term);
+        (recent.session == origin.session).then_some((&recent.runs, shared_count))
     }
 
-    /// Holds once the first `count` entries that `source` had in `session` are known to have positions.
-    pub fn is_covered(&self, source: Member, session: SessionId, count: u64) -> Condition {
+    /// Holds once the first `count` entries that `source` had at `origin` are known to have positions.
+    pub fn is_covered(&self, source: Member, origin: Origin, count: u64) -> Condition {
         if count == 0 {
             return Condition::Ready;
         }
         COVERED
             .with(&source)
-            .until_level(self.get_covered_count(source, session), count)
+            .until_level(self.get_covered_count(source, origin), count)
     }
 
-    /// Returns how many of the entries that `source` had in `session` are known to have positions.
-    pub fn get_covered_count(&self, source: Member, session: SessionId) -> u64 {
-        self.find_runs(source, session)
-            .and_then(|runs| runs.back())
-            .map_or(0, Run::get_end_index)
+    /// Returns how many of the entries that `source` had at `origin` are known to have positions.
+    pub fn get_covered_count(&self, source: Member, origin: Origin) -> u64 {
+        self.find_runs(source, origin)
+            .map_or(0, |(runs, shared_count)| {
+                runs.back().map_or(0, Run::get_end_index).min(shared_count)
+            })
     }
 
-    /// Returns the position of the entry that `source` had at `index` in `session`, if a recent cut
+    /// Returns the position of the entry that `source` had at `index` and `origin`, if a recent cut
     /// gave it one.
-    pub fn find_position(&self, source: Member, session: SessionId, index: u64) -> Option<u64> {
-        let mut runs = self.find_runs(source, session)?.iter().rev();
+    pub fn find_position(&self, source: Member, origin: Origin, index: u64) -> Option<u64> {
+        let (runs, _) =
+            (self.find_runs(source, origin)).filter(|&(_, shared_count)| index < shared_count)?;
+        let mut runs = runs.iter().rev();
         runs.find(|run| run.first_index <= index)?
             .find_position(index)
     }
 
-    /// Makes the responses of this step cover an answer that `source` gave in `session` with `watermark`,
+    /// Makes the responses of this step cover an answer that `source` gave at `origin` with `watermark`,
     /// and the positions that are known of its entries.
     pub fn cover_answer(
         &self,
-        (source, session): (Member, SessionId),
+        (source, origin): (Member, Origin),
         watermark: Watermark,
         context: &mut Context,
     ) {
-        let recent = (self.runs.get(source)).filter(|recent| recent.session == session);
+        let recent = (self.runs.get(source)).filter(|recent| recent.session == origin.session);
         let later = recent.and_then(|recent| recent.watermark.select_later(watermark));
         context.raise_watermark(later.unwrap_or(watermark));
     }
@@ -84,11 +93,13 @@ impl Subscriber {
             return;
         }
         self.cut_number = self.cut_number.max(notice.cut);
-        for &(source, session, run) in &notice.runs {
+        for &(source, session, succession, run) in &notice.runs {
             let recent = self.runs.get_or_default(source);
             if std::mem::replace(&mut recent.session, session) != session {
                 recent.runs.clear();
+                recent.succession = Succession::default();
             }
+            recent.succession = recent.succession.max(succession);
             recent.watermark =
                 (recent.watermark.select_later(notice.watermark)).unwrap_or(notice.watermark);
             let runs = &mut recent.runs;
@@ -99,7 +110,8 @@ impl Subscriber {
             if runs.len() > RUN_LIMIT {
                 runs.pop_front();
             }
-            context.notify_level(COVERED.with(&source), run.get_end_index());
+            let covered_count = runs.back().map_or(0, Run::get_end_index);
+            context.notify_level(COVERED.with(&source), covered_count);
         }
         for &(id, verdict) in &notice.verdicts {
             self.record_verdict(id, (verdict, notice.watermark), context);

@@ -1,6 +1,6 @@
 //! The messages between sources, the sequencer and subscribers.
 
-use crate::{DirectVote, SessionId};
+use crate::{DirectVote, Origin, SessionId, Succession};
 pub use global_order::{Decision, Run, TransactionId};
 use pavane::prelude::*;
 
@@ -46,7 +46,7 @@ pub struct Transaction {
     /// The sources.
     pub sources: MemberSet,
     /// The session and the term in which each source voted. The default is omitted.
-    pub sessions: MemberMap<(SessionId, u64)>,
+    pub sessions: MemberMap<Origin>,
     /// The logs that had entries without a position when they voted. Those precede the transaction.
     pub uncovered: MemberMap<Progress>,
     /// The size of its entry in the global log.
@@ -96,8 +96,8 @@ pub struct CutNotification {
     pub cut: u64,
     /// The history up to this cut.
     pub watermark: pavane::Watermark,
-    /// The entries that it covers, with the current session of their source.
-    pub runs: Vec<(Member, SessionId, Run)>,
+    /// The entries that it covers, with the current session and leader of their source.
+    pub runs: Vec<(Member, SessionId, Succession, Run)>,
     /// The verdicts on this subscriber's transactions.
     pub verdicts: Vec<(TransactionId, Verdict)>,
 }

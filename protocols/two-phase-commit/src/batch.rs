@@ -10,7 +10,7 @@ use crate::{
     PrepareSequenceNumber, ReadResult, Reply, Waiter,
 };
 use pavane::prelude::*;
-use sequencer::{SessionId, Transaction};
+use sequencer::{Origin, Transaction};
 use std::mem::take;
 
 /// Sizes the first allocation of [`BatchReply::values`].
@@ -105,7 +105,7 @@ impl From<Reply> for CommitReply {
 #[derive(Default)]
 pub struct BatchReply {
     /// The session to which its indices and counts belong.
-    pub session: SessionId,
+    pub session: Origin,
     /// Covers the positions that the shard knew.
     pub watermark: pavane::Watermark,
     /// One for each key.
@@ -214,8 +214,7 @@ impl Participant {
         let commits = take(&mut batch.commits).into_iter();
         (reply.commits)
             .extend(commits.map(|commit| self.try_commit(commit, &mut reply.prepared, context)));
-        (reply.session, reply.watermark) =
-            (self.source.get_session_id(), self.source.get_watermark());
+        (reply.session, reply.watermark) = (self.source.get_origin(), self.source.get_watermark());
     }
 
     /// Frees the results of `reply` that this shard knows to be covered from the wait for a cut. Any
@@ -233,8 +232,7 @@ impl Participant {
                 false => Reply::TimedOut.into(),
             };
         }
-        (reply.session, reply.watermark) =
-            (self.source.get_session_id(), self.source.get_watermark());
+        (reply.session, reply.watermark) = (self.source.get_origin(), self.source.get_watermark());
     }
 
     fn is_position_forgotten(&self, reply: Reply) -> bool {
@@ -275,7 +273,7 @@ impl Coordinator {
     pub fn find_outcome(
         &self,
         shard: Member,
-        session: SessionId,
+        session: Origin,
         receipt: CommitReply,
     ) -> Option<Outcome> {
         match receipt.reply {

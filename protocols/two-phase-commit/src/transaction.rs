@@ -5,7 +5,7 @@ use crate::{
     Action, Attempt, ClientId, Commit, Coordinator, Failures, Header, Outcome, Part, RefusalReason,
 };
 use pavane::{Watermark, prelude::*};
-use sequencer::{Progress, SessionId, Transaction};
+use sequencer::{Origin, Progress, Transaction};
 use shard_store::combine_hashes;
 
 /// A transaction has this many excused attempts for each four of `busy_limit`.
@@ -73,7 +73,7 @@ impl VoteOutcome {
 pub(crate) struct Vote {
     pub tally: VoteOutcome,
     pub uncovered: MemberMap<Progress>,
-    pub sessions: MemberMap<(SessionId, u64)>,
+    pub sessions: MemberMap<Origin>,
     /// The least base cut that the next attempt needs, or 0.
     pub abort_floor: u64,
     /// Covers the outcomes that the shards found. It is `None` if they are in different epochs.

@@ -1,8 +1,8 @@
 //! The smallest users of the sequencer: logs that only count their entries, and their clients.
 
 use crate::{
-    Batch, DirectVote, HistoryResponse, HistoryStatus, Progress, Report, SessionId, Snapshot,
-    Source, Transaction, TransactionId, Verdict,
+    Batch, DirectVote, HistoryResponse, HistoryStatus, Origin, Progress, Report, Snapshot, Source,
+    Transaction, TransactionId, Verdict,
 };
 use pavane::prelude::*;
 
@@ -50,7 +50,9 @@ choreography! {
 
     on start restore at writer: Writer {
         writer.{
-            if self.has_forked_disks && self.source.session.number > 0 {
+            // The leader of term 1 cannot have replaced an entry of its own.
+            let is_own_entry = self.source.terms.source > 0 && *self.count == 0;
+            if self.has_forked_disks && self.source.session.number > 0 && !is_own_entry {
                 self.forked_index = Some(*self.count);
                 *self.count += 1;
             }
@@ -188,7 +190,7 @@ choreography! {
     /// Commits a transaction of the only log, which stores no prepared part.
     on request commit_transaction() at client: Client {
         let writer: Writer = client.(context.get_single_member::<Writer>());
-        writer.(self.source.list_vote_sessions(context)) -> client.sessions: MemberMap<(SessionId, u64)>;
+        writer.(self.source.list_vote_sessions(context)) -> client.sessions: MemberMap<Origin>;
         let transaction: Transaction = client.(Transaction {
             id: Default::default(),
             base_cut: 0,
@@ -236,7 +238,7 @@ choreography! {
             *self.count += 1;
             self.source.set_progress(get_progress(*self.count));
         }
-        writer.((self.source.get_session_id(), *self.count - 1)) -> client.entry: (SessionId, u64)
+        writer.((self.source.get_origin(), *self.count - 1)) -> client.entry: (Origin, u64)
             timeout (self.subscriber.cut_timeout) else
         {
             refuse client.(Refusal::new(RefusalKind::Unknown, "the writer did not answer"));

@@ -2,7 +2,7 @@
 
 use super::create_cluster;
 use super::driver::{append, drop_entries, verify_first_position};
-use crate::{SessionId, Subscriber};
+use crate::{Origin, Subscriber};
 use pavane::checker::prelude::*;
 
 /// Each entry has one byte, so the source must retain only the last of three. It drops the others later.
@@ -39,7 +39,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_node_invariant("a subscriber counts an entry for each cut", |node| {
                 node.get_role::<Subscriber>().is_none_or(|subscriber| {
                     let lagging_sources = subscriber.runs.select_members(|source, _| {
-                        subscriber.get_covered_count(source, SessionId::default())
+                        subscriber.get_covered_count(source, Origin::default())
                             < subscriber.cut_number
                     });
                     lagging_sources.is_empty()
@@ -48,9 +48,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_node_invariant("an entry after the last run has no position", |node| {
                 node.get_role::<Subscriber>().is_none_or(|subscriber| {
                     let sources = subscriber.runs.select_members(|source, _| {
-                        let index = subscriber.get_covered_count(source, SessionId::default());
+                        let index = subscriber.get_covered_count(source, Origin::default());
                         subscriber
-                            .find_position(source, SessionId::default(), index)
+                            .find_position(source, Origin::default(), index)
                             .is_some()
                     });
                     sources.is_empty()

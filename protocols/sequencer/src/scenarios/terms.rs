@@ -41,6 +41,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_late_proposal(),
         create_forked_failover(),
         create_lost_vote(),
+        create_late_reply(),
         create_accepted_loss_of_term(),
         create_repeated_grant(),
     ]
@@ -236,8 +237,19 @@ fn create_late_proposal() -> Scenario {
 
 /// The disk with the replaced entry elects a leader, which repeats the term of the replacement.
 fn create_forked_failover() -> Scenario {
-    let scenario = create_forked_writer("failover-to-forked-writer");
+    let scenario = create_forked_writer("failover-to-forked-writer")
+        .add_setup(Setup::request("writer", announce_term::Request {}))
+        .add_setup(Setup::start("report_term", "writer"));
     allow_writer_failover(scenario, &[Disk::Old])
+}
+
+/// The client has the index of an entry that the sequencer never hears of.
+fn create_late_reply() -> Scenario {
+    const UNIQUE_POSITIONS: &str = "no position is acknowledged twice";
+
+    allow_writer_failover(create_cluster("reply-of-lost-history", 1, 2), &[Disk::Old])
+        .add_monitor(UNIQUE_POSITIONS, check_positions)
+        .allow_unexercised(UNIQUE_POSITIONS)
 }
 
 /// The sequencer has the vote for a part that the new leader lacks.

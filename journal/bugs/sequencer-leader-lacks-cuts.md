@@ -29,6 +29,6 @@
 late evidence is recognized only until the new history reaches its count.
 
 **Tests.** `tests/forked_rollbacks/announcements.rs` of the store, and four scenarios with a mutation each in the sequencer's `scenarios/announcements.rs`.
-Four older scenarios need a loss that no running subscriber has seen, so their client now forgets its evidence.
+Four older scenarios need a loss that no running subscriber has seen, so their client now forgets its evidence. The cluster tests of the clients' detection restart their gateways for the same reason.
 
 **Cost.** A failover or recovery of the sequencer takes one round trip longer, or the whole wait if a member is silent. A report has 8 more bytes.

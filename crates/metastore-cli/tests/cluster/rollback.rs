@@ -71,9 +71,10 @@ fn return_to_snapshot(cluster: &Cluster, name: &str) {
     roll_back_record(directory, name);
 }
 
-/// Returns every replica to the copy in `snapshot/`, as a rollback of its file system would.
+/// Returns every replica to the copy in `snapshot/`, as a rollback of its file system would. It also restarts the
+/// gateways, whose watermarks would stop the store.
 pub fn roll_back_replicas(cluster: &Cluster, replicas: &[String]) {
-    cluster.apply_action("kill", replicas);
+    cluster.apply_action("kill", &cluster.list_nodes("name", |_| true));
     for name in replicas {
         return_to_snapshot(cluster, name);
     }
@@ -143,6 +144,38 @@ async fn new_client_is_not_served_after_a_rollback_of_every_disk() {
         client.read_keys(vec!["key".into()]).await.unwrap()[0].value,
         None
     );
+}
+
+fn wait_for_stopped_sequencer(cluster: &Cluster, evidence_holder: &str) {
+    let expected = format!("the sequencer is behind {evidence_holder}");
+    crate::support::wait_until(|| {
+        let is_refusing = |node: &serde_json::Value| {
+            node["kind"] == "gateway"
+                && node["problem"]
+                    .as_str()
+                    .is_some_and(|problem| problem.contains(&expected))
+        };
+        !cluster.list_nodes("name", is_refusing).is_empty()
+    });
+}
+
+#[tokio::test]
+async fn running_gateway_stops_the_store_after_a_rollback_of_every_disk() {
+    let cluster = Cluster::start("single");
+    let replicas = cluster.list_nodes("name", |node| node["group"].is_string());
+    create_snapshot(&cluster, &replicas);
+    let client = cluster.create_client();
+    commit_write(&client, "key", Vec::new()).await.unwrap();
+    cluster.apply_action("kill", &replicas);
+    replicas
+        .iter()
+        .for_each(|name| return_to_snapshot(&cluster, name));
+    cluster.apply_action("start", &replicas);
+    wait_for_stopped_sequencer(&cluster, "gateway-");
+    for command in ["down", "accept-loss", "up"] {
+        cluster.run_pavane(&[command]);
+    }
+    commit_write(&client, "other", Vec::new()).await.unwrap();
 }
 
 #[tokio::test]
@@ -217,7 +250,6 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
 
     read_log().await.unwrap();
 
-    // The gateways and their connections survive.
     roll_back_replicas(&cluster, &replicas);
     let assert_loss = |result| {
         assert!(

@@ -141,6 +141,8 @@ pub struct Store {
     undo: Option<UndoBuffer>,
     /// The size of the changes that were taken, since an [`ArchiveWriter`] last counted them.
     logged_bytes: u64,
+    /// The part of `changes` that copies or purges a shard. It is not packed, and does not count in `logged_bytes`.
+    imported_bytes: usize,
 }
 
 impl Store {
@@ -351,7 +353,8 @@ impl Durable for Store {
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
         let start_length = output.len();
         compression::pack_changes(&self.changes, output);
-        self.logged_bytes += (output.len() - start_length) as u64;
+        let imported_bytes = std::mem::take(&mut self.imported_bytes);
+        self.logged_bytes += (output.len() - start_length - imported_bytes) as u64;
         self.changes.clear();
     }
 

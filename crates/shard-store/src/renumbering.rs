@@ -16,7 +16,8 @@ pub struct Renumbering {
 
 impl Store {
     /// Replaces the version of the single-shard commit at `index`, in its keys, its log entry and its outcome.
-    pub fn renumber_commit(&mut self, index: u64, version: u64) {
+    /// The entry loses its writes of the keys that do not satisfy `is_owned`.
+    pub fn renumber_commit(&mut self, index: u64, version: u64, is_owned: impl Fn(&[u8]) -> bool) {
         let (_, bytes) = (self.contents.singles.iter_from(index).next())
             .expect("a commit without a position is retained");
         let previous = Payload::from_history(bytes);
@@ -24,7 +25,9 @@ impl Store {
             let entry = self.get_entry(write.key);
             write.version > 0 && (entry.version, entry.value) == (write.version, write.value)
         };
-        let (entry, queue) = (previous.to_fragment(0).entry, &self.contents.outcomes.queue);
+        let (mut entry, queue) = (previous.to_fragment(0).entry, &self.contents.outcomes.queue);
+        entry.writes.retain(|write| is_owned(&write.key));
+        let owned_writes = (previous.iter_writes().flatten()).filter(|write| is_owned(write.key));
         let commit = Commit {
             client_id: entry.client_id,
             request_id: entry.request_id,
@@ -34,7 +37,7 @@ impl Store {
         let mut renumbering = Renumbering {
             index,
             payload: Vec::new(),
-            current_flags: previous.iter_writes().flatten().map(is_current).collect(),
+            current_flags: owned_writes.map(is_current).collect(),
             outcome_index: (queue.find_index(previous.get_request_key())).filter(|&outcome| {
                 queue.get_outcome(outcome).get_location() == Some(Location::Index(index))
             }),

@@ -150,15 +150,20 @@ impl Store {
 
     /// Follows each new outcome. It spreads the work evenly, also after many have expired at once.
     pub(crate) fn trim_outcomes(&mut self, limits: RetryLimits) {
-        let (range, window) = (self.get_outcome_range(), u64::from(limits.outcome_window));
+        let window = u64::from(limits.outcome_window);
         let interval = (window / 8).next_power_of_two().min(TRIM_INTERVAL);
-        if range.end & (interval - 1) != 0 {
-            return;
+        if self.get_outcome_range().end & (interval - 1) == 0 {
+            self.drop_outcomes(limits, 2 * TRIM_INTERVAL);
         }
+    }
+
+    /// Drops at most `max_count` of the outcomes that exceed `limits`.
+    pub fn drop_outcomes(&mut self, limits: RetryLimits, max_count: u64) {
+        let (range, window) = (self.get_outcome_range(), u64::from(limits.outcome_window));
         let start = (limits.expired_end)
             .min(range.end.saturating_sub(limits.min_outcome_count.into()))
             .max(range.end.saturating_sub(window))
-            .min(range.start + 2 * TRIM_INTERVAL);
+            .min(range.start + max_count);
         if start <= range.start {
             return;
         }

@@ -206,7 +206,9 @@ fn apply_operation(store: &mut Store, operation: &Operation, number: u64) {
                     limits,
                 );
             }
-            source.export_outcomes(&mut Default::default(), (usize::MAX, 0), Some, &mut delta);
+            let (cursor, mut ages) = (&mut Default::default(), Vec::new());
+            source.export_outcomes(cursor, (usize::MAX, 0), Some, &mut delta, |_| ages.push(0));
+            store.remove_known_outcomes(&mut delta, &mut ages, 0);
             delta
                 .shared
                 .floors
@@ -226,7 +228,7 @@ fn apply_operation(store: &mut Store, operation: &Operation, number: u64) {
                 .iter_from(number.saturating_sub(age))
                 .next();
             if let Some((index, _)) = single {
-                store.renumber_commit(index, number);
+                store.renumber_commit(index, number, |key| age % 4 > 0 || key.len() % 2 == 0);
             }
         }
         Operation::Trim { kept_count } => {

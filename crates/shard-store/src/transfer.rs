@@ -149,28 +149,29 @@ impl Outcomes {
         }
     }
 
-    /// Whether `outcome` is in the queue, or has left it. Otherwise it could circulate with repeated moves.
-    fn has_seen(&self, outcome: &RecordedOutcome) -> bool {
+    /// Whether `outcome` is in the queue, or `is_expired` and may have left it. Otherwise it could circulate with
+    /// repeated moves. A floor alone does not tell, since a client can commit a lower id at another store.
+    fn has_seen(&self, outcome: &RecordedOutcome, is_expired: bool) -> bool {
         let RecordedOutcome {
             key, content_hash, ..
         } = *outcome;
+        let record = self.clients.find_record(key.client_key);
         self.queue.find_content(key, content_hash).is_some()
-            || self
-                .clients
-                .find_record(key.client_key)
-                .is_some_and(|record| key.request_id < record.expired_end)
+            || (is_expired && record.is_some_and(|record| key.request_id < record.expired_end))
     }
 }
 
 impl Store {
     /// Adds about `limit` outcomes and floors from `cursor` on to `delta`. It stops before a commit that is not among the first
-    /// `covered_count` of the group's log. Returns whether it has stopped at `limit` instead.
+    /// `covered_count` of the group's log. Returns whether it has stopped at `limit` instead. `observe` gets the index
+    /// of each added outcome.
     pub fn export_outcomes(
         &self,
         cursor: &mut OutcomeCursor,
         (limit, covered_count): (usize, u64),
         find_position: impl Fn(u64) -> Option<u64>,
         delta: &mut Delta,
+        mut observe: impl FnMut(u64),
     ) -> bool {
         let (outcomes, range) = (&self.contents.outcomes, self.get_outcome_range());
         if cursor.index < range.start {
@@ -186,7 +187,8 @@ impl Store {
                 .then(|| outcomes.queue.get_outcome(cursor.index));
             let is_covered = |outcome: &RecordedOutcome| !matches!(outcome.get_location(), Some(Location::Index(index)) if index >= covered_count);
             if let Some(outcome) = next.filter(is_covered) {
-                match resolve_index(outcome, &find_position) {
+                let resolved = resolve_index(outcome, &find_position);
+                match resolved.inspect(|_| observe(cursor.index)) {
                     Some(outcome) => delta.outcomes.push(outcome),
                     None => delta.forgotten_clients.push(outcome.key),
                 }
@@ -200,19 +202,30 @@ impl Store {
         true
     }
 
+    /// Removes the outcomes of `delta` that this store does not need, and their `ages`. One that has reached
+    /// `expired_age` is older than `outcome_retention`.
+    pub fn remove_known_outcomes(&self, delta: &mut Delta, ages: &mut Vec<u8>, expired_age: u8) {
+        let pairs = delta.outcomes.iter().copied().zip(ages.iter().copied());
+        let is_needed = |(outcome, age): &(RecordedOutcome, u8)| {
+            !(self.contents.outcomes).has_seen(outcome, *age >= expired_age)
+        };
+        (delta.outcomes, *ages) = pairs.filter(is_needed).unzip();
+    }
+
     /// Stores the items of `delta` with their versions, and merges its outcomes with those of this store.
     pub fn import_delta(&mut self, mut delta: Delta) {
         let (outcomes, first_index) = (&self.contents.outcomes, self.get_outcome_range().end);
-        delta.outcomes.retain(|outcome| !outcomes.has_seen(outcome));
         // The record holds the merged values, since a rebuild applies it to a partial store.
         for record in &mut delta.clients {
             *record = outcomes.clients.merge_record(*record, first_index);
         }
         if delta != Delta::default() {
+            let start_length = self.changes.len();
             self.log_record(Record::Import {
                 first_index,
                 delta: delta.into(),
             });
+            self.imported_bytes += self.changes.len() - start_length;
         }
     }
 }

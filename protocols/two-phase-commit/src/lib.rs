@@ -17,6 +17,7 @@ mod global_log;
 mod growth;
 mod legacy_outcomes;
 mod locks;
+mod outcome_ages;
 mod ownership;
 mod participant;
 mod reads;
@@ -34,6 +35,7 @@ pub use backoff::Failures;
 pub use batch::{Batch, BatchReply, CommitReply};
 pub use direct::{DirectPart, PartReplies};
 pub use locks::{Blocker, Locks, PrepareSequenceNumber, Waiter};
+pub use outcome_ages::ImportedAges;
 pub use ownership::{MOVE_CLIENT_ID, Moves};
 pub use participant::Counters;
 pub use reads::{Page, PageLimit, ReadResult};
@@ -53,7 +55,8 @@ pub use undo::UndoQueue;
 
 use capacity::count_waiting_bytes;
 use direct::PartReply;
-use participant::{BlockReason, OUTCOME_MARK_COUNT};
+use outcome_ages::OUTCOME_MARK_COUNT;
+use participant::BlockReason;
 use pavane::{Watermark, prelude::*};
 use reply_limit::REPLY_INTERVAL;
 use sequencer::{Decision, DirectVote, TransactionId, Verdict};
@@ -151,6 +154,8 @@ choreography! {
         changed_keys: BTreeSet<Key>,
         /// The ends of the queue of outcomes at the latest runs of `age_outcomes`, from the newest.
         durable outcome_marks: Cell<VecDeque<u64>>,
+        /// The ages that moves have brought with their outcomes.
+        imported_ages: ImportedAges,
         /// Whether this shard is known never to have had an outcome of a version before 0.3.0.
         durable lacks_legacy_outcomes: Cell<bool>,
         /// The time after which the abort of an undecided transaction is requested. A slow disk
@@ -488,7 +493,7 @@ choreography! {
         participant.{ self.locks.age_hot_keys(); }
     }
 
-    /// Measures the age of outcomes. Later commits drop the expired ones.
+    /// Measures the age of outcomes, and drops expired ones. So do later commits.
     on timer age_outcomes at participant: Participant every (self.outcome_retention / OUTCOME_MARK_COUNT)
         when (self.store.count_outcomes() > self.min_outcome_count as usize / 2)
     {

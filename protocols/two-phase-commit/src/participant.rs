@@ -1,6 +1,7 @@
 //! The local code of a [`Participant`] for commits.
 
 use crate::locks::{OWN_START_CUT, compute_weight};
+use crate::outcome_ages::OUTCOME_MARK_COUNT;
 use crate::transaction::{Vote, VoteOutcome};
 use crate::{
     Action, Attempt, Blocker, Commit, CommitReply, Header, Outcome, Part, Participant,
@@ -20,9 +21,6 @@ const MAX_PREPARE_TIMEOUT_FACTOR: u32 = 4;
 /// Once its retry has arrived, a part expires after this fraction of `prepare_timeout`. An abort floor
 /// at once would also abort the shard's recent transactions.
 const RETRIED_TIMEOUT_DIVISOR: u32 = 10;
-
-/// The age of outcomes is measured in this fraction of `outcome_retention`.
-pub(crate) const OUTCOME_MARK_COUNT: u32 = 16;
 
 /// The store's index of outcomes has pointers of 31 bits.
 const MAX_OUTCOME_COUNT: u32 = 1 << 30;
@@ -299,18 +297,13 @@ impl Participant {
         (index, version)
     }
 
-    pub(crate) fn mark_outcomes(&mut self) {
-        let mut marks = (*self.outcome_marks).clone();
-        marks.truncate(OUTCOME_MARK_COUNT as usize);
-        marks.push_front(self.store.get_outcome_range().end);
-        self.outcome_marks.set(marks);
-    }
-
     pub(crate) fn get_retry_limits(&self) -> RetryLimits {
         let expired_mark = self.outcome_marks.get(OUTCOME_MARK_COUNT as usize);
+        // A shard's outcomes arrive before it is owned.
+        let shard_count = self.owned_shards.count_shards() + self.count_imported_shards();
         let scale = |count: u32| {
             count
-                .saturating_mul(self.owned_shards.count_shards() as u32)
+                .saturating_mul(shard_count as u32)
                 .min(MAX_OUTCOME_COUNT)
         };
         RetryLimits {

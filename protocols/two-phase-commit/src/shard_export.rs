@@ -53,6 +53,8 @@ pub struct Chunk {
     pub(crate) is_last: bool,
     pub(crate) may_have_legacy_outcomes: bool,
     pub(crate) delta: Delta,
+    /// The age of each outcome of `delta`.
+    pub(crate) outcome_ages: Vec<u8>,
 }
 
 /// The target's answer to a [`Chunk`].
@@ -283,38 +285,43 @@ impl Participant {
 
     /// Returns the chunk to send, unless the copy has ended.
     pub fn get_next_chunk(&mut self) -> Option<Chunk> {
-        let may_have_legacy_outcomes = self.may_have_legacy_outcomes();
-        let export = self.export.as_mut()?;
+        let mut export = self.export.take()?;
         if export.pending_chunk.is_none() {
-            let (budget, covered_count) = (
-                self.step_weight_limit.max(1),
-                self.source.get_covered_count(),
-            );
-            let mut delta = Delta::default();
-            let has_more_items = export.export_items(&self.store, budget, &mut delta);
-            let has_more_outcomes = self.store.export_outcomes(
-                &mut export.outcome_cursor,
-                (budget.div_ceil(ITEM_WEIGHT), covered_count),
-                |index| self.source.find_position(index),
-                &mut delta,
-            );
-            if export.stage == Stage::Streaming && !has_more_items && !has_more_outcomes {
-                export.stage = Stage::CaughtUp;
-            }
-            let is_last = !has_more_items
-                && matches!(export.stage, Stage::Drained { entry_count, outcome_end }
-                    if covered_count >= entry_count && export.outcome_cursor.has_reached(outcome_end));
-            export.item_count += delta.items.len() as u64;
-            export.pending_chunk = Some(Chunk {
-                marker_id: self.moves.outgoing?.marker_id,
-                index: export.chunk_count,
-                interval: export.interval,
-                is_last,
-                may_have_legacy_outcomes,
-                delta,
-            });
+            export.pending_chunk = self.create_chunk(&mut export);
         }
-        export.pending_chunk.clone()
+        self.export.insert(export).pending_chunk.clone()
+    }
+
+    fn create_chunk(&self, export: &mut Export) -> Option<Chunk> {
+        let (budget, covered_count) = (
+            self.step_weight_limit.max(1),
+            self.source.get_covered_count(),
+        );
+        let (mut delta, mut outcome_ages) = (Delta::default(), Vec::new());
+        let has_more_items = export.export_items(&self.store, budget, &mut delta);
+        let has_more_outcomes = self.store.export_outcomes(
+            &mut export.outcome_cursor,
+            (budget.div_ceil(ITEM_WEIGHT), covered_count),
+            |index| self.source.find_position(index),
+            &mut delta,
+            |index| outcome_ages.push(self.compute_outcome_age(index)),
+        );
+        if export.stage == Stage::Streaming && !has_more_items && !has_more_outcomes {
+            export.stage = Stage::CaughtUp;
+        }
+        let is_last = !has_more_items
+            && matches!(export.stage, Stage::Drained { entry_count, outcome_end }
+                if covered_count >= entry_count && export.outcome_cursor.has_reached(outcome_end));
+        export.item_count += delta.items.len() as u64;
+        Some(Chunk {
+            marker_id: self.moves.outgoing?.marker_id,
+            index: export.chunk_count,
+            interval: export.interval,
+            is_last,
+            may_have_legacy_outcomes: self.may_have_legacy_outcomes(),
+            delta,
+            outcome_ages,
+        })
     }
 
     /// Accepts commits on the shard again. After many calls without progress it drops the copy, whose

@@ -28,6 +28,14 @@ impl Participant {
         self.select_intervals(|_| true)
     }
 
+    pub(crate) fn count_imported_shards(&self) -> usize {
+        let incoming = &self.moves.incoming;
+        match incoming.is_empty() {
+            true => 0,
+            false => (incoming.select_members(|_, copy| copy.interval.is_some())).len(),
+        }
+    }
+
     /// Lists the shards that their source may have released to this group, which does not own them yet.
     pub fn list_awaited_intervals(&self) -> Vec<HashInterval> {
         self.select_intervals(|incoming| incoming.has_last_chunk)
@@ -114,7 +122,7 @@ impl Participant {
         if chunk.may_have_legacy_outcomes {
             self.lacks_legacy_outcomes.set(false);
         }
-        self.store.import_delta(chunk.delta);
+        self.import_aged_delta(chunk.delta, chunk.outcome_ages);
         if chunk.is_last {
             self.append_marker();
         }

@@ -106,10 +106,13 @@ impl Participant {
     }
 
     pub(crate) fn can_renumber_entries(&self) -> bool {
-        self.source.has_unproven_entry() && self.passes.restore_cursor.is_none()
+        self.source.has_unproven_entry()
+            && self.passes.restore_cursor.is_none()
+            && !self.needs_reconciliation()
     }
 
-    /// Gives some entries from before a restore versions above the floor.
+    /// Gives some entries from before a restore versions above the floor. Old disks can have writes of a shard that has
+    /// since left. Those have no effect, so they must not reach the global log.
     pub(crate) fn renumber_entries(&mut self, context: &mut pavane::Context) {
         for _ in 0..MAX_RENUMBERED_COUNT {
             let Some(index) = self.source.take_unproven_index(context) else {
@@ -117,7 +120,7 @@ impl Participant {
             };
             let version = self.counters.version.max(self.source.get_version_floor()) + 1;
             self.counters.version = version;
-            self.store.renumber_commit(index, version);
+            (self.store).renumber_commit(index, version, |key| self.owned_shards.contains_key(key));
             self.uncovered_versions[(index - self.source.applied.count) as usize] = version;
         }
     }

@@ -214,7 +214,7 @@ fn a_full_cache_drops_only_its_oldest_spans() {
 fn archived_commit_has_its_new_version() {
     let mut shard = Shard::start();
     shard.append_commit(10);
-    shard.store.renumber_commit(0, 1 << 50);
+    shard.store.renumber_commit(0, 1 << 50, |_| true);
     shard.cover_commit();
     shard.advance_time();
     assert_eq!(shard.read_ids(1..2), [1]);
@@ -291,4 +291,30 @@ fn a_span_that_lacks_its_commits_does_not_fail_the_span_before_it() {
     assert_eq!(shard.list_loaded_ids(1..2), [1]);
     assert!(shard.read_ids(2..3).is_empty());
     assert_eq!(shard.archive.get_first_position(), Some(3));
+}
+
+#[test]
+fn the_copy_of_a_shard_does_not_count_toward_the_size_limit() {
+    let mut shard = Shard::start();
+    shard.run_commit(100);
+    shard.advance_time();
+    let mut delta = crate::Delta::default();
+    delta.items.push(crate::Item {
+        key: "moved".into(),
+        value: Some(vec![1; 1 << 20].into()),
+        version: Some(1),
+    });
+    shard.store.import_delta(delta);
+    let limits = ArchiveLimits {
+        retention: Duration::MAX,
+        byte_count: 1 << 19,
+    };
+    let mut find_first_position = |value_length| {
+        shard.run_commit(value_length);
+        let state = shard.get_state();
+        (shard.writer).advance_time(&mut shard.archive, &mut shard.store, limits, &state);
+        shard.archive.get_first_position()
+    };
+    assert_eq!(find_first_position(100), Some(1));
+    assert!(find_first_position(1 << 20) > Some(2));
 }

@@ -305,6 +305,21 @@ fn create_request_after_cancellation() -> Scenario {
         })
 }
 
+/// The target has dropped higher request ids of the client than that of the moved outcome.
+fn create_retry_below_floor() -> Scenario {
+    let add_commit = |scenario: Scenario, (request_id, key_index)| {
+        let request = create_commit(request_id, &[], &[key_index]);
+        scenario.add_setup(Setup::request("gateway", request))
+    };
+    let store = create_store("retry-below-floor-of-target", 1).set_parameter("outcome_window", 2);
+    [(2, 1), (3, 1), (4, 1), (5, 1), (1, 0)]
+        .into_iter()
+        .fold(store, add_commit)
+        .add_setup(Setup::request("gateway", create_move(1)))
+        .add_request("gateway", create_commit(1, &[], &[0]))
+        .require_progress(&[])
+}
+
 fn create_deletion_with_failover(name: &str) -> Scenario {
     create_running_move(name)
         .set_parameter("reroute_limit", 0)
@@ -429,6 +444,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_commit(8, &[], &[0])),
             )
             .require_progress(&[]),
+        create_retry_below_floor(),
         create_split_retry(),
         create_move_with_old_disk("move-with-old-shard", "shard"),
         // A store that has detected the loss gives no marker a position.

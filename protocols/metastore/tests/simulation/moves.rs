@@ -1,10 +1,12 @@
 //! Moves of shards over time. `history.rs` checks random ones under faults.
 
+mod outcomes;
+
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::{create_put, find_key};
 use metastore::{
-    MovePhase, ShardDescription, assign_leases, commit, get_holder_statistics, list_shards,
-    move_shard, read,
+    Item, MovePhase, ShardDescription, assign_leases, commit, compute_shard_index,
+    get_holder_statistics, list_shards, move_shard, read, read_log,
 };
 use pavane::{Recovery, RefusalKind};
 use pavane_simulation::Records;
@@ -377,4 +379,43 @@ fn a_group_drops_its_move_of_a_shard_that_it_has_lost() {
     let keys = vec![key.into()];
     let items = cluster.call(&read::Request { keys }).unwrap().items;
     assert_eq!(items[0].value, Some("1".into()));
+}
+
+#[test]
+fn an_accepted_loss_logs_no_write_of_a_shard_that_has_left() {
+    let mut cluster = Cluster::start(0, &[("shards_per_group", 2)]);
+    let [moved_key, kept_key] = [0, 1].map(|shard_index| {
+        let mut keys = (0..).map(|number| format!("key{number}"));
+        keys.find(|key| compute_shard_index(key.as_bytes(), 2 * SHARD_COUNT) == shard_index)
+            .unwrap()
+    });
+    cluster.broken_links = vec![(0, SEQUENCER)];
+    let token = cluster.send_request(&create_put(1, &[(&moved_key, "1"), (&kept_key, "1")]));
+    cluster.run_for(Duration::from_millis(100));
+    let disk = cluster.machines[0].copy_disk();
+    cluster.broken_links.clear();
+    cluster.wait_for_response::<commit::Request>(token).unwrap();
+    run_move(&mut cluster, 0, 1);
+    cluster.call(&create_put(2, &[(&moved_key, "2")])).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+
+    accept_loss(&mut cluster, disk, &[0, 1, 2, 3, SEQUENCER]);
+    let mut read_page = |from| {
+        cluster
+            .call(&read_log::Request { from, limit: 100 })
+            .unwrap()
+    };
+    let first_position = read_page(1 << 40).first_position;
+    let mut logged_items = Vec::new();
+    for entry in read_page(first_position).entries.iter() {
+        logged_items.extend(entry.writes.iter().cloned().map(|write| Item {
+            key: write.key,
+            value: write.value,
+            version: Some(entry.version),
+        }));
+    }
+    let keys = vec![moved_key.into(), kept_key.into()];
+    let items = cluster.call(&read::Request { keys }).unwrap().items;
+    assert_eq!(items[0].value, Some("2".into()));
+    assert_eq!(logged_items, items[1..]);
 }

@@ -141,7 +141,7 @@ choreography! {
     #[never_shed]
     procedure renew(shard: Member, key: Key, token: u64) -> Result<bool, RequestError> at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
-        while coordinator.(self.can_attempt(failures)) {
+        while coordinator.(self.can_attempt(failures) && !self.has_key_moved(shard, &key)) {
             let grantor: Grantor = coordinator.(shard);
             coordinator.(((key.clone(), token), failures.is_retry())) -> grantor.request: (Lease, bool);
             let is_retry: bool = grantor.(request.1);
@@ -171,7 +171,7 @@ choreography! {
             coordinator.{ if answer.is_current.is_err() { self.refusing_groups.insert(shard); } }
             return coordinator.(answer.is_current);
         }
-        return coordinator.(Err(RequestError::TimedOut));
+        return coordinator.(Err(self.get_final_error(shard, &key)));
     }
 
     /// Sends each shard the renewals that arrive within `delay_ms`. Holders repeat those that are lost.

@@ -188,9 +188,8 @@ impl Gateway {
     ) {
         self.batches.get_queue(shard).unanswered_bytes -= requests.window_bytes;
         requests.batch = batch;
-        let misrouted = reply
-            .as_ref()
-            .map_or_else(Vec::new, |reply| requests.take_misrouted_requests(reply));
+        let misrouted =
+            requests.take_misrouted_requests((shard, reply.as_ref()), &self.coordinator);
         let retries = match &reply {
             Some(reply) => requests.take_blocked_requests(reply),
             None => requests.take_unanswered_requests(None),

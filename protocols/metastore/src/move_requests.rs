@@ -5,7 +5,9 @@ use crate::limits::refuse_as_invalid;
 use crate::responses::refuse_as_unavailable;
 use crate::{Gateway, Shard};
 use pavane::prelude::*;
-use two_phase_commit::{HashInterval, MovePhase, OutgoingMove, Reassignment, Reassignments};
+use two_phase_commit::{
+    Failures, HashInterval, MovePhase, OutgoingMove, Reassignment, Reassignments,
+};
 
 /// An element of the result of `list_shards`.
 #[pavane::data(json)]
@@ -54,29 +56,58 @@ choreography! {
     /// Asks every group for its moves, and returns the shards of the updated map.
     procedure describe_shards() -> Result<Vec<ShardDescription>, Refusal> at gateway: Gateway {
         gateway.{ context.acquire_permit(OTHER_REQUESTS, &[], 0); }
-        let groups: [Shard] = gateway.(context.list_members::<Shard>());
-        wait groups.(self.get_participant().is_ownership_covered()) timeout (self.get_participant().wait_timeout) else {}
-        groups.(self.create_report())? -> gateway.reports: GroupReport until all or timeout (self.coordinator.reply_timeout);
-        let watermark: Option<pavane::Watermark> = gateway.(find_common_watermark(&reports));
-        let is_verified: bool = call sequencer::await_verification(watermark.unwrap_or_default()) at gateway;
-        gateway.(watermark.filter(|_| is_verified).ok_or_else(refuse_as_unavailable))?;
-        return gateway.(self.describe_shards(reports, context));
+        let mut failures: Failures = gateway.(Failures::default());
+        while gateway.(self.coordinator.can_attempt(failures)) {
+            if gateway.(!self.coordinator.get_failover_pause(failures).is_zero()) {
+                sleep gateway.(self.coordinator.get_failover_pause(failures));
+            }
+            let groups: [Shard] = gateway.(context.list_members::<Shard>());
+            wait groups.(self.get_participant().is_ownership_covered()) timeout (self.get_participant().wait_timeout) else {}
+            groups.(self.create_report())? -> gateway.reports: GroupReport until all or timeout (self.coordinator.get_remaining_timeout(failures));
+            let watermark: Option<pavane::Watermark> = gateway.(find_common_watermark(&reports));
+            let is_verified: bool = call sequencer::await_verification(watermark.unwrap_or_default()) at gateway;
+            if gateway.(reports.is_complete() && watermark.is_some() && is_verified) {
+                return gateway.(Ok(self.describe_shards(reports, context)));
+            }
+            gateway.{ failures.count_missing_reply(); }
+        }
+        return gateway.(Err(refuse_as_unavailable()));
     }
 
-    /// Has the owner of the shard at `shard_index` store its move to the group at `group_index`.
-    procedure start_move(shard_index: u32, group_index: u32, epoch: Option<u64>) -> Result<(), Refusal> at gateway: Gateway {
-        let shards: Vec<ShardDescription> = call describe_shards() at gateway?;
-        let current: Reassignment = gateway.(self.validate_move(&shards, shard_index, group_index))?;
-        if gateway.(epoch.is_some_and(|epoch| epoch != current.epoch)) {
-            return gateway.(answer_outdated_request(&shards[shard_index as usize], group_index));
+    /// Has the owner of the shard at `shard_index` store its move to the group at `group_index`. All attempts name one
+    /// epoch, so the request takes effect at most once.
+    procedure start_move(shard_index: u32, group_index: u32, mut epoch: Option<u64>) -> Result<(), Refusal> at gateway: Gateway {
+        let mut failures: Failures = gateway.(Failures::default());
+        while gateway.(self.coordinator.can_attempt(failures)) {
+            let listing: Result<Vec<ShardDescription>, Refusal> = call describe_shards() at gateway;
+            let shards: Vec<ShardDescription> = gateway.(convert_refusal(listing, failures))?;
+            let current: Reassignment = gateway.(self.validate_move(&shards, shard_index, group_index))?;
+            if gateway.(epoch.is_some_and(|epoch| epoch != current.epoch)) {
+                return gateway.(convert_refusal(answer_outdated_request(&shards[shard_index as usize], group_index), failures));
+            }
+            let source: Shard = gateway.(self.groups[current.group_index as usize]);
+            gateway.((current.interval, current.epoch, group_index)) -> source.request: (HashInterval, u64, u32) when (self.get_participant().can_move());
+            source.(self.get_participant_mut().request_move(request.0, request.1, request.2)) -> gateway.is_accepted: bool timeout (self.coordinator.reply_timeout) else {
+                gateway.{ failures.count_missing_reply(); epoch = Some(current.epoch); }
+                continue;
+            }
+            return gateway.(convert_refusal(if is_accepted { Ok(()) } else { Err(refuse_as_busy(current.group_index)) }, failures));
         }
-        let source: Shard = gateway.(self.groups[current.group_index as usize]);
-        gateway.((current.interval, current.epoch, group_index)) -> source.request: (HashInterval, u64, u32) when (self.get_participant().can_move());
-        source.(self.get_participant_mut().request_move(request.0, request.1, request.2)) -> gateway.is_accepted: bool timeout (self.coordinator.reply_timeout) else {
-            return gateway.(Err(Refusal::new(RefusalKind::Unknown, "the move may have started: its source did not answer in time")));
-        }
-        return gateway.(if is_accepted { Ok(()) } else { Err(refuse_as_busy(current.group_index)) });
+        return gateway.(Err(refuse_as_unknown()));
     }
+}
+
+fn refuse_as_unknown() -> Refusal {
+    let message = "the move may have started: its source did not answer in time";
+    Refusal::new(RefusalKind::Unknown, message)
+}
+
+/// Any other refusal promises that the request had no effect, which is unknown after `failures`.
+fn convert_refusal<T>(result: Result<T, Refusal>, failures: Failures) -> Result<T, Refusal> {
+    result.map_err(|refusal| match failures.is_retry() {
+        true => refuse_as_unknown(),
+        false => refusal,
+    })
 }
 
 /// Answers a request whose epoch is not that of `shard`. It succeeds if the shard is at its group, and stays there.
@@ -127,10 +158,7 @@ impl Gateway {
         &mut self,
         reports: Replies<GroupReport>,
         context: &Context,
-    ) -> Result<Vec<ShardDescription>, Refusal> {
-        if !reports.is_complete() {
-            return Err(refuse_as_unavailable());
-        }
+    ) -> Vec<ShardDescription> {
         // The gateway's own map may have moves that an accepted loss has undone.
         let (mut reassignments, mut moves) = (Reassignments::default(), Vec::new());
         let mut cancellations = Vec::new();
@@ -158,7 +186,7 @@ impl Gateway {
                 .find(|pair| pair.0.overlaps(current.interval))
                 .map(|pair| pair.1),
         };
-        Ok((0..).zip(self.list_shards()).map(describe_shard).collect())
+        (0..).zip(self.list_shards()).map(describe_shard).collect()
     }
 
     fn list_shards(&self) -> Vec<Reassignment> {

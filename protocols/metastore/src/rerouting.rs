@@ -52,8 +52,10 @@ choreography! {
         receiver.{ self.apply_ownership_report(&report); }
     }
 
-    /// A stalled group cannot tell that a shard has left it.
-    on timer ask_all_groups at gateway: Gateway every (STALLED_FETCH_INTERVAL) when (!self.get_stalled_members().is_empty()) {
+    /// A group that is stalled, or waits for an operator, cannot tell that a shard has left it.
+    on timer ask_all_groups at gateway: Gateway every (STALLED_FETCH_INTERVAL)
+        when (!self.get_stalled_members().is_empty() || !self.coordinator.subscriber.mismatches.is_empty())
+    {
         gateway.{ self.coordinator.refusing_groups = self.select_groups(|group| !self.get_stalled_members().contains(group), context); }
     }
 

@@ -6,9 +6,10 @@
 
 use crate::batch::Requests;
 use crate::rerouting::MisroutedRequest;
+use pavane::Member;
 use std::collections::VecDeque;
 use std::mem::take;
-use two_phase_commit::{Batch, BatchReply, CommitReply, Failures, Outcome, Reply};
+use two_phase_commit::{Batch, BatchReply, Coordinator, Failures, Outcome, Reply};
 
 impl Requests {
     /// Returns a retry without requests, which follows `failures`.
@@ -56,19 +57,36 @@ impl Requests {
         failures
     }
 
-    /// Removes the requests that the group has refused because of a move. With such a read go those that are blocked.
-    pub(crate) fn take_misrouted_requests(&mut self, reply: &BatchReply) -> Vec<MisroutedRequest> {
-        let is_refused = |answer: &Option<CommitReply>| {
-            answer.is_some_and(|answer| answer.reply == Reply::Finished(Outcome::WRONG_GROUP))
+    /// Removes the requests that `group` has refused because of a move, and those without a result whose keys are known
+    /// to have left it. With a refused read go those that are blocked. `reply` is `None` if it was lost.
+    pub(crate) fn take_misrouted_requests(
+        &mut self,
+        (group, reply): (Member, Option<&BatchReply>),
+        coordinator: &Coordinator,
+    ) -> Vec<MisroutedRequest> {
+        let has_foreign_key = reply.is_some_and(|reply| reply.has_foreign_key);
+        let is_read_misrouted = |&index: &usize| {
+            reply.is_none_or(|reply| reply.reads[index].is_none())
+                && (has_foreign_key || coordinator.has_key_moved(group, &self.batch.keys[index]))
         };
-        if !reply.has_foreign_key && !reply.commits.iter().any(is_refused) {
+        let is_commit_misrouted = |&index: &usize| match reply
+            .and_then(|reply| reply.commits[index])
+            .map(|answer| answer.reply)
+        {
+            None | Some(Reply::TimedOut) => {
+                coordinator.has_commit_moved(group, &self.batch.commits[index])
+            }
+            Some(reply) => reply == Reply::Finished(Outcome::WRONG_GROUP),
+        };
+        let read_indices = self.reads.iter().map(|request| request.0);
+        let read_indices = Vec::from_iter(read_indices.filter(is_read_misrouted));
+        let commit_indices = self.commits.iter().map(|request| request.0);
+        let commit_indices = Vec::from_iter(commit_indices.filter(is_commit_misrouted));
+        if read_indices.is_empty() && commit_indices.is_empty() {
             return Vec::new();
         }
-        let reads = self.extract_reads(self.failures, |index| {
-            reply.has_foreign_key && reply.reads[index].is_none()
-        });
-        let commits =
-            self.extract_commits(self.failures, |index| is_refused(&reply.commits[index]));
+        let reads = self.extract_reads(self.failures, |index| read_indices.contains(&index));
+        let commits = self.extract_commits(self.failures, |index| commit_indices.contains(&index));
         let reads = reads
             .batch
             .keys
@@ -110,6 +128,7 @@ impl Requests {
             list_blocked_indices(&reply.commits)
                 .map(|blocked| self.extract_commits(self.failures, |index| index == blocked)),
         );
+        retries.retain(|retry| !retry.is_answered());
         retries
     }
 

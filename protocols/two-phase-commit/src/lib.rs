@@ -23,6 +23,7 @@ mod participant;
 mod reads;
 mod reply;
 mod reply_limit;
+mod routes;
 pub mod scenarios;
 mod shard_export;
 mod shard_import;
@@ -59,6 +60,7 @@ use outcome_ages::OUTCOME_MARK_COUNT;
 use participant::BlockReason;
 use pavane::{Watermark, prelude::*};
 use reply_limit::REPLY_INTERVAL;
+use routes::get_final_outcome;
 use sequencer::{Decision, DirectVote, TransactionId, Verdict};
 use shard_store::{Archive, ArchiveReader, ArchiveWriter, EarlyBlock};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -332,7 +334,7 @@ choreography! {
     procedure commit_on_shard(shard: Member, attempt: Attempt) -> Outcome at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
         let mut may_have_committed: bool = coordinator.(false);
-        while coordinator.(self.can_attempt(failures)) {
+        while coordinator.(self.can_attempt(failures) && !self.has_attempt_moved(shard, &attempt)) {
             let exchange: (Batch, Option<BatchReply>) = call exchange_batch(shard, Batch::from_attempt(&attempt, failures)) at coordinator;
             if coordinator.(exchange.1.is_none()) {
                 coordinator.{ failures.count_missing_reply(); may_have_committed = true; }
@@ -357,7 +359,7 @@ choreography! {
                 return coordinator.(convert_expiry(outcome, may_have_committed));
             }
         }
-        return coordinator.(Outcome::Unknown);
+        return coordinator.(get_final_outcome(self.has_attempt_moved(shard, &attempt)));
     }
 
     /// Runs a transaction until it has an outcome. Returns the plan too, so that the caller can route it again.
@@ -434,7 +436,7 @@ choreography! {
             }
             coordinator.{ self.count_failed_attempt(&mut retries, tally, is_answered); }
         }
-        return coordinator.((Outcome::Unknown, plan));
+        return coordinator.((get_final_outcome(self.has_plan_moved(&plan)), plan));
     }
 
     /// Runs each of the `parts` of a batch by itself, because it must wait for a lock or a position.
@@ -526,7 +528,7 @@ choreography! {
     /// Returns the newest item of `key` once it has a position.
     procedure read_key(shard: Member, key: Key) -> Result<Item, RequestError> at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
-        while coordinator.(self.can_attempt(failures)) {
+        while coordinator.(self.can_attempt(failures) && !self.has_key_moved(shard, &key)) {
             let batch: Batch = coordinator.(Batch { keys: vec![key.clone()], ..Batch::create_waiting(failures) });
             let exchange: (Batch, Option<BatchReply>) = call exchange_batch(shard, batch) at coordinator;
             coordinator.{ if exchange.1.is_some() { failures.count_failure() } else { failures.count_missing_reply() } }
@@ -538,6 +540,6 @@ choreography! {
                 return coordinator.(result);
             }
         }
-        return coordinator.(Err(RequestError::TimedOut));
+        return coordinator.(Err(self.get_final_error(shard, &key)));
     }
 }

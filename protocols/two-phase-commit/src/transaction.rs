@@ -203,6 +203,11 @@ impl Plan {
         (self.content_hash, commit.request_id, client_id)
     }
 
+    /// Whether the attempt after `retries` is a direct one, whose parts are already sent.
+    fn is_sent(&self, retries: &Retries) -> bool {
+        self.direct_header.is_some() && retries.is_first_attempt()
+    }
+
     pub(crate) fn count_shards(&self) -> usize {
         self.parts.len()
     }
@@ -303,14 +308,24 @@ impl Retries {
 impl Coordinator {
     pub(crate) fn can_retry(&self, plan: &Plan, retries: &Retries) -> bool {
         self.can_attempt(retries.failures)
+            && (plan.is_sent(retries) || !self.has_plan_moved(plan))
             && retries.busy_count - retries.excused_count
                 < scale_busy_limit(self.busy_limit, plan.parts.len())
     }
 
+    /// Whether a key of `plan` is known to have left the group of its part.
+    pub(crate) fn has_plan_moved(&self, plan: &Plan) -> bool {
+        let has_moved = |group, part: &(Commit, Vec<u32>)| self.has_commit_moved(group, &part.0);
+        !self.moved_shards.is_empty()
+            && !(plan
+                .parts
+                .select_members(|group, part| has_moved(group, part)))
+            .is_empty()
+    }
+
     /// Holds unless the next attempt is yet to be sent, and one of its shards is stalled.
     pub(crate) fn can_prepare(&self, plan: &Plan, retries: &Retries) -> Condition {
-        let is_sent = plan.direct_header.is_some() && retries.is_first_attempt();
-        if is_sent || self.subscriber.contact.stalled_members.is_empty() {
+        if plan.is_sent(retries) || self.subscriber.contact.stalled_members.is_empty() {
             return Condition::Ready;
         }
         self.subscriber.are_responsive(&plan.list_shards())

@@ -13,7 +13,7 @@ use pavane::Recovery;
 use pavane::checker::prelude::*;
 use std::collections::BTreeMap;
 use two_phase_commit::scenarios::Model;
-use two_phase_commit::{Moves, Participant};
+use two_phase_commit::{Moves, Participant, Reassignments};
 
 /// No scenario has more distinct commits.
 const MAX_COMMIT_COUNT: u64 = 16;
@@ -316,8 +316,47 @@ fn create_retry_below_floor() -> Scenario {
         .into_iter()
         .fold(store, add_commit)
         .add_setup(Setup::request("gateway", create_move(1)))
+        .add_setup(Setup::request("gateway", list_shards::Request {}))
         .add_request("gateway", create_commit(1, &[], &[0]))
-        .require_progress(&[])
+        .add_monitor(
+            "the retry is not refused",
+            forbid_refusal::<commit::Request>,
+        )
+        .limit_timeouts(0)
+}
+
+fn forbid_refusal<C: pavane::Call>((): &mut (), observation: &Observation) -> Result<(), String> {
+    match observation.get_refusal::<C>() {
+        Some((_, refusal)) => Err(refusal.message),
+        None => Ok(()),
+    }
+}
+
+/// The first two attempts may time out.
+fn create_listing_with_timeouts() -> Scenario {
+    create_nodes("listing-with-timeouts", 1)
+        .set_parameter("timeout_limit", 4)
+        .add_request("gateway", list_shards::Request {})
+        .limit_timeouts(2)
+        .limit_timeouts_in("describe_shards", 2)
+        .add_monitor(
+            "the listing is not refused",
+            forbid_refusal::<list_shards::Request>,
+        )
+}
+
+/// The gateway repeats a cancellation whose reply is late.
+fn create_repeated_cancellation() -> Scenario {
+    create_nodes("repeated-cancellation", 1)
+        .set_parameter("timeout_limit", 2)
+        .add_request("gateway", create_move(0))
+        .limit_timeouts(1)
+        .limit_timeouts_in("start_move", 1)
+        .add_node_invariant("the epoch rises once", |node| {
+            let interval = Reassignments::default().list_shards(SHARD_COUNT, 1)[0].interval;
+            (node.get_role::<Participant>())
+                .is_none_or(|group| group.moves.find_request_epoch(interval) <= 1)
+        })
 }
 
 fn create_deletion_with_failover(name: &str) -> Scenario {
@@ -445,6 +484,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
             )
             .require_progress(&[]),
         create_retry_below_floor(),
+        create_listing_with_timeouts(),
+        create_repeated_cancellation(),
         create_split_retry(),
         create_move_with_old_disk("move-with-old-shard", "shard"),
         // A store that has detected the loss gives no marker a position.

@@ -63,6 +63,11 @@ impl OutcomeCursor {
     pub fn has_reached(&self, end: u64) -> bool {
         self.index >= end && self.stage.is_none()
     }
+
+    /// Returns the number of outcomes below that index that are not copied.
+    pub fn count_remaining(&self, end: u64) -> u64 {
+        end.saturating_sub(self.index)
+    }
 }
 
 /// Returns `outcome` without an index, or `None` if that has no known position.

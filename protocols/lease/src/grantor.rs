@@ -134,7 +134,7 @@ impl Grantor {
         }
         let mut renewal = earlier.clone();
         for (key, token) in leases {
-            if !self.participant.owned_shards.contains_key(key) {
+            if !self.participant.can_read(key) {
                 renewal.has_foreign_key = true;
                 continue;
             }

@@ -4,7 +4,9 @@
 
 use crate::Shard;
 use pavane::prelude::*;
-use two_phase_commit::{Chunk, ChunkReply, OutgoingMove, Participant, Reassignments};
+use two_phase_commit::{
+    Chunk, ChunkReply, MAX_HANDOVER_TIMEOUT_FACTOR, OutgoingMove, Participant, Reassignments,
+};
 
 /// The wait for the reply of another group. A change of its leader ends it early.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,20 +33,20 @@ choreography! {
     }
 
     /// Streams the shard and its changes. Once the target has caught up, the source freezes the shard, sends the rest,
-    /// and releases it. Any failure ends the freeze.
+    /// and releases it. Any failure ends the freeze. The source cancels a move that cannot end.
     procedure copy_shard() at source: Shard {
         let target: Shard = source.(self.get_move_target(context));
         source.{ self.get_participant_mut().begin_export(); }
         wait source.(self.get_participant().is_marker_covered());
         while let Some(next) = source.(self.get_participant_mut().get_next_chunk()) {
             let reply: Option<ChunkReply> = call send_chunk(target, next) at source;
-            source.{ self.get_participant_mut().handle_chunk_reply(reply.unwrap_or(ChunkReply::Busy)); }
+            source.{ self.get_participant_mut().handle_chunk_reply(reply.unwrap_or(ChunkReply::Busy), context); }
             if source.(reply != Some(ChunkReply::Stored)) {
                 sleep source.(RETRY_INTERVAL);
             } else if source.(self.get_participant_mut().freeze_shard()) {
                 // A prepared part may have committed. An outcome is copied with its position.
-                wait source.(self.get_participant().is_drained()) timeout (self.get_participant().wait_timeout) else {
-                    source.{ self.get_participant_mut().count_copy_failure(); }
+                wait source.(self.get_participant().is_drained()) timeout (self.get_participant().scale_handover_timeout(self.get_participant().wait_timeout)) else {
+                    source.{ self.get_participant_mut().count_copy_failure(context); }
                     // The shard accepts commits again, and is not frozen a second time for the same parts.
                     wait source.(self.get_participant().is_drained());
                 }
@@ -60,10 +62,11 @@ choreography! {
         target.{ self.get_participant_mut().discard_earlier_copy(source, &chunk); }
         wait target.(self.get_participant().can_import(&chunk)) timeout (self.get_participant().wait_timeout) else {}
         let reply: ChunkReply = target.(self.get_participant_mut().import_chunk(source, chunk, context));
-        wait target.(self.get_participant().is_marker_covered()) timeout (REPLY_TIMEOUT) else {}
-        target.(self.get_participant().is_marker_covered().is_ready().then_some(reply))? -> source.reply: ChunkReply timeout (REPLY_TIMEOUT) else {
-            return source.(None);
-        }
+        wait target.(self.get_participant().is_marker_covered()) timeout (REPLY_TIMEOUT * MAX_HANDOVER_TIMEOUT_FACTOR) else {}
+        target.(self.get_participant().is_marker_covered().is_ready().then_some(reply))? -> source.reply: ChunkReply
+            timeout (self.get_participant().scale_handover_timeout(REPLY_TIMEOUT)) else {
+                return source.(None);
+            }
         return source.(Some(reply));
     }
 
@@ -71,7 +74,7 @@ choreography! {
     procedure end_move() at source: Shard {
         let target: Shard = source.(self.get_move_target(context));
         wait source.(self.get_participant().is_marker_covered());
-        source.(self.get_outgoing_move()) -> target.outgoing: OutgoingMove when (self.get_participant().can_move());
+        source.(self.reveal_outgoing_move()) -> target.outgoing: OutgoingMove when (self.get_participant().can_move());
         target.{ self.get_participant_mut().end_import(source, outgoing); }
         wait target.(self.get_participant().is_marker_covered()) timeout (REPLY_TIMEOUT) else {}
         target.(self.get_participant().is_marker_covered().is_ready().then_some(()))? -> source._: () timeout (REPLY_TIMEOUT) else {
@@ -109,7 +112,14 @@ impl Shard {
         if self.get_participant().is_copying() && self.get_move_target(context) == group {
             self.get_participant_mut().export = None;
         }
+        self.get_participant_mut().released_interval = None;
         self.get_participant().moves.reassignments.clone()
+    }
+
+    /// Returns the move for its target, which can then write a released shard. So this group stops answering its reads.
+    fn reveal_outgoing_move(&mut self) -> OutgoingMove {
+        self.get_participant_mut().released_interval = None;
+        self.get_outgoing_move()
     }
 
     fn get_outgoing_move(&self) -> OutgoingMove {

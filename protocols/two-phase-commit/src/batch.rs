@@ -206,7 +206,7 @@ impl Participant {
         reply.values.reserve(keys.len() * EXPECTED_VALUE_BYTES);
         reply.reads = self.read_current_keys(&keys, batch.get_read_mark(), &mut reply.values);
         reply.has_foreign_key = (keys.iter().zip(&reply.reads))
-            .any(|(key, result)| result.is_none() && !self.owned_shards.contains_key(key));
+            .any(|(key, result)| result.is_none() && !self.can_read(key));
         if !batch.may_wait && reply.reads.iter().any(Option::is_none) {
             reply.read_mark = Some(self.locks.mark_read(&keys, PrepareSequenceNumber::LATEST));
         }

@@ -42,7 +42,9 @@ pub use participant::Counters;
 pub use reads::{Page, PageLimit, ReadResult};
 pub use reply::{Reply, RequestError, convert_expiry, convert_verdict};
 pub use scenarios::{describe_system, list_scenarios, nodes};
-pub use shard_export::{Chunk, ChunkReply, Export, MovePhase, OutgoingMove};
+pub use shard_export::{
+    Chunk, ChunkReply, Export, MAX_HANDOVER_TIMEOUT_FACTOR, MovePhase, OutgoingMove,
+};
 pub use shard_store::{
     Action, Attempt, ByteString, ClientId, Commit, Condition, HashInterval, Header, Item, Key,
     LogEntry, LogFragment, MovedShards, Outcome, OwnedShards, Part, Payload, Reassignment,
@@ -106,6 +108,8 @@ choreography! {
         durable moves: Cell<Moves>,
         /// This leader's copy for the outgoing move.
         export: Option<Box<Export>>,
+        /// The shard that this leader has released, until it tells another group. No group can write its keys meanwhile.
+        released_interval: Option<HashInterval>,
         /// The first key that `purge_keys` has yet to visit.
         purge_cursor: Key,
         /// [`Recovery::operator_time_ms`], if it owns nothing until the including role calls [`Participant::reconcile_ownership`].
@@ -144,6 +148,8 @@ choreography! {
         undo_queue: UndoQueue,
         /// The versions of the log's last entries, which may have no position yet.
         uncovered_versions: VecDeque<u64>,
+        /// No transaction has one of those versions above this.
+        max_shared_version: u64,
         /// The size of each of those entries, and their sum.
         uncovered_sizes: Sizes,
         /// The keys that those entries delete.

@@ -101,6 +101,13 @@ impl Participant {
         });
     }
 
+    /// Whether this group has the newest entry of `key`.
+    #[inline]
+    pub fn can_read(&self, key: &[u8]) -> bool {
+        self.owned_shards.contains_key(key)
+            || (self.released_interval).is_some_and(|interval| interval.contains_key(key))
+    }
+
     /// Whether this group owns `key`, and has not frozen its shard.
     #[inline]
     pub fn can_write(&self, key: &[u8]) -> bool {
@@ -170,7 +177,7 @@ impl Participant {
     }
 
     pub(crate) fn can_purge(&self) -> bool {
-        self.moves.needs_purge && !self.needs_reconciliation() && self.source.is_serving()
+        self.moves.needs_purge && self.released_interval.is_none() && self.can_move()
     }
 
     /// Deletes the foreign keys among the next `step_weight_limit`.

@@ -471,6 +471,7 @@ impl Participant {
             Some(decision) => {
                 self.counters.version = self.counters.version.max(decision.version);
                 self.counters.transaction_position = decision.position;
+                self.add_transaction_version(decision.version);
                 self.store_commit(Append::Part(decision));
                 context.notify_level(TRANSACTION_APPLIED, decision.position);
             }

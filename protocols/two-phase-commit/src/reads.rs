@@ -132,7 +132,7 @@ impl Participant {
             let is_readable =
                 is_serving && values.len() <= BATCH_BYTES && self.locks.is_current(key, mark);
             if !is_readable
-                || !self.owned_shards.contains_key(key)
+                || !self.can_read(key)
                 || (!self.can_reply().is_ready() && self.has_large_value(key))
             {
                 return None;

@@ -5,6 +5,7 @@
 
 use crate::ownership::MarkerId;
 use crate::{HashInterval, Key, Participant, Reassignment};
+use pavane::prelude::*;
 use sequencer::TransactionId;
 use shard_store::{Delta, OutcomeCursor};
 use std::collections::BTreeSet;
@@ -14,6 +15,14 @@ const ITEM_WEIGHT: usize = 2;
 const BYTES_PER_WEIGHT: usize = 64;
 /// The consecutive failures after which a copy is dropped.
 const COPY_FAILURE_LIMIT: u32 = 16;
+/// The changes since the last chunk, and its outcomes, each get at most this multiple of `step_weight_limit`.
+const MAX_BUDGET_FACTOR: usize = 16;
+/// The consecutive chunks at that limit, none of which reduces the backlog, after which a move is cancelled.
+const OVERFLOW_LIMIT: u32 = 16;
+/// A *handover* begins with the chunk that catches up. Each failed one doubles the timeouts of the next, up to this factor.
+pub const MAX_HANDOVER_TIMEOUT_FACTOR: u32 = 4;
+/// The failed handovers of one copy after which a move is cancelled.
+const FAILED_HANDOVER_LIMIT: u32 = 5;
 
 /// How far a move is.
 #[pavane::data(json)]
@@ -101,12 +110,54 @@ pub struct Export {
     item_count: u64,
     /// The consecutive attempts that have failed.
     failure_count: u32,
+    failed_handover_count: u32,
+    /// The end of the queue of outcomes at the last chunk.
+    outcome_end: u64,
+    /// Present while the chunks cannot take all that is new.
+    overflow: Option<Overflow>,
+}
+
+#[pavane::data]
+#[derive(Copy)]
+struct Overflow {
+    /// The fewest changed keys and outcomes that one of those chunks has left.
+    min_backlog: u64,
+    /// The chunks since that one.
+    chunk_count: u32,
 }
 
 impl Export {
     pub(crate) fn has_frozen(&self, key: &[u8]) -> bool {
         matches!(self.stage, Stage::Draining | Stage::Drained { .. })
             && self.interval.contains_key(key)
+    }
+
+    /// Follows a chunk. `has_excess_outcomes` holds if [`MAX_BUDGET_FACTOR`] has limited its outcomes.
+    fn update_overflow(&mut self, has_excess_outcomes: bool) {
+        let backlog =
+            self.changed_keys.len() as u64 + self.outcome_cursor.count_remaining(self.outcome_end);
+        self.overflow = match self.overflow {
+            _ if self.changed_keys.is_empty() && !has_excess_outcomes => None,
+            Some(overflow) if backlog >= overflow.min_backlog => Some(Overflow {
+                chunk_count: overflow.chunk_count + 1,
+                ..overflow
+            }),
+            _ => Some(Overflow {
+                min_backlog: backlog,
+                chunk_count: 0,
+            }),
+        };
+    }
+
+    /// Returns why this copy cannot end, if it cannot.
+    fn find_cancellation_cause(&self) -> Option<String> {
+        if self.failed_handover_count >= FAILED_HANDOVER_LIMIT {
+            return Some(format!(
+                "{FAILED_HANDOVER_LIMIT} handovers have failed, because the target, the sequencer or a prepared transaction was too slow"
+            ));
+        }
+        (self.overflow?.chunk_count >= OVERFLOW_LIMIT)
+            .then(|| "this group takes commits faster than the target can copy them".to_owned())
     }
 
     pub(crate) fn record_write(&mut self, key: &[u8]) {
@@ -116,7 +167,7 @@ impl Export {
         }
     }
 
-    /// Adds changed keys, and then those of the pass, up to the weight `budget`. Returns whether any remain.
+    /// Adds the changed keys, and then those of the pass up to the weight `budget`. Returns whether any remain.
     fn export_items(
         &mut self,
         store: &shard_store::Store,
@@ -127,10 +178,11 @@ impl Export {
             delta.items.push(entry.to_item());
             ITEM_WEIGHT + entry.count_bytes() / BYTES_PER_WEIGHT
         };
-        while budget > 0
+        let mut change_budget = budget.saturating_mul(MAX_BUDGET_FACTOR);
+        while change_budget > 0
             && let Some(key) = self.changed_keys.pop_first()
         {
-            budget = budget.saturating_sub(add_entry(store.get_entry(&key)));
+            change_budget = change_budget.saturating_sub(add_entry(store.get_entry(&key)));
         }
         if let Some(start) = self.next_key.take() {
             store.visit_entries(&start, |entry| {
@@ -236,6 +288,9 @@ impl Participant {
             chunk_count: 0,
             item_count: 0,
             failure_count: 0,
+            failed_handover_count: 0,
+            outcome_end: self.store.get_outcome_range().end,
+            overflow: None,
         }));
     }
 
@@ -299,13 +354,22 @@ impl Participant {
         );
         let (mut delta, mut outcome_ages) = (Delta::default(), Vec::new());
         let has_more_items = export.export_items(&self.store, budget, &mut delta);
+        // A chunk takes more outcomes than have arrived since the last one, so the backlog shrinks.
+        let outcome_end = self.store.get_outcome_range().end;
+        let new_count = outcome_end - std::mem::replace(&mut export.outcome_end, outcome_end);
+        let min_count = budget.div_ceil(ITEM_WEIGHT);
+        let (outcome_count, max_count) = (
+            min_count + 2 * new_count as usize,
+            min_count.saturating_mul(MAX_BUDGET_FACTOR),
+        );
         let has_more_outcomes = self.store.export_outcomes(
             &mut export.outcome_cursor,
-            (budget.div_ceil(ITEM_WEIGHT), covered_count),
+            (outcome_count.min(max_count), covered_count),
             |index| self.source.find_position(index),
             &mut delta,
             |index| outcome_ages.push(self.compute_outcome_age(index)),
         );
+        export.update_overflow(has_more_outcomes && outcome_count > max_count);
         if export.stage == Stage::Streaming && !has_more_items && !has_more_outcomes {
             export.stage = Stage::CaughtUp;
         }
@@ -326,20 +390,44 @@ impl Participant {
 
     /// Accepts commits on the shard again. After many calls without progress it drops the copy, whose
     /// changed keys would accumulate.
-    pub fn count_copy_failure(&mut self) {
+    pub fn count_copy_failure(&mut self, context: &mut Context) {
         if let Some(export) = &mut self.export {
+            export.failed_handover_count += u32::from(export.stage != Stage::Streaming);
             export.stage = Stage::Streaming;
             export.failure_count += 1;
         }
+        self.cancel_endless_move(context);
         self.export
             .take_if(|export| export.failure_count >= COPY_FAILURE_LIMIT);
     }
 
+    fn cancel_endless_move(&mut self, context: &mut Context) {
+        if let (Some(export), Some(outgoing)) = (&self.export, self.moves.outgoing)
+            && let Some(cause) = export.find_cancellation_cause()
+        {
+            let group_index = outgoing.reassignment.group_index;
+            context.log_notice(format!(
+                "cancelled the move of a shard to the group at index {group_index}: {cause}"
+            ));
+            self.cancel_move(export.interval);
+        }
+    }
+
+    /// Returns `timeout`, which a handover doubles for each earlier one that has failed.
+    pub fn scale_handover_timeout(&self, timeout: Duration) -> Duration {
+        let export = self
+            .export
+            .as_ref()
+            .filter(|export| export.stage != Stage::Streaming);
+        let factor = export.map_or(1, |export| 1 << export.failed_handover_count);
+        timeout * factor.min(MAX_HANDOVER_TIMEOUT_FACTOR)
+    }
+
     /// Takes the answer to the chunk of [`Self::get_next_chunk`]. After the last one, it releases the shard.
-    pub fn handle_chunk_reply(&mut self, reply: ChunkReply) {
+    pub fn handle_chunk_reply(&mut self, reply: ChunkReply, context: &mut Context) {
         match reply {
             ChunkReply::Stored => {}
-            ChunkReply::Busy => return self.count_copy_failure(),
+            ChunkReply::Busy => return self.count_copy_failure(context),
             ChunkReply::OutOfOrder => self.export = None,
         }
         let (Some(export), Some(outgoing)) = (&mut self.export, self.moves.outgoing) else {
@@ -357,8 +445,9 @@ impl Participant {
                 version,
                 ..outgoing
             });
-            self.export = None;
+            (self.export, self.released_interval) = (None, Some(outgoing.reassignment.interval));
             self.begin_purge();
         }
+        self.cancel_endless_move(context);
     }
 }

@@ -83,14 +83,33 @@ impl Participant {
             None if deletions.is_empty() => 0,
             None => deletions.get(&xxh3_64(entry.key)).copied().unwrap_or(0),
             Some(version) if versions.front().is_none_or(|&oldest| oldest > version) => 0,
-            // A version that is not in the queue is that of a transaction, which has its position.
-            Some(version) => {
-                let index = pavane::find_partition_point(versions, |&other| other < version);
-                match versions.get(index) == Some(&version) {
-                    true => self.counters.progress.count - (versions.len() - 1 - index) as u64,
-                    false => 0,
-                }
-            }
+            // Any other write is that of a transaction, which has its position.
+            Some(version) => (self.find_uncovered_index(version))
+                .filter(|&index| {
+                    version > self.max_shared_version || self.has_write(index, entry.key)
+                })
+                .map_or(0, |index| index + 1),
+        }
+    }
+
+    /// Returns the index in the log of the entry of `uncovered_versions` that has `version`.
+    fn find_uncovered_index(&self, version: u64) -> Option<u64> {
+        let versions = &self.uncovered_versions;
+        let index = pavane::find_partition_point(versions, |&other| other < version);
+        (versions.get(index) == Some(&version))
+            .then(|| self.counters.progress.count - (versions.len() - index) as u64)
+    }
+
+    fn has_write(&self, index: u64, key: &[u8]) -> bool {
+        let (_, mut entries) = (self.store.iter_singles(index).next())
+            .expect("a commit without a position is retained");
+        entries.any(|entry| entry.key == key)
+    }
+
+    /// Notes the `version` of a transaction. The sequencer has chosen it, so an entry of this shard may have it too.
+    pub(crate) fn add_transaction_version(&mut self, version: u64) {
+        if self.find_uncovered_index(version).is_some() {
+            self.max_shared_version = self.max_shared_version.max(version);
         }
     }
 
@@ -100,6 +119,9 @@ impl Participant {
         let uncovered_count = (self.counters.progress.count - applied_count) as usize;
         let covered_count = (self.uncovered_versions.len()).saturating_sub(uncovered_count);
         self.uncovered_versions.drain(..covered_count);
+        if self.uncovered_versions.is_empty() {
+            self.max_shared_version = 0;
+        }
         self.uncovered_sizes.drop_entries(covered_count);
         self.uncovered_deletions
             .drop_covered(applied_count, MAX_DROPPED_COUNT);
@@ -135,6 +157,9 @@ impl Participant {
             }
             *budget -= 1;
             self.uncovered_versions.push_back(version);
+            if self.counters.transaction_position > 0 {
+                self.max_shared_version = version;
+            }
             let entries = Vec::from_iter(entries);
             self.uncovered_sizes
                 .add_entry(entries.iter().map(|entry| entry.count_bytes()));

@@ -332,6 +332,15 @@ fn forbid_refusal<C: pavane::Call>((): &mut (), observation: &Observation) -> Re
     }
 }
 
+/// The source answers reads after the release, until the target can know of it.
+fn create_handover_with_one_reader() -> Scenario {
+    create_running_move("handover-with-one-reader").add_global_invariant(
+        "at most one group answers the reads of a key",
+        |node| Some(node.get_role::<Participant>()?.can_read(&find_key(0))),
+        |views: &[bool]| views.contains(&false),
+    )
+}
+
 /// The first two attempts may time out.
 fn create_listing_with_timeouts() -> Scenario {
     create_nodes("listing-with-timeouts", 1)
@@ -460,6 +469,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 .send("gateway", create_move(0))
                 .send("gateway", list_shards::Request {}),
         ),
+        create_handover_with_one_reader(),
         create_cancellation_with_old_disk(),
         create_request_after_cancellation(),
         create_undone_move(),

@@ -1,6 +1,7 @@
 //! Moves of shards over time. `history.rs` checks random ones under faults.
 
 mod outcomes;
+mod progress;
 mod routing;
 
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};

@@ -3,11 +3,12 @@
 use crate::cluster::{Cluster, SEQUENCER, SHARD_COUNT};
 use crate::{create_put, find_key};
 use metastore::{
-    LeaseResponse, acquire_lease, assign_leases, get_holder_statistics, read, release_lease,
-    renew_lease,
+    LeaseResponse, acquire_lease, assign_leases, get_holder_statistics, move_shard, read,
+    release_lease, renew_lease,
 };
 use pavane::{RecoveryId, RefusalKind};
 use std::time::Duration;
+use two_phase_commit::Participant;
 
 fn verify_reads(has_failover: bool) {
     // A new leader then rebuilds its state in several steps.
@@ -173,4 +174,80 @@ fn a_shard_holds_a_bounded_number_of_bytes_without_positions() {
     cluster.isolated_nodes.clear();
     cluster.run_for(Duration::from_secs(1));
     cluster.call(&create_commit(40)).unwrap();
+}
+
+/// The sequencer stops at each tick of a move.
+#[test]
+fn a_moving_shard_serves_reads_and_renewals() {
+    for tick_count in 0..80 {
+        let mut cluster = Cluster::start(0, &[]);
+        let key = find_key("key", 0);
+        cluster.call(&create_put(1, &[(&key, "1")])).unwrap();
+        let name = metastore::Key::from(format!("{{{key}}}"));
+        let response = cluster.call(&acquire_lease::Request {
+            client_id: "client".into(),
+            request_id: 2,
+            name: name.clone(),
+            holder: "holder".into(),
+            ttl_ms: 600_000,
+        });
+        let Ok(LeaseResponse::Granted { token }) = response else {
+            panic!("response is {response:?}");
+        };
+        let request = move_shard::Request {
+            shard: 0,
+            group: 1,
+            epoch: None,
+        };
+        cluster.call(&request).unwrap();
+        (0..tick_count).for_each(|_| cluster.run_tick());
+        cluster.isolated_nodes = vec![SEQUENCER];
+        cluster.run_for(Duration::from_millis(50));
+        let keys = vec![key.into()];
+        let value = (cluster.call(&read::Request { keys }))
+            .map(|mut response| response.items.remove(0).value);
+        assert_eq!(value, Ok(Some("1".into())), "tick_count is {tick_count}");
+        assert_eq!(
+            cluster.call(&renew_lease::Request { name, token }),
+            response
+        );
+        let target = cluster.get_node(1).get_role::<Participant>().unwrap();
+        let has_moved = !target.moves.reassignments.is_empty();
+        assert!(
+            has_moved || tick_count < 79,
+            "the move outlasts the last outage"
+        );
+    }
+}
+
+#[test]
+fn an_unordered_write_blocks_no_key_of_a_transaction_with_its_version() {
+    let mut cluster = Cluster::start(0, &[]);
+    let [key, other_key, unordered_key] =
+        [("a", 0), ("b", 1), ("c", 0)].map(|(prefix, index)| find_key(prefix, index));
+    let token = cluster.send_request(&create_put(1, &[(&key, "1"), (&other_key, "1")]));
+    let mut slices = Vec::new();
+    while !cluster.responses.contains_key(&token) {
+        cluster.run_tick();
+        slices
+            .extend(cluster.take_messages(|sender, receiver| (sender, receiver) == (SEQUENCER, 0)));
+    }
+    cluster.isolated_nodes = vec![SEQUENCER];
+    cluster.send_request(&create_put(2, &[(&unordered_key, "1")]));
+    cluster.run_for(Duration::from_millis(20));
+    cluster.deliver_messages(slices);
+    cluster.run_for(Duration::from_millis(20));
+    let group = cluster.get_node(0).get_role::<Participant>().unwrap();
+    let versions = [&key, &unordered_key].map(|key| group.get_newest(key.as_bytes()).unwrap().1);
+    assert_eq!(versions[0], versions[1]);
+
+    for (key, expected) in [
+        (key, Ok(())),
+        (unordered_key, Err(RefusalKind::Unavailable)),
+    ] {
+        let result = cluster.call(&read::Request {
+            keys: vec![key.into()],
+        });
+        assert_eq!(result.map(drop).map_err(|refusal| refusal.kind), expected);
+    }
 }

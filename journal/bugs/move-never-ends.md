@@ -1,0 +1,24 @@
+# A move never ended if its target was slow or its source was busy
+
+Found by models that wrote none of the code, testing moves on slow disks.
+
+## Symptoms and causes
+
+| Symptom | Cause |
+|---|---|
+| An idle shard did not move while another shard of its group took 25,000 puts a second, and the target's syncs took 250 ms. Nor did a shard that was written faster than 512 KiB a round | Each chunk had one fixed budget, also for the changes and outcomes that had arrived since the last |
+| With syncs of 1 s at the target, the source froze the shard for 2 s again and again | The reply to the last chunk had a constant timeout of 2 s |
+
+## Fix
+
+A chunk takes all changed keys and twice the new outcomes, beyond the budget, so the backlog shrinks. Each is limited to 16 budgets, which bounds the step. Each failed handover
+doubles the timeouts of the next, up to 8 s for the reply. The source cancels the move, and logs why, after five failed handovers, or after 16 chunks at the limit that do not reduce the backlog.
+A target that is down or full fails at most one handover, so the source still keeps trying.
+
+Rejected: releasing the shard after a late reply if no key has changed. A part that was prepared after the freeze has changed no key yet, and the release would purge its write.
+
+The first attempt counted only the failures of a frozen shard. With syncs of 2.5 s the chunk that catches up timed out too, so the shard was never frozen, and the move neither ended nor was cancelled.
+
+## Tests and cost
+
+All five tests of the simulation's `moves/progress.rs` failed with "the move has not ended". A step that copies changes can be 16 times as large as before. A handover to a slow target can hold a shard's commits for 8 s instead of 2 s.

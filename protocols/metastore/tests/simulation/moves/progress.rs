@@ -1,0 +1,75 @@
+//! Each move ends, although its target is slow or its source is busy.
+
+use super::{describe_shard, request_move};
+use crate::cluster::{Cluster, SHARD_COUNT};
+use crate::create_put;
+use metastore::compute_shard_index;
+use std::time::Duration;
+use two_phase_commit::Participant;
+
+/// Moves shard 0 of eight to a group whose syncs take `sync_latency`, and returns the owner after the move's end. Every
+/// 10 ms, `commit_count` commits each write `key_count` new keys of the shard at `busy_index`.
+fn run_slow_move(
+    sync_latency: Duration,
+    busy_index: usize,
+    commit_count: u64,
+    key_count: u64,
+) -> u32 {
+    let mut cluster = Cluster::start(0, &[("step_weight_limit", 8), ("shards_per_group", 2)]);
+    let mut tags = (0..).map(|number| format!("tag{number}"));
+    let tag = tags
+        .find(|tag| compute_shard_index(tag.as_bytes(), 2 * SHARD_COUNT) == busy_index)
+        .unwrap();
+    let run_load = |cluster: &mut Cluster| {
+        for _ in 0..commit_count {
+            let request_id = cluster.allocate_number();
+            let keys = Vec::from_iter(
+                (0..key_count).map(|index| format!("{{{tag}}}{request_id}/{index}")),
+            );
+            let pairs = Vec::from_iter(keys.iter().map(|key| (key.as_str(), "1")));
+            cluster.send_request(&create_put(request_id, &pairs));
+        }
+        cluster.run_for(Duration::from_millis(10));
+    };
+    (0..20).for_each(|_| run_load(&mut cluster));
+    cluster.machines[1].sync_latency = sync_latency;
+    request_move(&mut cluster, 1, 0).unwrap();
+    let deadline = cluster.now + Duration::from_secs(10) + 30 * sync_latency;
+    while (cluster.get_node(0).get_role::<Participant>())
+        .is_some_and(|group| group.moves.outgoing.is_some())
+    {
+        assert!(cluster.now < deadline, "the move has not ended");
+        run_load(&mut cluster);
+    }
+    cluster.machines[1].sync_latency = Duration::from_millis(1);
+    cluster.run_for(2 * sync_latency);
+    let description = describe_shard(&mut cluster, 0);
+    assert_eq!((description.epoch, description.running_move), (1, None));
+    description.group
+}
+
+#[test]
+fn an_idle_shard_leaves_a_group_that_records_outcomes_faster_than_one_step_a_round() {
+    assert_eq!(run_slow_move(Duration::from_millis(50), 1, 2, 1), 1);
+}
+
+#[test]
+fn a_shard_moves_while_it_is_written_faster_than_one_step_a_round() {
+    assert_eq!(run_slow_move(Duration::from_millis(50), 0, 1, 3), 1);
+}
+
+#[test]
+fn a_move_that_cannot_catch_up_is_cancelled() {
+    assert_eq!(run_slow_move(Duration::from_millis(50), 0, 1, 50), 0);
+    assert_eq!(run_slow_move(Duration::from_millis(50), 1, 30, 1), 0);
+}
+
+#[test]
+fn a_shard_moves_to_a_group_that_needs_more_than_the_first_timeout() {
+    assert_eq!(run_slow_move(Duration::from_millis(2500), 0, 0, 0), 1);
+}
+
+#[test]
+fn a_move_whose_target_exceeds_every_timeout_is_cancelled() {
+    assert_eq!(run_slow_move(Duration::from_secs(9), 0, 0, 0), 0);
+}

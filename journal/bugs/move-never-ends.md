@@ -13,7 +13,9 @@ Found by models that wrote none of the code, testing moves on slow disks.
 
 A chunk takes all changed keys and twice the new outcomes, beyond the budget, so the backlog shrinks. Each is limited to 16 budgets, which bounds the step. Each failed handover
 doubles the timeouts of the next, up to 8 s for the reply. The source cancels the move, and logs why, after five failed handovers, or after 16 chunks at the limit that do not reduce the backlog.
-A target that is down or full fails at most one handover, so the source still keeps trying.
+A target that is down fails at most one handover, so the source still keeps trying.
+
+So it does for a target that is full before the first chunk. One that becomes full later was filled again by each further copy, and refused its own commits, so the source now cancels after 16 such replies.
 
 Rejected: releasing the shard after a late reply if no key has changed. A part that was prepared after the freeze has changed no key yet, and the release would purge its write.
 
@@ -21,4 +23,9 @@ The first attempt counted only the failures of a frozen shard. With syncs of 2.5
 
 ## Tests and cost
 
-All five tests of the simulation's `moves/progress.rs` failed with "the move has not ended". A step that copies changes can be 16 times as large as before. A handover to a slow target can hold a shard's commits for 8 s instead of 2 s.
+All six tests of the simulation's `moves/progress.rs` failed with "the move has not ended". A step that copies changes can be 16 times as large as before. A handover to a slow target can hold a shard's commits for 8 s instead of 2 s.
+
+## Still open
+
+A scan skips the hidden keys of a copy or a purge in one step, without a bound. A shard's page would have to end at a hidden key, and a merged page could then be empty, which gives a client no `after`.
+A second pass at the gateway needs the same cut, whose versions are kept for only 1 s. This was not attempted.

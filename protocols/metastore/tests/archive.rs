@@ -1,6 +1,8 @@
 //! The part of the global log that replicated shards serve from their disks.
 
-use metastore::{CommitResponse, LogEntry, Write, commit, describe_system, nodes, read_log};
+use metastore::{
+    CommitResponse, LogEntry, Write, commit, describe_system, move_shard, nodes, read_log,
+};
 use pavane::{Call, Refusal, RefusalKind};
 use pavane_core::{Member, Membership, Message, ParameterValue};
 use pavane_simulation::{Records, Simulation, TICK};
@@ -361,4 +363,25 @@ fn a_page_has_the_entry_of_a_slice_that_arrives_while_the_archive_loads() {
     cluster.deliver_messages(slices);
     let page = cluster.wait_for_response::<read_log::Request>(token);
     assert_eq!(page.unwrap().entries.len() as u64, COMMIT_COUNT);
+}
+
+/// Group 1 logs more than the limit of one shard, and less than that of two.
+#[test]
+fn the_log_of_a_shard_stays_within_the_size_limit_after_that_shard_has_left() {
+    let mut cluster = Cluster::start(&[("retained_bytes", ParameterValue::Integer(1 << 20))]);
+    let move_and_commit = |cluster: &mut Cluster, group, commit_count| {
+        let request = move_shard::Request {
+            shard: 0,
+            group,
+            epoch: None,
+        };
+        let token = cluster.simulation.send_request(GATEWAY, &request);
+        (cluster.wait_for_response::<move_shard::Request>(token)).unwrap();
+        cluster.run_for(SECOND);
+        cluster.run_commits(commit_count, |_| ());
+        cluster.run_for(2 * SECOND);
+        cluster.read_page(u64::MAX).unwrap().first_position
+    };
+    assert_eq!(move_and_commit(&mut cluster, 1, 500), 1);
+    assert_eq!(move_and_commit(&mut cluster, 0, 0), 1);
 }

@@ -58,11 +58,29 @@ impl Participant {
         }
     }
 
+    /// Returns the number of shards to which `retained_bytes` applies. The log of a shard stays at the group that it leaves.
+    fn count_logged_shards(&self) -> u64 {
+        let (former_count, end_position) = self.moves.former_log;
+        let has_former_log = self.get_log_start() < end_position;
+        (self.owned_shards.count_shards() as u64).max(former_count * u64::from(has_former_log))
+    }
+
+    /// Precedes the release of a shard, all of whose entries have positions.
+    pub(crate) fn keep_log_limit(&mut self) {
+        if self.archive_writer.is_some() {
+            let last_index = self.source.get_covered_count().saturating_sub(1);
+            let last_position = self.source.find_position(last_index).unwrap_or(0);
+            let end_position = last_position.max(self.counters.transaction_position) + 1;
+            self.moves.former_log = (self.count_logged_shards(), end_position);
+        }
+    }
+
     pub(crate) fn age_archive(&mut self, context: &mut Context) {
         let limits = ArchiveLimits {
             retention: self.log_retention,
-            byte_count: (self.retained_bytes)
-                .saturating_mul(self.owned_shards.count_shards() as u64),
+            byte_count: self
+                .retained_bytes
+                .saturating_mul(self.count_logged_shards()),
         };
         if let Some((state, writer)) = self
             .get_log_state(context)

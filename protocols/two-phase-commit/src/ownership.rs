@@ -47,6 +47,9 @@ pub struct Moves {
     /// accepted loss can keep a cancellation that was never committed.
     #[pavane(added)]
     pub cancellations: Reassignments,
+    /// The shards that had written this group's log at its last release, and the end of that log.
+    #[pavane(added)]
+    pub(crate) former_log: (u64, u64),
 }
 
 impl Moves {

@@ -76,6 +76,8 @@ pub enum ChunkReply {
     Busy,
     /// It lacks an earlier chunk, or knows of a later copy.
     OutOfOrder,
+    /// It is short of memory or disk.
+    Full,
 }
 
 #[pavane::data]
@@ -111,6 +113,8 @@ pub struct Export {
     /// The consecutive attempts that have failed.
     failure_count: u32,
     failed_handover_count: u32,
+    /// Whether the last reply was [`ChunkReply::Full`], after the target had stored a chunk.
+    has_filled_target: bool,
     /// The end of the queue of outcomes at the last chunk.
     outcome_end: u64,
     /// Present while the chunks cannot take all that is new.
@@ -155,6 +159,10 @@ impl Export {
             return Some(format!(
                 "{FAILED_HANDOVER_LIMIT} handovers have failed, because the target, the sequencer or a prepared transaction was too slow"
             ));
+        }
+        // Each further copy would fill it again, and refuse its own commits.
+        if self.has_filled_target && self.failure_count >= COPY_FAILURE_LIMIT {
+            return Some("the target has become short of memory or disk".to_owned());
         }
         (self.overflow?.chunk_count >= OVERFLOW_LIMIT)
             .then(|| "this group takes commits faster than the target can copy them".to_owned())
@@ -289,6 +297,7 @@ impl Participant {
             item_count: 0,
             failure_count: 0,
             failed_handover_count: 0,
+            has_filled_target: false,
             outcome_end: self.store.get_outcome_range().end,
             overflow: None,
         }));
@@ -425,9 +434,12 @@ impl Participant {
 
     /// Takes the answer to the chunk of [`Self::get_next_chunk`]. After the last one, it releases the shard.
     pub fn handle_chunk_reply(&mut self, reply: ChunkReply, context: &mut Context) {
+        if let Some(export) = &mut self.export {
+            export.has_filled_target = reply == ChunkReply::Full && export.chunk_count > 0;
+        }
         match reply {
             ChunkReply::Stored => {}
-            ChunkReply::Busy => return self.count_copy_failure(context),
+            ChunkReply::Busy | ChunkReply::Full => return self.count_copy_failure(context),
             ChunkReply::OutOfOrder => self.export = None,
         }
         let (Some(export), Some(outgoing)) = (&mut self.export, self.moves.outgoing) else {
@@ -438,6 +450,7 @@ impl Participant {
         // A repeated chunk lacks the commits that were accepted after its timeout.
         if chunk.is_last && export.stage != Stage::Streaming {
             let (phase, version) = (MovePhase::Released, self.counters.version);
+            self.keep_log_limit();
             let marker_id = self.change_ownership(outgoing.reassignment);
             self.moves.outgoing = Some(OutgoingMove {
                 phase,

@@ -101,12 +101,10 @@ impl Participant {
             return ChunkReply::OutOfOrder;
         } else if chunk.index < incoming.chunk_count {
             return ChunkReply::Stored;
-        } else if !self.can_move()
-            || !self.can_import(&chunk)
-            || self.overlaps_other_copy(&chunk)
-            || shortage.memory.max(shortage.disk) != ShortageLevel::None
-        {
+        } else if !self.can_move() || !self.can_import(&chunk) || self.overlaps_other_copy(&chunk) {
             return ChunkReply::Busy;
+        } else if shortage.memory.max(shortage.disk) != ShortageLevel::None {
+            return ChunkReply::Full;
         }
         let (interval, chunk_count) = (Some(chunk.interval), chunk.index + 1);
         self.moves.incoming.insert(

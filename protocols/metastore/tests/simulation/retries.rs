@@ -130,3 +130,22 @@ fn a_retry_whose_position_is_forgotten_is_refused_as_expired() {
         RefusalKind::Expired
     );
 }
+
+/// An open bug: an outcome does not name its home shard.
+#[test]
+#[should_panic(expected = "ids that are reused on another shard are refused")]
+fn ids_that_are_reused_on_another_shard_of_the_group_run_as_a_new_request() {
+    let mut cluster = Cluster::start(0, &[("shards_per_group", 2)]);
+    let [first, second] = [0, 1].map(|shard_index| {
+        let mut keys = (0..).map(|number| format!("key{number}"));
+        let key =
+            keys.find(|key| compute_shard_index(key.as_bytes(), 2 * SHARD_COUNT) == shard_index);
+        create_put(1, &[(&key.unwrap(), "1")])
+    });
+    cluster.call(&first).unwrap();
+    let result = cluster.call(&second);
+    assert!(
+        result.is_ok(),
+        "ids that are reused on another shard are refused: {result:?}"
+    );
+}

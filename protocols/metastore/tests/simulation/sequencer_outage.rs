@@ -251,3 +251,21 @@ fn an_unordered_write_blocks_no_key_of_a_transaction_with_its_version() {
         assert_eq!(result.map(drop).map_err(|refusal| refusal.kind), expected);
     }
 }
+
+/// An open bug: only the sequencer can tell a group that its prepared part has committed.
+#[test]
+#[should_panic(expected = "the key of an acknowledged transaction is not served")]
+fn the_key_of_an_acknowledged_transaction_is_served_although_its_slice_is_lost() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.broken_links = vec![(SEQUENCER, 0)];
+    let keys = [0, 1].map(|index| find_key("key", index));
+    let request = create_put(1, &[(&keys[0], "1"), (&keys[1], "1")]);
+    cluster.call(&request).unwrap();
+    cluster.isolated_nodes = vec![SEQUENCER];
+    let keys = vec![keys[0].as_str().into()];
+    let result = cluster.call(&read::Request { keys });
+    assert!(
+        result.is_ok(),
+        "the key of an acknowledged transaction is not served"
+    );
+}

@@ -1,9 +1,10 @@
 //! Each move ends, although its target is slow or its source is busy.
 
-use super::{describe_shard, request_move};
+use super::{begin_partial_copy, describe_shard, fill_shard, request_move, wait_for_end};
 use crate::cluster::{Cluster, SHARD_COUNT};
 use crate::create_put;
 use metastore::compute_shard_index;
+use pavane::{Shortage, ShortageLevel};
 use std::time::Duration;
 use two_phase_commit::Participant;
 
@@ -72,4 +73,28 @@ fn a_shard_moves_to_a_group_that_needs_more_than_the_first_timeout() {
 #[test]
 fn a_move_whose_target_exceeds_every_timeout_is_cancelled() {
     assert_eq!(run_slow_move(Duration::from_secs(9), 0, 0, 0), 0);
+}
+
+#[test]
+fn a_move_waits_for_a_full_target_unless_its_own_copy_may_have_filled_it() {
+    let mut cluster = Cluster::start(0, &[("step_weight_limit", 2)]);
+    fill_shard(&mut cluster);
+    let set_memory_level = |cluster: &mut Cluster, memory| {
+        let shortage = Shortage {
+            memory,
+            ..Shortage::default()
+        };
+        cluster.get_node(1).set_shortage(shortage);
+    };
+    set_memory_level(&mut cluster, ShortageLevel::Low);
+    request_move(&mut cluster, 1, 0).unwrap();
+    cluster.run_for(Duration::from_secs(10));
+    set_memory_level(&mut cluster, ShortageLevel::None);
+    begin_partial_copy(&mut cluster);
+
+    set_memory_level(&mut cluster, ShortageLevel::Low);
+    assert_eq!(wait_for_end(&mut cluster).group, 0);
+    cluster.run_for(Duration::from_secs(1));
+    let target = cluster.get_node(1).get_role::<Participant>().unwrap();
+    assert_eq!(target.store.count_keys(), 0);
 }

@@ -21,7 +21,24 @@ data, so they followed, and each restart replayed the same log.
 An unrecorded refusal says nothing about a delayed earlier attempt. After a timeout the gateway therefore answers `unknown`, as it does for `expired`.
 The mutation of that rule first survived, because the scenario allowed the gateway only one attempt.
 
+## A shortage ends without client writes
+
+The first design refused writes in a shortage, while only writes advanced a checkpoint or made the allocator purge. [The bug's record](bugs/full-group-stays-full.md) has the ways into that state.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What drives a forced checkpoint | One chunk of 1 MiB after each commit of the previous one, until the checkpoint begins after a given position | A chunk in every batch: the window would queue them before heartbeats |
+| When it starts | A replica has less free space than a cycle writes, and the cycle would free a quarter of that, or a sixteenth at level 2 | At level 2 only: clients would see `full` in each cycle |
+| What keeps it from repeating | The next one counts only the changes and deletions since the start of the last | Any change since: a lease would cause a cycle each second. The counters at its end: a deletion during the cycle would be missed |
+| When it may use the reserve | If the pass fits on every replica. The reserve grows so that the global log in memory always fits | Until a floor: a failed attempt would use the space that the attempt after the deletions needs |
+| Recycled segments | Deleted while space is low | Counted as free: the manifest and the other groups cannot use them |
+| The global log in level 1 | It counts up to the size of the table | In full: an empty group would stay at level 1 |
+| The table's limit after a failover | Still volatile. The level ends once the room is real, and a table below a sixteenth of the global log may grow | A durable cell, which would enter backups |
+
 ## Not covered
+
+A group whose share of `min_retained_bytes` alone reaches level 2 stays there, since the log's end is promised; the refusal names that parameter. A role without phases is measured by its last pass,
+so its deletions force no checkpoint.
 
 `ulimit`, and cgroups with real limits in a test: their files are tested as text, and real processes with the two settings. Deletions still extend the log, so a disk that
 another program fills ends the node. Prepared parts do not count toward the table's size, so they can exceed it once, by at most `prepared_weight_limit`.

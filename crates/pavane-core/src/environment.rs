@@ -49,6 +49,26 @@ pub trait Disk {
     fn get_free_bytes(&self) -> Option<u64> {
         None
     }
+
+    /// Like [`Self::get_free_bytes`], including the reserve that it excludes.
+    fn get_available_bytes(&self) -> Option<u64> {
+        self.get_free_bytes()
+    }
+
+    /// Returns the disk space of the synced records from `offset` on, if it exceeds their length.
+    fn count_padded_bytes(&self, _offset: u64) -> Option<u64> {
+        None
+    }
+
+    /// Returns the least disk space of a record.
+    fn get_min_record_bytes(&self) -> usize {
+        0
+    }
+
+    /// Returns the end of the last damaged record at which a recovery would fail, or 0.
+    fn get_damage_end_offset(&self) -> u64 {
+        0
+    }
 }
 
 /// Everything that a node needs besides its code.

@@ -111,7 +111,7 @@ pub use schema::{
     StorageDescription, TypeProbe, convert_stored,
 };
 pub use settings::DEFAULT_MAILBOX_LIMIT;
-pub use shortage::{Shortage, ShortageLevel};
+pub use shortage::{DiskSpace, Shortage, ShortageLevel, StorageReport};
 pub use signal::{Condition, Signal};
 #[doc(hidden)]
 pub use slots::Slots;

@@ -118,13 +118,19 @@ impl ReplicatedStateMachine {
         self.host.storage.get_checkpoint_position().unwrap_or(1)
     }
 
-    /// Makes the next batch of a running role start or continue a checkpoint pass, even without changes.
+    /// Makes a running role write a checkpoint that replaces the applied entries, in batches that need
+    /// no changes. It has no effect while another such checkpoint is in progress.
     pub fn advance_checkpoint(&mut self) {
+        self.force_checkpoint(self.applied_index + 1);
+    }
+
+    /// Like [`Self::advance_checkpoint`], for the entries before `index`.
+    pub(crate) fn force_checkpoint(&mut self, index: u64) {
         // A role that has not started has run no migration, so it must not write this build's types.
         let has_started = !self.is_start_pending && self.start_refusal.is_none();
         if self.is_running() && !self.is_paused && has_started {
             self.host.invalidate_decoded_state();
-            (self.host.storage.is_pass_forced, self.host.has_changes) = (true, true);
+            self.host.force_checkpoint(index);
         }
     }
 
@@ -177,6 +183,8 @@ impl ReplicatedStateMachine {
     /// its remaining batches, so that [`Self::stop_role`] discards nothing.
     pub fn pause_role(&mut self) {
         self.is_paused = self.is_running();
+        // A chunk that is already due stays in the last batch.
+        self.host.storage.end_forced_checkpoint();
     }
 
     /// Whether the role is between [`Self::pause_role`] and [`Self::stop_role`].

@@ -12,6 +12,19 @@ pub fn parse_memory_bytes(text: &str, name: &str) -> Option<usize> {
     Some(value.split_whitespace().next()?.parse::<usize>().ok()? << 10)
 }
 
+/// Parses the counter `name` in the text of a cgroup's `memory.stat`. In version 1, the counter with the
+/// prefix `total_` includes the descendants.
+pub fn parse_cgroup_counter(text: &str, name: &str) -> Option<usize> {
+    let values = text.lines().filter_map(|line| {
+        let (key, value) = line.trim_start_matches("total_").split_once(' ')?;
+        value.parse::<usize>().ok().filter(|_| key == name)
+    });
+    values.max()
+}
+
+/// The counter of cgroup v1 with the least limit among the ancestors, which a container does not mount.
+pub const INHERITED_LIMIT_COUNTER: &str = "hierarchical_memory_limit";
+
 /// Lists the directories of the memory cgroups of a process and of their ancestors, given the texts of
 /// its files `cgroup` and `mountinfo`.
 pub fn list_cgroup_directories(cgroups: &str, mounts: &str) -> Vec<PathBuf> {

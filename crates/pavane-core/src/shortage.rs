@@ -57,3 +57,35 @@ impl Shortage {
         }
     }
 }
+
+/// The disk space that remains for the log of a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DiskSpace {
+    /// The growth at which the shortage becomes [`ShortageLevel::Critical`].
+    pub free_bytes: u64,
+    /// The growth at which a write fails. It includes the reserves, and ignores `disk_limit_bytes`.
+    pub available_bytes: u64,
+}
+
+/// What a replica tells the others of its group, so that their leader can free its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StorageReport {
+    /// `None` if it is unknown.
+    pub space: Option<DiskSpace>,
+    /// The entry from which a checkpoint would let the replica drop a damaged record, or 0.
+    pub required_index: u64,
+}
+
+impl StorageReport {
+    /// Returns the lower space and the higher index.
+    pub fn join(self, other: Self) -> Self {
+        let spaces = self.space.into_iter().chain(other.space);
+        Self {
+            space: spaces.reduce(|first, second| DiskSpace {
+                free_bytes: first.free_bytes.min(second.free_bytes),
+                available_bytes: first.available_bytes.min(second.available_bytes),
+            }),
+            required_index: self.required_index.max(other.required_index),
+        }
+    }
+}

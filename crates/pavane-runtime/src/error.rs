@@ -17,6 +17,11 @@ pub enum NodeError {
     /// Stored data is damaged, and no other node has a copy.
     #[error("{0}; no other node has a copy, so restore its data directory from a backup")]
     Corrupt(pavane_wal::Error),
+    /// The node has stopped before a checkpoint could replace damaged records.
+    #[error(
+        "stopped with damaged records before offset {0} of the write-ahead log, which no checkpoint has replaced; restore its data directory from a backup"
+    )]
+    UnreplacedDamage(u64),
     /// A replica cannot read its log, and its group cannot do without it.
     #[error(
         "{0}; the log is kept, because no majority of other replicas runs with complete logs. Start them and then this node, or repair its disk"

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use pavane_core::ShortageLevel;
 use pavane_core::proc_files::{
-    CGROUP_LIMIT_FILE_NAMES, list_cgroup_directories, parse_memory_bytes,
+    CGROUP_LIMIT_FILE_NAMES, INHERITED_LIMIT_COUNTER, list_cgroup_directories,
+    parse_cgroup_counter, parse_memory_bytes,
 };
 
 /// Covers the queues of a loaded leader, which do not depend on the size of its state.
@@ -35,29 +36,58 @@ fn compute_level(limit_bytes: usize, used_bytes: usize, state_bytes: usize) -> S
     }
 }
 
-/// Returns `None` if the cgroup in `directory` has no limit.
-fn measure_cgroup(directory: &Path, state_bytes: usize) -> Option<ShortageLevel> {
-    let limit_bytes = read_least_number(directory, &CGROUP_LIMIT_FILE_NAMES)?;
-    let used_bytes = read_least_number(directory, &["memory.current", "memory.usage_in_bytes"])?;
-    // The kernel computes `memory.stat` over all descendants, so it is read only near the limit.
-    if compute_level(limit_bytes, used_bytes, state_bytes) == ShortageLevel::None {
-        return Some(ShortageLevel::None);
+/// A memory cgroup of this process, or an ancestor of one.
+struct Cgroup {
+    directory: PathBuf,
+    /// [`INHERITED_LIMIT_COUNTER`] at the start, if it was below the cgroup's own limit.
+    inherited_bytes: Option<usize>,
+}
+
+impl Cgroup {
+    /// Returns `None` if `directory` has no memory controller.
+    fn open(directory: PathBuf) -> Option<Self> {
+        let statistics = std::fs::read_to_string(directory.join("memory.stat")).ok()?;
+        let own_bytes = read_least_number(&directory, &CGROUP_LIMIT_FILE_NAMES);
+        let inherited_bytes = parse_cgroup_counter(&statistics, INHERITED_LIMIT_COUNTER)
+            .filter(|&byte_count| byte_count < own_bytes.unwrap_or(usize::MAX));
+        Some(Self {
+            directory,
+            inherited_bytes,
+        })
     }
-    let statistics = read_file(directory.join("memory.stat"));
-    // In version 1, the counter with the prefix includes the descendants.
-    let find_counter = |name: &str| {
-        let values = statistics.lines().filter_map(|line| {
-            let value = line.trim_start_matches("total_").strip_prefix(name)?;
-            value.parse::<usize>().ok()
-        });
-        values.max().unwrap_or(0)
-    };
-    let cache_bytes = find_counter("inactive_file ") + find_counter("active_file ");
-    Some(compute_level(
-        limit_bytes,
-        used_bytes.saturating_sub(cache_bytes),
-        state_bytes,
-    ))
+
+    /// Returns `None` if the cgroup has no limit.
+    fn measure_level(&self, state_bytes: usize) -> Option<ShortageLevel> {
+        let directory = &self.directory;
+        let own_bytes = read_least_number(directory, &CGROUP_LIMIT_FILE_NAMES);
+        let compute_limit =
+            |inherited_bytes: Option<usize>| own_bytes.into_iter().chain(inherited_bytes).min();
+        let limit_bytes = compute_limit(self.inherited_bytes)?;
+        let used_bytes =
+            read_least_number(directory, &["memory.current", "memory.usage_in_bytes"])?;
+        // The kernel computes `memory.stat` over all descendants, so it is read only near the limit.
+        if compute_level(limit_bytes, used_bytes, state_bytes) == ShortageLevel::None {
+            return Some(ShortageLevel::None);
+        }
+        let statistics = read_file(directory.join("memory.stat"));
+        let find_counter = |name| parse_cgroup_counter(&statistics, name);
+        let sum_counters = |names: &[&'static str]| {
+            names
+                .iter()
+                .copied()
+                .filter_map(find_counter)
+                .sum::<usize>()
+        };
+        // Version 1 has no counter of the reclaimable slab, so all of its kernel memory counts as free.
+        let kernel_bytes = read_least_number(directory, &["memory.kmem.usage_in_bytes"]);
+        let cache_bytes = sum_counters(&["inactive_file", "active_file", "slab_reclaimable"])
+            + kernel_bytes.unwrap_or(0);
+        Some(compute_level(
+            compute_limit(find_counter(INHERITED_LIMIT_COUNTER))?,
+            used_bytes.saturating_sub(cache_bytes),
+            state_bytes,
+        ))
+    }
 }
 
 /// Returns the anonymous memory of this process.
@@ -71,7 +101,7 @@ pub(crate) struct MemoryLimits {
     process_bytes: usize,
     /// The replicas on this host, which are presumed to have the size of this one.
     sharing_count: usize,
-    cgroup_directories: Vec<PathBuf>,
+    cgroups: Vec<Cgroup>,
 }
 
 impl MemoryLimits {
@@ -82,11 +112,10 @@ impl MemoryLimits {
         );
         cgroup_directories.sort_unstable();
         cgroup_directories.dedup();
-        cgroup_directories.retain(|directory| directory.join("memory.stat").exists());
         Self {
             process_bytes,
             sharing_count,
-            cgroup_directories,
+            cgroups: Vec::from_iter(cgroup_directories.into_iter().filter_map(Cgroup::open)),
         }
     }
 
@@ -99,8 +128,8 @@ impl MemoryLimits {
         let machine_level = (total.zip(available)).map(|(total, available)| {
             compute_level(total, total.saturating_sub(available), state_bytes)
         });
-        (self.cgroup_directories.iter())
-            .filter_map(|directory| measure_cgroup(directory, state_bytes))
+        (self.cgroups.iter())
+            .filter_map(|cgroup| cgroup.measure_level(state_bytes))
             .chain(machine_level)
             .fold(
                 compute_level(self.process_bytes, resident_bytes, resident_bytes),
@@ -112,6 +141,50 @@ impl MemoryLimits {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn measure_cgroup(directory: &Path, state_bytes: usize) -> Option<ShortageLevel> {
+        Cgroup::open(directory.to_owned())?.measure_level(state_bytes)
+    }
+
+    fn measure_files(files: &[(&str, &str)]) -> Option<ShortageLevel> {
+        let directory = tempfile::tempdir().unwrap();
+        for (name, text) in files {
+            std::fs::write(directory.path().join(name), text).unwrap();
+        }
+        measure_cgroup(directory.path(), 0)
+    }
+
+    #[test]
+    fn the_reclaimable_slab_of_a_cgroup_counts_as_free() {
+        for (statistics, expected) in [
+            ("slab_reclaimable 900", ShortageLevel::None),
+            ("slab_unreclaimable 900", ShortageLevel::Critical),
+        ] {
+            let files = [
+                ("memory.max", "1000"),
+                ("memory.current", "990"),
+                ("memory.stat", statistics),
+            ];
+            assert_eq!(measure_files(&files), Some(expected));
+        }
+        let files = [
+            ("memory.limit_in_bytes", "1000"),
+            ("memory.usage_in_bytes", "990"),
+            ("memory.kmem.usage_in_bytes", "900"),
+            ("memory.stat", ""),
+        ];
+        assert_eq!(measure_files(&files), Some(ShortageLevel::None));
+    }
+
+    #[test]
+    fn the_limit_of_a_hidden_ancestor_counts() {
+        let files = [
+            ("memory.limit_in_bytes", "9223372036854771712"),
+            ("memory.usage_in_bytes", "990"),
+            ("memory.stat", "hierarchical_memory_limit 1000"),
+        ];
+        assert_eq!(measure_files(&files), Some(ShortageLevel::Critical));
+    }
 
     #[test]
     fn the_page_cache_of_a_cgroup_counts_as_free() {

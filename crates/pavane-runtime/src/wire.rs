@@ -121,8 +121,8 @@ pub(crate) enum Packet {
     },
     /// A `BackupRequest`, on the connection of a client with a node certificate.
     Backup { id: u64 },
-    /// The shortage of the sender, a replica of the same group.
-    Shortage(pavane_core::Shortage),
+    /// The shortage and the disk of the sender, a replica of the same group.
+    Shortage(pavane_core::Shortage, pavane_core::StorageReport),
 }
 
 impl Packet {

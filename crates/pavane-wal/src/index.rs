@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::block::BatchHeader;
+use crate::block::{BatchHeader, SECTOR_BYTES};
 use crate::manifest::LogStart;
 use crate::{Error, Result};
 
@@ -20,8 +20,24 @@ struct SegmentEntry {
     sequence: u64,
     offset: u64,
     end_sector_index: u32,
+    /// The disk space of the segments that have preceded it in the index.
+    preceding_bytes: u64,
     /// Lacks the batches that recovery skipped, which precede all others.
     batches: Vec<BatchEntry>,
+}
+
+impl SegmentEntry {
+    /// Returns `preceding_bytes` plus the disk space of the batches before `offset`. Skipped ones count without padding.
+    fn count_bytes_before(&self, offset: u64) -> u64 {
+        let index = self.batches.partition_point(|batch| batch.offset < offset);
+        let sector_index = match self.batches.get(index) {
+            Some(batch) if index == 0 && offset < batch.offset => 0,
+            Some(batch) => batch.first_sector_index,
+            None => self.end_sector_index,
+        };
+        self.preceding_bytes
+            + (u64::from(sector_index) * SECTOR_BYTES as u64).max(offset - self.offset)
+    }
 }
 
 /// The position of a synced batch.
@@ -59,7 +75,10 @@ impl Index {
     /// Notes that the segment `sequence` starts at `offset`, unless it is already the last one.
     pub fn add_segment(&mut self, sequence: u64, offset: u64) {
         if self.get_last_sequence() != Some(sequence) {
+            let last = self.segments.back();
+            let preceding_bytes = last.map_or(0, |last| last.count_bytes_before(offset));
             self.segments.push_back(SegmentEntry {
+                preceding_bytes,
                 sequence,
                 offset,
                 end_sector_index: 0,
@@ -98,6 +117,16 @@ impl Index {
             segment_offset: self.segments[0].offset,
             retained_offset: self.retained_offset,
         })
+    }
+
+    /// Returns the approximate disk space of the retained batches from `offset` on.
+    pub fn count_padded_bytes(&self, offset: u64) -> u64 {
+        let [start, end] = [offset, self.end_offset].map(|offset| {
+            let offset = offset.max(self.retained_offset).min(self.end_offset);
+            (self.find_segment(offset))
+                .map_or(0, |index| self.segments[index].count_bytes_before(offset))
+        });
+        end.saturating_sub(start)
     }
 
     fn find_segment(&self, offset: u64) -> Option<usize> {

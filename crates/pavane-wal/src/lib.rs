@@ -49,6 +49,9 @@ pub use reader::{MetadataRepair, Reader, Verification};
 pub use recovery::Recovery;
 pub use writer::Writer;
 
+/// The least disk space of one append.
+pub const MIN_APPEND_BYTES: usize = block::BLOCK_SECTOR_COUNT as usize * block::SECTOR_BYTES;
+
 /// The version of the manifest, segment and block formats.
 const FORMAT_VERSION: u32 = 2;
 /// Each version is a special case of the next.

@@ -25,6 +25,7 @@ pub(crate) enum Command {
     PrepareSegment { sector_count: u32, prewrite: bool },
     MoveStart(LogStart),
     SetCheckpoint(Range<u64>),
+    DeleteFreeFiles,
 }
 
 struct Worker {
@@ -78,6 +79,9 @@ impl Worker {
                         .expect("the receiver outlives the thread");
                 }
                 Command::MoveStart(start) => self.move_start(start)?,
+                Command::DeleteFreeFiles => {
+                    (self.free_paths.drain(..)).try_for_each(|path| delete_segment(&path))?
+                }
                 Command::SetCheckpoint(checkpoint) => {
                     self.manifest.checkpoint = checkpoint;
                     self.manifest.store(&self.directory)?;

@@ -82,6 +82,11 @@ impl Reader {
         Ok(output.into())
     }
 
+    /// Returns the approximate disk space of the retained records from `offset` on, with their padding.
+    pub fn count_padded_bytes(&self, offset: u64) -> u64 {
+        self.index.lock().count_padded_bytes(offset)
+    }
+
     /// Returns the offsets that are synced and retained.
     pub fn get_offsets(&self) -> std::ops::Range<u64> {
         let index = self.index.lock();

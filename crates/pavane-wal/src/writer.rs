@@ -37,6 +37,8 @@ struct ActiveSegment {
     last_header: BatchHeader,
     batch_count: usize,
     encoded_bytes: usize,
+    /// Whether the next batch must begin a segment.
+    is_closed: bool,
     is_successor_requested: bool,
     successor: Option<Segment>,
 }
@@ -49,6 +51,7 @@ impl ActiveSegment {
             last_header: BatchHeader::default(),
             batch_count: 0,
             encoded_bytes: 0,
+            is_closed: false,
             is_successor_requested: false,
             successor: None,
         }
@@ -78,13 +81,14 @@ impl ActiveSegment {
     ) -> Result<()> {
         let excess_sector_count =
             (self.next_sector_index + sector_count).saturating_sub(self.segment.sector_count);
-        let is_full = excess_sector_count > 0 && self.batch_count > 0;
+        let is_full = (self.is_closed || excess_sector_count > 0) && self.batch_count > 0;
         if is_full {
             self.request_successor(maintenance, options);
         }
         let should_wait = is_full
             && self.successor.is_none()
-            && excess_sector_count > convert_to_sector_count(options.max_segment_bytes);
+            && (self.is_closed
+                || excess_sector_count > convert_to_sector_count(options.max_segment_bytes));
         if let Some(successor) = maintenance.take_segment(should_wait)? {
             self.successor = Some(successor);
         }
@@ -276,6 +280,18 @@ impl Writer {
                 (self.maintenance).send_command(Command::SetCheckpoint(offset..index.end_offset));
             }
         }
+    }
+
+    /// Makes the next append begin a segment, so that [`Self::delete_prefix`] can free all earlier records.
+    pub fn close_segment(&mut self) {
+        if let Some(active) = &mut self.active {
+            active.is_closed = true;
+        }
+    }
+
+    /// Returns the freed segments to the file system instead of recycling them, without blocking.
+    pub fn delete_free_segments(&mut self) {
+        self.maintenance.send_command(Command::DeleteFreeFiles);
     }
 
     /// Deletes the records that end at or before `offset`, without blocking.

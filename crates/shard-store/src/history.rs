@@ -31,6 +31,8 @@ pub struct History {
     /// The first segment may still hold older numbers.
     pub start: u64,
     segments: VecDeque<Segment>,
+    /// The total length of `segments`.
+    byte_count: usize,
     /// The buffers of dropped segments. The allocator would return their pages to the kernel, and each
     /// new segment would fault them in again.
     spare_buffers: Vec<Vec<u8>>,
@@ -72,6 +74,11 @@ pub fn merge_histories<'a>(
 }
 
 impl History {
+    /// Returns the size of the payloads and their headers, including dropped ones in the first segment.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     /// Appends `payload` under a `number` above all earlier ones.
     pub fn push(&mut self, number: u64, payload: &[u8]) {
         self.open_payload(number, payload.len())
@@ -87,6 +94,7 @@ impl History {
     /// Returns the buffer to which the caller must append `payload_length` bytes.
     fn open_payload(&mut self, number: u64, payload_length: usize) -> &mut Vec<u8> {
         let length = HEADER_BYTES + payload_length;
+        self.byte_count += length;
         if self
             .segments
             .back()
@@ -139,6 +147,7 @@ impl History {
                     &mut bytes,
                 );
             }
+            self.byte_count = self.byte_count - segment.bytes.len() + bytes.len();
             (segment.bytes, segment.is_reusable) = (bytes, false);
         }
     }
@@ -154,6 +163,7 @@ impl History {
             .segments
             .pop_front_if(|segment| segment.last_number < self.start)
         {
+            self.byte_count -= bytes.len();
             if is_reusable {
                 bytes.clear();
                 self.spare_buffers.push(bytes);
@@ -184,13 +194,16 @@ impl History {
     pub(crate) fn truncate(&mut self, end: u64) {
         let count =
             pavane::find_partition_point(&self.segments, |segment| segment.first_number < end);
-        self.segments.truncate(count);
+        for segment in self.segments.drain(count..) {
+            self.byte_count -= segment.bytes.len();
+        }
         if let Some(segment) = self.segments.back_mut() {
             let mut length = 0;
             for (number, payload) in iter_pairs(&segment.bytes).take_while(|pair| pair.0 < end) {
                 segment.last_number = number;
                 length += HEADER_BYTES + payload.len();
             }
+            self.byte_count -= segment.bytes.len() - length;
             segment.bytes.truncate(length);
         }
     }
@@ -247,6 +260,7 @@ impl History {
             length += HEADER_BYTES + payload.len();
         }
         if let Some((first_number, last_number)) = numbers {
+            self.byte_count += length;
             self.segments.push_front(Segment {
                 is_reusable: false,
                 first_number,
@@ -305,5 +319,7 @@ mod tests {
         assert_eq!(history.segments.len(), 10);
         history.drop_prefix(75);
         assert_eq!(history.segments.len(), 3);
+        history.truncate(85);
+        assert_eq!(history.get_byte_count(), 15 * (SEGMENT_BYTES / 10));
     }
 }

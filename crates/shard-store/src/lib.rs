@@ -166,6 +166,11 @@ impl Store {
         self.get_item_bytes() + self.count_keys() * KEY_OVERHEAD_BYTES
     }
 
+    /// Returns the approximate size of the commits in memory.
+    pub fn get_history_bytes(&self) -> usize {
+        self.contents.singles.get_byte_count() + self.contents.transactions.get_byte_count()
+    }
+
     /// Returns the most that `commit` adds to [`Self::estimate_table_bytes`]. What it frees does not count.
     pub fn estimate_growth(&self, commit: &Commit) -> usize {
         let count_bytes = |entry: Entry| {
@@ -413,6 +418,10 @@ impl Durable for Store {
     fn get_phased_bytes(&self) -> Option<u64> {
         // The outcomes are also written once in each cycle of passes.
         Some((self.contents.table.get_byte_count() + self.count_outcomes() * OUTCOME_BYTES) as u64)
+    }
+
+    fn get_unphased_bytes(&self) -> u64 {
+        self.get_history_bytes() as u64
     }
 
     fn set_phase(&mut self, phase: u8) {

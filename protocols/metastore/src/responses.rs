@@ -151,7 +151,8 @@ pub(crate) fn convert_outcome(outcome: Outcome) -> Result<CommitResponse, Refusa
 fn refuse_as_full(resource: &str) -> Refusal {
     let message = format!(
         "a replica of a written key is short of {resource}, and this attempt had no effect. Delete keys \
-         in commits that write no value, or give more {resource} to the node that `pavane cluster status` names"
+         in commits that write no value, lower `min_retained_bytes`, or give more {resource} to the node that \
+         `pavane cluster status` names"
     );
     Refusal::new(RefusalKind::Full, message)
 }

@@ -118,6 +118,8 @@ choreography! {
         has_gained_keys: bool,
         /// The size beyond which the table may not grow, while a replica is short of memory or disk.
         max_table_bytes: Option<usize>,
+        /// The same for the global log in memory, while a shortage of memory is critical.
+        max_history_bytes: Option<usize>,
         /// Versions and the length of the log.
         durable counters: Cell<Counters>,
         /// The decisions of the last slice that did not fit into the step that took it, by position.

@@ -84,6 +84,65 @@ async fn verify_log_entry(client: &StoreClient, number: u64) {
     assert!(entries[0].writes[0].value.as_deref() == Some(&create_value(number)[..]));
 }
 
+/// Starts a shard with 20 MiB of keys, and damages an applied entry on all its replicas, which it returns.
+async fn damage_all_copies(replica_count: usize) -> (Cluster, Vec<String>) {
+    let topology = format!(
+        "group = [{{ kind = 'shard', replicas = {replica_count} }}, {{ kind = 'sequencer', replicas = 1 }}, {{ kind = 'gateway' }}]"
+    );
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let client = cluster.create_client();
+    for number in 0..80 {
+        let (key, value) = (number.to_string().into(), Some(create_value(number).into()));
+        (client.commit_writes(Vec::new(), vec![Write { key, value }]))
+            .await
+            .unwrap();
+    }
+    // These entries evict the last value from the cache of payloads, and begin no checkpoint pass.
+    commit_value(&client, 80).await;
+    for index in 0..25 {
+        let (key, value) = (
+            "filler".into(),
+            Some(create_value(100 + index)[..50 << 10].to_vec().into()),
+        );
+        (client.commit_writes(Vec::new(), vec![Write { key, value }]))
+            .await
+            .unwrap();
+    }
+    let names = cluster.list_nodes("name", |node| node["kind"] == "shard");
+    for name in &names {
+        wait_until(|| find_value(&cluster, name, 80).is_some());
+        damage_value(&cluster, name, 80);
+    }
+    (cluster, names)
+}
+
+async fn verify_damaged_value(cluster: &Cluster) {
+    let response = cluster.create_client().read_keys(vec!["key".into()]).await;
+    assert!(response.unwrap()[0].value.as_deref() == Some(&create_value(80)[..]));
+}
+
+#[tokio::test]
+async fn only_copy_is_rewritten_from_memory_before_a_stop() {
+    let (cluster, names) = damage_all_copies(1).await;
+    let log_path = (cluster.get_directory().join("logs")).join(format!("{}.log", names[0]));
+    wait_until(|| (fs::read_to_string(&log_path).unwrap()).contains("has damaged blocks"));
+    cluster.apply_action("restart", &names);
+    verify_damaged_value(&cluster).await;
+}
+
+#[tokio::test]
+async fn emptied_replica_rejoins_an_idle_group_whose_entry_has_no_intact_copy() {
+    let (cluster, mut names) = damage_all_copies(3).await;
+    let leader = cluster.wait_for_leader("shard-0");
+    names.retain(|name| *name != leader);
+    cluster.apply_action("kill", &names[..1]);
+    fs::remove_dir_all(get_node_path(&cluster, &names[0])).unwrap();
+    cluster.apply_action("restart", &names[..1]);
+    cluster.wait_for_leader("shard-0");
+    cluster.apply_action("kill", &[leader]);
+    verify_damaged_value(&cluster).await;
+}
+
 /// Waits until the node called `name` has repaired `entry_count` entries or more, and knows of no other damage.
 pub fn wait_for_repair(cluster: &Cluster, name: &str, entry_count: u64) {
     wait_until(|| {

@@ -1,6 +1,7 @@
 //! A group that approaches the end of its memory or disk.
 
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use metastore::Write;
 use metastore_client::{Gateways, StoreClient, StoreError};
@@ -168,4 +169,182 @@ fn a_follower_with_a_smaller_disk_stops_growth_until_it_has_more() {
     cluster.apply_topology(create_topology(None));
     cluster.apply_action("restart", &followers[1..]);
     wait_until(|| writer.write_keys(count, true).is_ok());
+}
+
+/// Writes incompressible values, so that the log grows by their size.
+struct RandomWriter {
+    client: StoreClient,
+    state: u64,
+}
+
+impl RandomWriter {
+    /// Returns false if the group is full.
+    async fn write_keys(&mut self, numbers: Range<usize>, value_bytes: Option<usize>) -> bool {
+        let mut generate_bytes = || {
+            self.state = (self.state.wrapping_mul(6364136223846793005)).wrapping_add(1);
+            ((self.state >> 32) as u32).to_le_bytes()
+        };
+        let writes = numbers.map(|number| Write {
+            key: format!("{number:05}").into(),
+            value: value_bytes.map(|length| {
+                Vec::from_iter((0..length / 4).flat_map(|_| generate_bytes())).into()
+            }),
+        });
+        match (self.client.commit_writes(Vec::new(), writes.collect())).await {
+            Ok(_) => true,
+            Err(error) if error.to_string().contains("is short of") => false,
+            Err(error) => panic!("{error}"),
+        }
+    }
+
+    async fn write_group(&mut self, index: usize) -> bool {
+        let numbers = index * KEYS_PER_COMMIT..(index + 1) * KEYS_PER_COMMIT;
+        self.write_keys(numbers, Some(VALUE_BYTES)).await
+    }
+}
+
+/// Starts a group in which all replicas, or only one follower, have `limit_bytes` of `resource`.
+fn start_limited_group(
+    resource: &str,
+    limit_bytes: usize,
+    retained_bytes: usize,
+    is_equal: bool,
+) -> (Cluster, RandomWriter) {
+    let setting = format!("{resource}_limit_bytes");
+    let create_limited = |is_limited: bool| {
+        let mut topology = create_topology(is_limited.then_some((&setting, limit_bytes)));
+        topology["parameters"]["min_retained_bytes"] = (retained_bytes as i64).into();
+        topology
+    };
+    let cluster = Cluster::start_topology(create_limited(is_equal));
+    if !is_equal {
+        let leader = cluster.wait_for_leader("shard-0");
+        let followers = cluster.list_nodes("name", |node| {
+            node["kind"] == "shard" && node["name"] != *leader
+        });
+        cluster.apply_topology(create_limited(true));
+        cluster.apply_action("restart", &followers[1..]);
+    }
+    let client = cluster.create_client();
+    (cluster, RandomWriter { client, state: 1 })
+}
+
+/// Fills a group, overwrites its keys, and deletes them. It must then take half of them again.
+async fn verify_end_of_shortage(resource: &str, is_equal: bool, has_failover: bool) {
+    let (limit_bytes, retained_bytes) = match resource {
+        "memory" => (128 << 20, 16 << 20),
+        _ => (32 << 20, 8 << 20),
+    };
+    let (cluster, mut writer) =
+        start_limited_group(resource, limit_bytes, retained_bytes, is_equal);
+    let max_count = limit_bytes / (KEYS_PER_COMMIT * VALUE_BYTES);
+    let mut count = 0;
+    while writer.write_group(count).await {
+        count += 1;
+        assert!(count < 2 * max_count, "the group refuses no growth");
+    }
+    assert!(count > max_count / 16, "refused at {count}");
+    for index in 0..max_count.min(200) {
+        writer.write_group(index % count).await;
+    }
+    assert!(writer.write_keys(0..count * KEYS_PER_COMMIT, None).await);
+    if has_failover {
+        let leader = [cluster.wait_for_leader("shard-0")];
+        cluster.apply_action("pause", &leader);
+        assert!(writer.write_keys(0..1, None).await);
+        cluster.apply_action("resume", &leader);
+    }
+    let deadline = Instant::now() + Duration::from_secs(60);
+    for index in 0..count / 2 {
+        while !writer.write_group(index).await {
+            assert!(
+                Instant::now() < deadline,
+                "the emptied group refuses commit {index} of {count}"
+            );
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+macro_rules! define_shortage_tests {
+    ($($name:ident: $resource:literal, is_equal: $is_equal:literal, has_failover: $has_failover:literal;)*) => {$(
+        #[tokio::test]
+        async fn $name() {
+            verify_end_of_shortage($resource, $is_equal, $has_failover).await;
+        }
+    )*};
+}
+
+define_shortage_tests! {
+    deletions_end_a_shortage_of_equal_disks: "disk", is_equal: true, has_failover: false;
+    deletions_end_a_shortage_of_equal_disks_across_a_failover: "disk", is_equal: true, has_failover: true;
+    deletions_end_a_shortage_of_one_disk: "disk", is_equal: false, has_failover: false;
+    deletions_end_a_shortage_of_one_disk_across_a_failover: "disk", is_equal: false, has_failover: true;
+    deletions_end_a_shortage_of_equal_memory: "memory", is_equal: true, has_failover: false;
+    deletions_end_a_shortage_of_equal_memory_across_a_failover: "memory", is_equal: true, has_failover: true;
+    deletions_end_a_shortage_of_one_memory: "memory", is_equal: false, has_failover: false;
+    deletions_end_a_shortage_of_one_memory_across_a_failover: "memory", is_equal: false, has_failover: true;
+}
+
+#[tokio::test]
+async fn overwrites_stop_before_the_global_log_exceeds_the_memory_limit() {
+    let limit_bytes = 96 << 20;
+    let (_cluster, mut writer) = start_limited_group("memory", limit_bytes, 1 << 30, true);
+    let mut written_bytes = 0;
+    while writer.write_group(0).await {
+        written_bytes += KEYS_PER_COMMIT * VALUE_BYTES;
+        assert!(written_bytes < limit_bytes, "no overwrite is refused");
+    }
+}
+
+/// Returns the peak resident memory of each shard replica.
+fn list_peak_bytes(cluster: &Cluster) -> Vec<usize> {
+    let status: Value =
+        serde_json::from_str(&cluster.run_pavane(&["status", "--wait", "--json"])).unwrap();
+    let nodes = (status["nodes"].as_array().unwrap().iter()).filter(|node| node["kind"] == "shard");
+    let read_peak_bytes = |node: &Value| {
+        let text = std::fs::read_to_string(format!("/proc/{}/status", node["pid"])).unwrap();
+        let line = text
+            .lines()
+            .find(|line| line.starts_with("VmHWM:"))
+            .unwrap();
+        line.split_whitespace()
+            .nth(1)
+            .unwrap()
+            .parse::<usize>()
+            .unwrap()
+            << 10
+    };
+    Vec::from_iter(nodes.map(read_peak_bytes))
+}
+
+#[tokio::test]
+async fn one_commit_deletes_large_values_without_copying_them_all() {
+    const KEY_COUNT: usize = 1280;
+    const LARGE_BYTES: usize = 256 << 10;
+    let cluster = Cluster::start_topology(create_topology(None));
+    let client = cluster.create_client();
+    let create_writes = |numbers: Range<usize>, value: Option<&[u8]>| {
+        Vec::from_iter(numbers.map(|number| Write {
+            key: number.to_string().into(),
+            value: value.map(|value| value.to_vec().into()),
+        }))
+    };
+    for start in (0..KEY_COUNT).step_by(4) {
+        let writes = create_writes(start..start + 4, Some(&[1; LARGE_BYTES]));
+        client.commit_writes(Vec::new(), writes).await.unwrap();
+    }
+    let first_peaks = list_peak_bytes(&cluster);
+    let writes = create_writes(0..KEY_COUNT, None);
+    client.commit_writes(Vec::new(), writes).await.unwrap();
+    let items = client
+        .read_keys(vec!["0".into(), (KEY_COUNT - 1).to_string().into()])
+        .await;
+    assert!(items.unwrap().iter().all(|item| item.value.is_none()));
+    for (first, last) in first_peaks.into_iter().zip(list_peak_bytes(&cluster)) {
+        assert!(
+            last < first + KEY_COUNT * LARGE_BYTES / 2,
+            "the peak memory grew from {first} to {last} bytes"
+        );
+    }
 }

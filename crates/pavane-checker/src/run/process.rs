@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use pavane_core::proc_files::{
-    CGROUP_LIMIT_FILE_NAMES, list_cgroup_directories, parse_memory_bytes,
+    CGROUP_LIMIT_FILE_NAMES, INHERITED_LIMIT_COUNTER, list_cgroup_directories,
+    parse_cgroup_counter, parse_memory_bytes,
 };
 use rustix::process::{Resource, getrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXCPU};
@@ -64,10 +65,17 @@ pub(super) fn measure_memory() -> MemoryUsage {
 
 fn find_cgroup_limit(cgroups: &str, mounts: &str) -> Option<usize> {
     let directories = list_cgroup_directories(cgroups, mounts).into_iter();
+    let inherited_limits = directories.clone().filter_map(|directory| {
+        parse_cgroup_counter(
+            &read_file(directory.join("memory.stat")),
+            INHERITED_LIMIT_COUNTER,
+        )
+    });
     let paths =
         directories.flat_map(|directory| CGROUP_LIMIT_FILE_NAMES.map(|name| directory.join(name)));
     paths
         .filter_map(|path| read_file(path).trim().parse().ok())
+        .chain(inherited_limits)
         .min()
 }
 

@@ -144,6 +144,12 @@ pub trait Durable: Value {
         None
     }
 
+    /// Returns the approximate size of what a phased type writes in the pass of phase 0, beyond
+    /// [`Self::get_phased_bytes`]. A replica keeps disk space for it. It does not lengthen a cycle.
+    fn get_unphased_bytes(&self) -> u64 {
+        0
+    }
+
     /// Sets the phase, below [`PHASE_COUNT`], of the changes and chunks that follow. A default value
     /// has phase 0.
     fn set_phase(&mut self, _phase: u8) {}

@@ -366,7 +366,8 @@ impl RoleExecutor {
 
     /// Drops everything volatile, and refuses the requests that were not answered.
     pub fn stop(&mut self) {
-        (self.is_running, self.storage.is_pass_forced) = (false, false);
+        self.is_running = false;
+        self.storage.cancel_forced_checkpoint();
         self.refuse_held_requests();
         self.clear_volatile_state();
         self.reset_volatile_fields();

@@ -202,6 +202,16 @@ impl RoleExecutor {
         storage.undo_uncommitted_changes(&mut fields)
     }
 
+    /// See `Storage::force_checkpoint`.
+    pub fn force_checkpoint(&mut self, position: u64) {
+        self.has_changes |= self.storage.force_checkpoint(position);
+    }
+
+    /// Returns the least offset of a spilled payload, as of the last synced record.
+    pub fn get_payload_offset(&self) -> Option<u64> {
+        self.held.retained_offset
+    }
+
     pub fn is_pass_due(&mut self) -> bool {
         let settings = self.settings;
         let (storage, mut fields) = self.split_storage();
@@ -263,6 +273,7 @@ impl RoleExecutor {
             .expect("a batch was taken before it is committed");
         if let Some(markers) = batch.markers {
             self.storage.confirm_record(markers, position);
+            self.has_changes |= self.storage.is_pass_forced;
             self.held.retained_offset = batch.retained_offset;
             if !batch.is_partial {
                 self.storage.drop_undo_record();

@@ -2,6 +2,7 @@
 
 mod backup;
 mod checked;
+mod compaction;
 mod hints;
 mod production;
 
@@ -30,6 +31,7 @@ pub struct Node {
     /// The host and trigger index of each request.
     request_targets: Vec<(usize, usize)>,
     production: production::ProductionState,
+    compaction: compaction::CompactionState,
 }
 
 impl Node {
@@ -98,6 +100,7 @@ impl Node {
             requests,
             request_targets,
             production: Default::default(),
+            compaction: Default::default(),
         }
     }
 

@@ -140,6 +140,8 @@ impl Node {
                 write_slice(&mut bytes, |bytes| {
                     host.write_local_record(bytes, offset, foreign_bytes)
                 });
+            } else {
+                host.storage.count_padding(foreign_bytes, settings);
             }
         }
         self.production.end_offset += bytes.len() as u64;
@@ -168,20 +170,6 @@ impl Node {
         self.update_free_bytes();
         if let Some(port) = &mut self.port {
             port.host.storage.retention.sync_delay = self.environment.sync_delay;
-        }
-    }
-
-    pub(super) fn update_free_bytes(&mut self) {
-        let quota_bytes = (self.environment.hints.disk_limit_bytes).map(|limit_bytes| {
-            limit_bytes.saturating_sub(
-                self.production
-                    .end_offset
-                    .saturating_sub(self.get_retained_offset()),
-            )
-        });
-        if let (Some(port), Some(disk)) = (&mut self.port, &self.environment.disk) {
-            port.host.storage.retention.free_bytes =
-                disk.get_free_bytes().into_iter().chain(quota_bytes).min();
         }
     }
 

@@ -3,6 +3,7 @@
 //! A record is a version byte followed by sections. It becomes part of the node's write-ahead log,
 //! or an entry of the group's log if the role is replicated. Its *position* is its offset or index.
 
+mod forced;
 mod fragments;
 mod instance;
 mod migration_check;
@@ -116,13 +117,22 @@ pub(crate) struct Markers {
     has_begin: bool,
     has_end: bool,
     is_phased: bool,
+    /// Whether the record continues a forced checkpoint.
+    is_forced: bool,
 }
 
 impl Markers {
     /// Returns the markers of the first and of the last fragment of the record.
     pub fn split(self) -> (Self, Self) {
-        let (has_begin, has_end) = (false, false);
-        (Self { has_end, ..self }, Self { has_begin, ..self })
+        let (has_begin, has_end, is_forced) = (false, false, false);
+        (
+            Self {
+                has_end,
+                is_forced,
+                ..self
+            },
+            Self { has_begin, ..self },
+        )
     }
 }
 
@@ -137,8 +147,10 @@ struct Pass {
 pub(crate) struct Storage {
     coverage: Coverage,
     pass: Option<Pass>,
-    /// Whether the next record has a chunk of the largest size.
+    /// Whether the next record continues a forced checkpoint.
     pub is_pass_forced: bool,
+    /// The least position at which that checkpoint begins.
+    forced_position: Option<u64>,
     /// The position of the latest stored start of a pass.
     begin_position: u64,
     /// Whether that pass is phased. Its writer reads it too, if another node ends the pass.
@@ -264,7 +276,14 @@ impl Storage {
         // Without passes the counter would only distinguish equivalent states in the checker.
         if settings.checkpoint_bytes != u64::MAX {
             self.logged_bytes += byte_count as u64;
+            self.retention.change_bytes += byte_count as u64;
         }
+    }
+
+    /// Counts the disk space that a record of `record_bytes` takes beyond its length.
+    pub fn count_padding(&mut self, record_bytes: usize, settings: &Settings) {
+        let padding_bytes = self.retention.min_record_bytes.saturating_sub(record_bytes);
+        self.count_logged_bytes(padding_bytes, settings);
     }
 
     fn count_chunk_bytes(&mut self, byte_count: usize) {
@@ -295,12 +314,17 @@ impl Storage {
     ) -> Markers {
         let previous_state = self.save_writer_state();
         let has_new_types = self.routes.is_outdated(fields);
+        let (is_forced, start_length) = (self.is_pass_forced, output.len());
         let markers = self.write_sections(fields, settings, output, offset, foreign_bytes);
+        self.count_padding(output.len() - start_length, settings);
         self.seal_undo_record(previous_state);
         if has_new_types {
             self.mark_irreversible();
         }
-        markers
+        Markers {
+            is_forced,
+            ..markers
+        }
     }
 
     fn write_sections(
@@ -335,13 +359,17 @@ impl Storage {
                 self.routes.write_section(fields, settings, output);
             }
             // After a pass with new types, no build needs to open the earlier ones.
-            return self.advance_pass(fields, settings, MAXIMUM_CHUNK_BYTES, output);
+            let byte_limit = match is_outdated {
+                true => MAXIMUM_CHUNK_BYTES,
+                false => forced::FORCED_CHUNK_BYTES,
+            };
+            return self.advance_pass(fields, settings, byte_limit, !is_forced, output);
         }
         if is_genesis || !self.is_pass_due(fields, settings) || self.is_pass_postponed(fields) {
             return Markers {
                 has_begin: is_genesis,
                 has_end: is_genesis,
-                is_phased: false,
+                ..Markers::default()
             };
         }
         if self.pass.is_none() {
@@ -354,6 +382,7 @@ impl Storage {
             byte_limit
                 .min(MAXIMUM_CHUNK_BYTES)
                 .max(settings.checkpoint_chunk_bytes),
+            true,
             output,
         )
     }
@@ -373,6 +402,7 @@ impl Storage {
         fields: &mut dyn DurableFields,
         settings: &Settings,
         byte_limit: usize,
+        is_paced: bool,
         output: &mut Vec<u8>,
     ) -> Markers {
         let has_begin = self.pass.is_none();
@@ -391,7 +421,7 @@ impl Storage {
         let divisor = self
             .retention
             .get_chunk_divisor(self.logged_bytes, settings);
-        let byte_limit = byte_limit / if is_phased { divisor } else { 1 };
+        let byte_limit = byte_limit / if is_phased && is_paced { divisor } else { 1 };
         let mut pass = self.pass.take().unwrap_or_default();
         let (mut field_count, mut chunk_bytes) = (0, 0);
         let mut is_paused = false;
@@ -428,6 +458,7 @@ impl Storage {
             has_begin,
             has_end: !is_paused,
             is_phased,
+            is_forced: false,
         }
     }
 
@@ -441,10 +472,12 @@ impl Storage {
     /// Notes that the latest pass is stored whole. Returns whether that completes a checkpoint.
     fn complete_pass(&mut self, is_phased: bool) -> bool {
         if !is_phased {
+            self.retention.whole_pass_bytes = self.pass_bytes;
             self.phased_positions.clear();
             self.checkpoint_position = Some(self.begin_position);
             return true;
         }
+        self.retention.whole_pass_bytes = 0;
         self.phased_positions.push_back(self.begin_position);
         let is_cycle_complete = self.phased_positions.len() == usize::from(PHASE_COUNT);
         if is_cycle_complete {
@@ -461,6 +494,7 @@ impl Storage {
         if markers.has_end {
             self.complete_pass(markers.is_phased);
         }
+        self.continue_forced_checkpoint(markers);
     }
 
     /// Applies a stored record. `offset` is the position of `record[0]` in the write-ahead log.
@@ -590,6 +624,7 @@ impl Storage {
                 }
             }
         }
+        self.count_padding(record.len(), settings);
         self.retention.inspect_fields(fields);
         if is_unverified || !self.kept_records.is_empty() {
             let kept = replay::KeptRecord {

@@ -451,6 +451,10 @@ impl Durable for VerifiedField<'_> {
         self.field.get_phased_bytes()
     }
 
+    fn get_unphased_bytes(&self) -> u64 {
+        self.field.get_unphased_bytes()
+    }
+
     fn set_phase(&mut self, phase: u8) {
         self.apply_logged(|field| field.set_phase(phase));
     }

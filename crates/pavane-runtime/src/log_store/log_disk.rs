@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pavane_core::Disk;
+use pavane_core::{Disk, DiskSpace};
 use pavane_wal::{Error, Reader};
 
 use super::background_reader::BackgroundReader;
@@ -19,6 +19,8 @@ use super::scrubber::Scrubber;
 /// It covers the writes between two measurements.
 const RESERVED_BYTES: u64 = 1 << 30;
 const FREE_SPACE_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval shrinks with the space, so that a disk that takes this many bytes a second cannot fill within it.
+const MAX_BYTES_PER_SECOND: u64 = 4 << 30;
 
 pub(crate) struct LogDisk {
     reader: Reader,
@@ -27,7 +29,7 @@ pub(crate) struct LogDisk {
     sharing_count: u64,
     scrubber: Scrubber,
     read_ahead: RefCell<ReadAhead>,
-    free_space: Cell<Option<(Instant, Option<u64>)>>,
+    free_space: Cell<Option<(Instant, Option<DiskSpace>)>>,
     background_reader: RefCell<BackgroundReader>,
 }
 
@@ -50,6 +52,30 @@ impl LogDisk {
             sharing_count,
             free_space: Cell::default(),
         })
+    }
+
+    fn measure_space(&self) -> Option<DiskSpace> {
+        if let Some((expiry, space)) = self.free_space.get()
+            && Instant::now() < expiry
+        {
+            return space;
+        }
+        let status = rustix::fs::statvfs(&self.path).ok();
+        let (mut interval, mut space) = (FREE_SPACE_INTERVAL, None);
+        if let Some(status) = status.filter(|status| status.f_blocks > 0) {
+            let reserved_bytes = RESERVED_BYTES.min(status.f_blocks * status.f_frsize / 4);
+            let available_bytes = status.f_bavail * status.f_frsize;
+            interval = interval.min(Duration::from_millis(
+                available_bytes / (MAX_BYTES_PER_SECOND / 1000),
+            ));
+            space = Some(DiskSpace {
+                free_bytes: available_bytes.saturating_sub(reserved_bytes) / self.sharing_count,
+                available_bytes: available_bytes / self.sharing_count,
+            });
+        }
+        self.free_space
+            .set(Some((Instant::now() + interval, space)));
+        space
     }
 
     fn report_failure(&self, range: Range<u64>, error: Error) -> io::Error {
@@ -89,20 +115,22 @@ impl Disk for LogDisk {
     }
 
     fn get_free_bytes(&self) -> Option<u64> {
-        if let Some((time, byte_count)) = self.free_space.get()
-            && time.elapsed() < FREE_SPACE_INTERVAL
-        {
-            return byte_count;
-        }
-        let byte_count = rustix::fs::statvfs(&self.path)
-            .ok()
-            .filter(|status| status.f_blocks > 0)
-            .map(|status| {
-                let reserved_bytes = RESERVED_BYTES.min(status.f_blocks * status.f_frsize / 4);
-                (status.f_bavail * status.f_frsize).saturating_sub(reserved_bytes)
-                    / self.sharing_count
-            });
-        self.free_space.set(Some((Instant::now(), byte_count)));
-        byte_count
+        Some(self.measure_space()?.free_bytes)
+    }
+
+    fn get_available_bytes(&self) -> Option<u64> {
+        Some(self.measure_space()?.available_bytes)
+    }
+
+    fn count_padded_bytes(&self, offset: u64) -> Option<u64> {
+        Some(self.reader.count_padded_bytes(offset))
+    }
+
+    fn get_min_record_bytes(&self) -> usize {
+        pavane_wal::MIN_APPEND_BYTES
+    }
+
+    fn get_damage_end_offset(&self) -> u64 {
+        self.scrubber.get_damage_end_offset()
     }
 }

@@ -45,6 +45,8 @@ pub(crate) struct Storage {
     pub reader: pavane_wal::Reader,
     /// The least offset that a backup has yet to read.
     pub pinned_offset: Option<u64>,
+    /// The `retained_offset` of the last job with `deletes_files`.
+    deleted_offset: Option<u64>,
     status: DirectoryStatus,
     has_unreplicated_data: bool,
     /// The start of the job in progress.
@@ -71,6 +73,7 @@ impl Storage {
         Ok(Self {
             reader: writer.create_reader(),
             pinned_offset: None,
+            deleted_offset: None,
             status: DirectoryStatus::new(&history),
             has_unreplicated_data: history.has_unreplicated_data(),
             thread: WriterThread::spawn(writer, history, has_only_copy, waker)?,
@@ -114,25 +117,41 @@ impl Storage {
         self.deferral.get_queued_bytes()
     }
 
-    fn create_job(&self, node: &mut Node) -> Option<PendingJob> {
+    fn create_job(&mut self, node: &mut Node) -> Option<PendingJob> {
         let is_voting = node.get_voting() == Some(true) && node.get_port().is_some();
         let is_joining = node.get_voting() == Some(false) && !self.has_unreplicated_data;
         // Read before `take_write`, so that they depend on synced records only.
         let retained_offset =
             (node.get_retained_offset()).min(self.pinned_offset.unwrap_or(u64::MAX));
         let checkpoint_offset = node.get_checkpoint_offset();
+        let rewrite_offset = node.get_rewrite_offset();
+        let deletes_files = (node.is_space_low() || self.has_damage(node))
+            && self.deleted_offset.replace(retained_offset) != Some(retained_offset);
         let append = node.take_write().map(|write| Append {
             payload_ranges: node.list_payload_ranges(write.offset),
+            begins_segment: write.offset == rewrite_offset,
             write,
-            retained_offset,
             checkpoint_offset,
             is_joining,
         });
-        (append.is_some() || is_voting && !self.status.has_voted).then(|| PendingJob {
-            job: Job { append, is_voting },
-            last_index: node.get_log_progress().last_index,
-            creation_time: Instant::now(),
+        (append.is_some() || deletes_files || is_voting && !self.status.has_voted).then(|| {
+            PendingJob {
+                job: Job {
+                    append,
+                    retained_offset,
+                    deletes_files,
+                    is_voting,
+                },
+                last_index: node.get_log_progress().last_index,
+                creation_time: Instant::now(),
+            }
         })
+    }
+
+    /// Whether the log has damage at which the next start would fail.
+    pub fn has_damage(&self, node: &Node) -> bool {
+        let offset = node.get_rewrite_offset();
+        offset > 0 && self.reader.get_offsets().start < offset
     }
 
     /// Tells `node` about the record that has been synced since the last call, if any.

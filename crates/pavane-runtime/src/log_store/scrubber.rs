@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -31,6 +31,8 @@ struct PendingDamage {
     ranges: Mutex<BTreeSet<(u64, u64)>>,
     /// The event loop reads this in each turn.
     has_ranges: AtomicBool,
+    /// The end of the last damaged block of a log without metadata files.
+    end_offset: AtomicU64,
 }
 
 impl PendingDamage {
@@ -84,6 +86,10 @@ impl Scrubber {
 
     pub fn has_damage(&self) -> bool {
         self.damage.has_ranges.load(Ordering::Relaxed)
+    }
+
+    pub fn get_damage_end_offset(&self) -> u64 {
+        self.damage.end_offset.load(Ordering::Relaxed)
     }
 
     pub fn take_damaged_ranges(&self) -> Vec<Range<u64>> {
@@ -179,6 +185,9 @@ impl Worker {
     }
 
     fn report_ranges(&mut self, ranges: Vec<Range<u64>>) {
+        if let Some(last) = ranges.last().filter(|_| !self.has_metadata) {
+            (self.damage.end_offset).fetch_max(last.end, Ordering::Relaxed);
+        }
         if let Some(first) = ranges.first()
             && self.logged_offsets.insert(first.start)
         {

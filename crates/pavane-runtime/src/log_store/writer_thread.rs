@@ -43,14 +43,17 @@ impl DirectoryStatus {
 pub(super) struct Append {
     pub write: Write,
     pub payload_ranges: Vec<Range<u64>>,
-    pub retained_offset: u64,
     pub checkpoint_offset: u64,
+    pub begins_segment: bool,
     /// Whether the node is a replica that does not vote, and whose other roles store nothing.
     pub is_joining: bool,
 }
 
 pub(super) struct Job {
     pub append: Option<Append>,
+    pub retained_offset: u64,
+    /// Whether the files before `retained_offset` are deleted instead of recycled.
+    pub deletes_files: bool,
     /// Whether the log is then that of a voting replica.
     pub is_voting: bool,
 }
@@ -115,9 +118,15 @@ impl Worker {
     /// Returns `None` if the node has stopped meanwhile.
     fn run_job(&mut self, job: Job) -> Result<Option<JobResult>, NodeError> {
         let start = Instant::now();
+        self.writer.delete_prefix(job.retained_offset);
+        if job.deletes_files {
+            self.writer.delete_free_segments();
+        }
         if let Some(append) = &job.append {
             let Write { offset, bytes } = &append.write;
-            self.writer.delete_prefix(append.retained_offset);
+            if append.begins_segment {
+                self.writer.close_segment();
+            }
             self.writer.set_checkpoint(append.checkpoint_offset);
             self.writer
                 .append_record(*offset, bytes, &append.payload_ranges)?;

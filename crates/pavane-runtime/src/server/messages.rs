@@ -230,10 +230,10 @@ impl Server {
                     *subscriber.is_missed.get_or_insert_default() |= is_missed;
                 }
             }
-            Packet::Shortage(shortage) => (self.shortage_monitor.as_mut())
+            Packet::Shortage(shortage, storage) => (self.shortage_monitor.as_mut())
                 .filter(|_| self.membership.get_group_index(source) == self.group_index)
                 .ok_or(WireError::Unexpected)?
-                .add_report(source, shortage, self.now),
+                .add_report(source, shortage, storage, self.now),
             Packet::Placement => drop(
                 self.receive_placement(&payload)
                     .map_err(WireError::Placement)?,

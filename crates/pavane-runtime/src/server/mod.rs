@@ -122,6 +122,8 @@ pub(crate) struct Server {
     durable_work_time: Duration,
     /// The start of the last turn before which the replicated role could be transferred.
     transferable_time: Option<Duration>,
+    /// The start of the last turn in which a role wrote a forced checkpoint.
+    forced_checkpoint_time: Duration,
     /// `None` unless the group spans several machines.
     pressure_sampler: Option<pressure::PressureSampler>,
     /// `None` unless the node is a replica.
@@ -181,6 +183,9 @@ impl Server {
             .refuse_pending_requests(&mut self.connections, self.now);
         self.connections.flush_connections(true);
         tracing::info!(node = %self.entry.name, has_durable_instances = self.node.has_durable_work(), "stopped");
+        if self.storage.has_damage(&self.node) {
+            return Err(NodeError::UnreplacedDamage(self.node.get_rewrite_offset()));
+        }
         self.deployment
             .failure
             .take()
@@ -227,6 +232,10 @@ impl Server {
         }
         self.poll_storage()?;
         self.update_shortage();
+        self.node.poll_compaction();
+        if self.node.is_checkpoint_forced() {
+            self.forced_checkpoint_time = self.now;
+        }
         if self
             .node
             .get_port()
@@ -370,7 +379,16 @@ impl Server {
             Some(time) => time + TRANSFER_LINGER,
             None => Duration::ZERO,
         };
-        Some(stop_time.saturating_add(timeout).max(transfer_deadline))
+        // The memory of this node may hold the only intact copy of its data.
+        let rewrite_deadline = match self.storage.has_damage(&self.node) {
+            true => stop_time.max(self.forced_checkpoint_time) + Settings::default().drain_timeout,
+            false => Duration::ZERO,
+        };
+        Some(
+            (stop_time.saturating_add(timeout))
+                .max(transfer_deadline)
+                .max(rewrite_deadline),
+        )
     }
 
     fn is_drained(&self) -> bool {

@@ -189,6 +189,7 @@ impl Server {
             stop_time: None,
             durable_work_time: Duration::ZERO,
             transferable_time: None,
+            forced_checkpoint_time: Duration::ZERO,
             pressure_sampler: share.spans_machines.then(Default::default),
             warning_count: (0, 0),
             input_buffer: Vec::new(),

@@ -179,16 +179,6 @@ def set_hosts(directory: Path, text: str) -> None:
         run_command("mount", "--bind", directory / name, Path("/etc") / name)
 
 
-def mount_mock_cgroup(files: dict[str, object]) -> None:
-    """Hides /sys/fs/cgroup in the private mount namespace behind a tmpfs with `files`."""
-    require_condition(NAMESPACE_VARIABLE in os.environ, "the mount namespace is not private")
-    run_command("mount", "-t", "tmpfs", "-o", "size=1m", "none", "/sys/fs/cgroup")
-    for name, contents in files.items():
-        path = Path("/sys/fs/cgroup") / name
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_text(f"{contents}\n")
-
-
 def run_test(test: Callable[[Path, contextlib.ExitStack, bool], tuple[bool, str]], uses_namespaces: bool = False) -> None:
     """Calls `test(directory, cleanup, is_control)`, which returns whether the bug occurred and a summary, and exits."""
     parser = argparse.ArgumentParser(description=sys.modules["__main__"].__doc__)

@@ -1,0 +1,26 @@
+# A full group stayed full after all its keys were deleted
+
+**Found by** models that wrote none of the code, testing shard moves, replication and containers.
+
+**How it showed.** After overwrites, small commits, or beside one follower with a smaller disk, a group refused every put as `full`, with no key left and after restarts.
+So did a group whose deletions had freed its memory, at once after a failover. In a cgroup, the reclaimable slab made an empty store full, and the limit of a hidden parent was ignored.
+
+**Causes.**
+
+- A checkpoint pass advanced only with logged changes, and level 2 refuses those. The log's own role and the deletion of segments also waited for writes.
+- Passes were paced by the leader's disk alone, by bytes without the padding to 4 KiB, and without the global log in memory, which each cycle rewrites.
+- mimalloc purges only during later allocations. A new leader limited the table to its current size, so the stale level refused everything.
+- Overwrites passed every level of memory, although they grow the global log in memory up to `min_retained_bytes`.
+
+**Fix.** Replicas report their free space each second. The least value paces passes, and starts a forced checkpoint that needs no changes ([the design](../full-groups.md#a-shortage-ends-without-client-writes)).
+A replica that is low on space then rewrites its own role, and deletes the freed segments. Padding counts toward passes and `disk_limit_bytes`. A replica purges its allocator before it reports a shortage of memory.
+At level 2 of memory, overwrites are refused once the global log has grown by more than one step of its trim. `slab_reclaimable`, or all kernel memory of a version 1 cgroup, counts as free, and `hierarchical_memory_limit` as a limit.
+
+**Tests.** `deletions_end_a_shortage_of_*` in `crates/metastore-cli/tests/cluster/full_groups.rs`: disk and memory, equal and unequal replicas, with and without a failover. Seven of the eight failed before, with
+`the emptied group refuses commit 0 of 74` or another count; that of one follower's memory without a failover passed. `overwrites_stop_before_the_global_log_exceeds_the_memory_limit` failed with `no overwrite is refused`.
+Unit tests in `storage/retention.rs` and `memory_limits.rs` cover the thresholds and the cgroups.
+
+**Cost.** A group with batches below 4 KiB writes checkpoints more often, at most in proportion to its padded log. A group with less free disk than its state writes up to four bytes of checkpoints for each byte of changes,
+and sixteen at level 2. A forced checkpoint can exceed `disk_limit_bytes` by its own size. These follow from the thresholds, and were not measured.
+
+**Remains.** A limit of a hidden parent that is set after the node's start is missed, and version 2 shows none.

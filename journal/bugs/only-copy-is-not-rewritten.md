@@ -1,0 +1,21 @@
+# A node with the only copy lost data that it had in memory
+
+**Found by** a model that wrote none of the code, testing the known issues.
+
+**How it showed.** A shard with one replica found a flipped bit, served from memory, exited with 0 after SIGTERM, and never started again. In a group of three, the checkpoint that replaces an entry
+without an intact copy was so slow that an emptied replica did not rejoin within a minute.
+
+**Cause.** Such a node recovers from its whole retained log, and nothing moved that log's start past the damage. The replicated role's checkpoint advanced by one chunk for each timeout of a repair,
+and the entries retained for the global log kept the damaged segment anyway.
+
+**Fix.** A forced checkpoint continues with each commit until it is whole. When the background verification finds damage in a log without metadata files, the node begins a new segment, forces a checkpoint of each role,
+retains no earlier entry, and deletes the earlier segments. A follower asks its leader for that checkpoint in its report. A stop waits for all this, and exits with 1 if damaged records remain.
+
+**Tests.** `only_copy_is_rewritten_from_memory_before_a_stop` and `emptied_replica_rejoins_an_idle_group_whose_entry_has_no_intact_copy` in `crates/metastore-cli/tests/cluster/damaged_logs.rs`.
+In both, `pavane cluster restart` exited with 2 before.
+
+**A wrong guess.** The first version retained the entries from the first one in the new segment. A log also keeps the entry before its first, with its payload, and that kept the damaged segment.
+
+**Cost.** One write of the state. The global log on that node's disk ends at the damage's discovery, so only its part in memory remains readable.
+
+**Remains.** With one copy, damage is still fatal if the node ends before it has found and replaced it, or if a role still holds a spilled payload from before it.

@@ -240,7 +240,7 @@ impl ReplicatedStateMachine {
     /// last committed batch.
     ///
     /// A migration, a change of types, a split record, a replaced collection and a change of a type with
-    /// [`crate::UndoMethod::Rebuild`] are irreversible. The state is then dropped, and the applied index
+    /// [`crate::UndoMethod::Rebuild`] or without [`crate::Durable::can_undo_changes`] are irreversible. The state is then dropped, and the applied index
     /// returns to 0.
     pub fn stop_role(&mut self) {
         if !self.is_running() {

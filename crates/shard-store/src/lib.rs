@@ -243,6 +243,11 @@ impl Store {
         })
     }
 
+    /// Returns the size of the replaced entries that the current batch may still copy.
+    pub fn get_spare_undo_bytes(&self) -> usize {
+        (self.undo.as_ref()).map_or(undo::MAX_UNDO_BYTES, UndoBuffer::get_spare_bytes)
+    }
+
     /// Stores a commit, and passes each entry that it replaces to `observe`.
     pub fn append_commit(
         &mut self,
@@ -404,6 +409,10 @@ impl Durable for Store {
         if is_enabled != self.undo.is_some() {
             self.undo = is_enabled.then(|| UndoBuffer::new(&self.contents, 0));
         }
+    }
+
+    fn can_undo_changes(&self) -> bool {
+        self.undo.as_ref().is_none_or(|undo| !undo.has_overflowed)
     }
 
     fn take_undo(&mut self) -> Vec<u8> {

@@ -14,6 +14,9 @@ use global_order::TransactionId;
 use pavane::{decode, encode_into, read_slice};
 use std::io;
 
+/// The most that one batch copies. A short commit can replace gigabytes, and only a rebuild then reverts it.
+pub const MAX_UNDO_BYTES: usize = 32 << 20;
+
 /// The first byte of an item. Its last four are its length, so items can be read from the newest.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Item {
@@ -45,11 +48,18 @@ enum Item {
 
 /// Reverts the pending changes of a store.
 #[derive(Clone)]
-pub struct UndoBuffer(Vec<u8>);
+pub struct UndoBuffer {
+    bytes: Vec<u8>,
+    /// Whether the batch has exceeded [`MAX_UNDO_BYTES`], so that `bytes` reverts nothing.
+    pub has_overflowed: bool,
+}
 
 impl UndoBuffer {
     pub fn new(contents: &Contents, capacity: usize) -> Self {
-        let mut buffer = Self(Vec::with_capacity(capacity));
+        let mut buffer = Self {
+            bytes: Vec::with_capacity(capacity),
+            has_overflowed: false,
+        };
         let ends = [
             contents.singles.get_end(),
             contents.transactions.get_end(),
@@ -61,24 +71,44 @@ impl UndoBuffer {
 
     /// Returns the argument of [`Contents::apply_undo`], and begins the next batch.
     pub fn take_bytes(&mut self, contents: &Contents) -> Vec<u8> {
-        let capacity = self.0.len() + self.0.len() / 2;
-        std::mem::replace(self, Self::new(contents, capacity)).0
+        let capacity = self.bytes.len() + self.bytes.len() / 2;
+        std::mem::replace(self, Self::new(contents, capacity)).bytes
+    }
+
+    /// Returns how many more bytes the batch may copy.
+    #[inline]
+    pub fn get_spare_bytes(&self) -> usize {
+        match self.has_overflowed {
+            true => 0,
+            false => MAX_UNDO_BYTES.saturating_sub(self.bytes.len()),
+        }
+    }
+
+    /// Returns whether `byte_count` more bytes may be saved. Otherwise the batch becomes irreversible.
+    #[inline]
+    fn reserve_bytes(&mut self, byte_count: usize) -> bool {
+        if byte_count > self.get_spare_bytes() {
+            (self.bytes, self.has_overflowed) = (Vec::new(), true);
+        }
+        !self.has_overflowed
     }
 
     #[inline]
     fn add_item(&mut self, item: Item, write_contents: impl FnOnce(&mut Vec<u8>)) {
-        let start_length = self.0.len();
-        self.0.push(item as u8);
-        write_contents(&mut self.0);
-        let length = u32::try_from(self.0.len() - start_length);
+        let start_length = self.bytes.len();
+        self.bytes.push(item as u8);
+        write_contents(&mut self.bytes);
+        let length = u32::try_from(self.bytes.len() - start_length);
         let length = length.expect("an item is shorter than 4 GiB");
-        self.0.extend_from_slice(&length.to_le_bytes());
+        self.bytes.extend_from_slice(&length.to_le_bytes());
     }
 
     /// Saves an entry that a commit replaces.
     #[inline]
     pub fn save_entry(&mut self, entry: Entry, phase: u8) {
-        self.add_item(Item::Entry, |output| encode_into(&(phase, entry), output));
+        if self.reserve_bytes(entry.count_bytes()) {
+            self.add_item(Item::Entry, |output| encode_into(&(phase, entry), output));
+        }
     }
 
     pub fn save_version(&mut self, inverse: &Renumbering) {
@@ -94,6 +124,9 @@ impl UndoBuffer {
     }
 
     fn save_history_prefix(&mut self, item: Item, history: &History, start: u64) {
+        if !self.reserve_bytes(history.iter_segments_below(start).map(<[u8]>::len).sum()) {
+            return;
+        }
         self.add_item(item, |output| {
             encode_into(&history.start, output);
             (history.iter_segments_below(start).rev()).for_each(|bytes| encode_into(bytes, output));

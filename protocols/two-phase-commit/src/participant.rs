@@ -317,8 +317,13 @@ impl Participant {
     fn store_commit(&mut self, append: Append) {
         self.detect_first_outcome();
         let (location, limits) = (append.get_location(), self.get_retry_limits());
+        let mut spare_bytes = self.store.get_spare_undo_bytes();
         self.store.append_commit(append, limits, |previous| {
-            self.undo_queue.push(location, previous);
+            spare_bytes = spare_bytes.saturating_sub(previous.count_bytes());
+            match spare_bytes {
+                0 => self.undo_queue.skip_entry(location),
+                _ => self.undo_queue.push(location, previous),
+            }
             if let Some(export) = &mut self.export {
                 export.record_write(previous.key);
             }

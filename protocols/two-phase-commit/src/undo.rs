@@ -123,6 +123,15 @@ impl UndoQueue {
         }
     }
 
+    /// Like [`Self::push`] without the copy, so no frontier before the commit at `location` can be restored.
+    pub(crate) fn skip_entry(&mut self, location: Location) {
+        self.drop_oldest(self.elements.len());
+        match location {
+            Location::Index(index) => self.min_count = index + 1,
+            Location::Position(position) => self.min_transaction_position = position,
+        }
+    }
+
     /// Drops the elements that were queued before the previous call.
     pub(crate) fn expire_elements(&mut self) {
         self.drop_oldest(self.old_count);
@@ -388,6 +397,27 @@ mod tests {
         assert_eq!(describe_read(0, 998), (998, 4));
         assert_eq!(describe_read(0, 1001), (1000, 1));
         assert_eq!(describe_read(1, 1001), (1002, 0));
+    }
+
+    #[test]
+    fn no_frontier_before_a_skipped_entry_is_restored() {
+        let mut queue = UndoQueue::new(0, 0);
+        queue.push(Location::Position(1), Entry::create_absent(b"first"));
+        queue.push(Location::Index(0), Entry::create_absent(b"second"));
+        queue.skip_entry(Location::Index(0));
+        queue.skip_entry(Location::Position(3));
+        queue.push(Location::Index(1), Entry::create_absent(b"third"));
+        for (count, transaction_position, expected) in
+            [(0, 3, None), (1, 1, None), (1, 3, Some(1)), (2, 3, Some(0))]
+        {
+            let frontier = Frontier {
+                count,
+                transaction_position,
+                end_position: 0,
+            };
+            let entries = queue.restore_entries(&frontier, &select_prefix(b""));
+            assert_eq!(entries.map(|entries| entries.len()), expected);
+        }
     }
 
     #[test]

@@ -122,6 +122,12 @@ pub trait Durable: Value {
     /// Sets whether later changes are recorded for `take_undo`. A new or decoded value records none.
     fn set_undo_recording(&mut self, _is_enabled: bool) {}
 
+    /// Whether `take_undo` reverts the pending changes. Otherwise a leader that is deposed before their commit
+    /// drops the whole role, as for [`UndoMethod::Rebuild`]. This lets a type bound what it records.
+    fn can_undo_changes(&self) -> bool {
+        true
+    }
+
     /// Returns what reverts the pending changes. It directly precedes `take_changes`. The result is
     /// never stored or sent, so its format may change.
     fn take_undo(&mut self) -> Vec<u8> {

@@ -35,6 +35,8 @@ struct PhasedMap {
     undo: Vec<(u8, Option<(u8, u8)>)>,
 }
 
+const MAX_UNDO_COUNT: usize = 1000;
+
 impl PhasedMap {
     /// The value 0 removes the key.
     fn set_value(&mut self, key: u8, value: u8) {
@@ -83,6 +85,10 @@ impl Durable for PhasedMap {
 
     fn get_undo_method(&self) -> UndoMethod {
         UndoMethod::Inverse
+    }
+
+    fn can_undo_changes(&self) -> bool {
+        self.undo.len() <= MAX_UNDO_COUNT
     }
 
     fn take_undo(&mut self) -> Vec<u8> {

@@ -103,12 +103,13 @@ impl UndoLog {
         write_section: impl FnOnce(&mut dyn Durable) -> Option<&'a [u8]>,
     ) {
         let method = field.get_undo_method();
+        let is_reversible = field.can_undo_changes();
         let inverse = (method == UndoMethod::Inverse).then(|| field.take_undo());
         let changes = write_section(field);
         let undo = match method {
             UndoMethod::Snapshot => self.update_image(field_index, field, changes),
             // The value that a replacement has moved out of the field is gone.
-            _ => changes.and(inverse).map(FieldUndo::Inverse),
+            _ => (changes.and(inverse).filter(|_| is_reversible)).map(FieldUndo::Inverse),
         };
         field.set_undo_recording(true);
         match undo {

@@ -439,6 +439,10 @@ impl Durable for VerifiedField<'_> {
         self.field.set_undo_recording(is_enabled);
     }
 
+    fn can_undo_changes(&self) -> bool {
+        self.field.can_undo_changes()
+    }
+
     fn take_undo(&mut self) -> Vec<u8> {
         self.verifier.undo.insert(self.field.take_undo()).clone()
     }

@@ -102,3 +102,20 @@ fn undo_reverts_a_small_value_across_several_snapshots() {
     assert!(leader.storage.undo_uncommitted_changes(&mut leader.fields));
     assert_eq!(leader.fields.encode_fields(), expected);
 }
+
+#[test]
+fn a_change_that_cannot_be_undone_requires_a_rebuild() {
+    for (is_committed, expected) in [(false, false), (true, true)] {
+        let mut leader = Replica::new(true);
+        leader.storage.begin_undo_log(&mut leader.fields, false);
+        (0..=super::MAX_UNDO_COUNT).for_each(|_| leader.fields.apply_operation((17, 200)));
+        leader.write_record();
+        if is_committed {
+            leader.storage.drop_undo_record();
+        }
+        assert_eq!(
+            leader.storage.undo_uncommitted_changes(&mut leader.fields),
+            expected
+        );
+    }
+}

@@ -75,6 +75,8 @@ pub(crate) enum Hint {
     Rank,
     Stopping,
     Disconnected(Member),
+    ReceivingFrom(Member),
+    SendingToMajority,
     BatchDue(Member),
     PayloadReady(u64),
     Damage,

@@ -123,6 +123,8 @@ pub(crate) enum Packet {
     Backup { id: u64 },
     /// The shortage and the disk of the sender, a replica of the same group.
     Shortage(pavane_core::Shortage, pavane_core::StorageReport),
+    /// The sender, a replica of the same group, has received a further part of a long packet.
+    PartialDelivery,
 }
 
 impl Packet {

@@ -240,11 +240,15 @@ impl Leader {
         )
     }
 
-    /// Steps down, unless the disk's delay explains why no majority has answered.
+    /// Steps down, unless the disk's delay or a long append explains why no majority has answered.
     pub(crate) fn handle_quorum_timeout(&mut self, context: &mut Context) {
         let state = self.get_state();
         state.quorum_timeout_count += 1;
-        if state.quorum_timeout_count * self.quorum_timeout < self.get_round_timeout(context) {
+        let count = state.quorum_timeout_count;
+        if count * self.quorum_timeout < self.get_round_timeout(context)
+            || count < MAX_QUORUM_TIMEOUT_COUNT
+                && context.is_sending_to_majority(self.quorum_timeout / 2)
+        {
             self.quorum_timer.set(self.quorum_timeout, context);
         } else {
             self.end_term(context);

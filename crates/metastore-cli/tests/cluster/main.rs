@@ -39,6 +39,7 @@ mod restores;
 mod rollback;
 mod shard_moves;
 mod slow_links;
+mod slow_machines;
 mod stale_manifests;
 mod support;
 mod upgrade;

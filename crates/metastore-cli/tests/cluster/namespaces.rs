@@ -3,10 +3,13 @@
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use crate::support::expect_success;
+
+static NETWORK_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// The namespaces are deleted on drop.
 pub struct Network {
@@ -27,7 +30,11 @@ impl Network {
     /// Creates the namespaces, and moves the calling thread to the router, which reaches all machines.
     pub fn create_and_enter(machine_count: usize) -> Self {
         let network = Self {
-            router_name: format!("pavane-{}-{machine_count}", std::process::id()),
+            router_name: format!(
+                "pavane-{}-{}",
+                std::process::id(),
+                NETWORK_COUNT.fetch_add(1, Ordering::Relaxed)
+            ),
             machine_count,
         };
         run_ip(&format!("netns add {}", network.router_name));
@@ -63,6 +70,14 @@ impl Network {
         wrapper.args(["netns", "exec", &self.get_name(machine_index)]);
         wrapper.arg(command.get_program()).args(command.get_args());
         expect_success(wrapper.output().unwrap());
+    }
+
+    /// Limits what a machine sends to `rate_mbit`.
+    pub fn limit_rate(&self, machine_index: usize, rate_mbit: u32) {
+        let name = self.get_name(machine_index);
+        run_ip(&format!(
+            "netns exec {name} tc qdisc replace dev eth0 root tbf rate {rate_mbit}mbit burst 50000 latency 10ms"
+        ));
     }
 
     /// Sets whether the router silently drops the packets from one machine to another.

@@ -3,6 +3,7 @@
 
 use crate::timing::Hint;
 use crate::{Context, Member, Shortage, TimingSample};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How much a machine has recently delayed all of its processes, in thousandths.
@@ -43,6 +44,9 @@ pub(crate) struct Hints {
     pub disk_limit_bytes: Option<u64>,
     /// The nodes of this group whose connection has failed since their last message.
     pub disconnected_peers: Vec<Member>,
+    /// When a long message from each node of this group, and one to it, has last advanced.
+    pub receive_times: BTreeMap<usize, Duration>,
+    pub send_times: BTreeMap<usize, Duration>,
 }
 
 impl Context<'_> {
@@ -112,6 +116,28 @@ impl Context<'_> {
     pub fn is_disconnected(&self, member: Member) -> bool {
         let peers = &self.environment.hints.disconnected_peers;
         self.read_flag(Hint::Disconnected(member), peers.contains(&member))
+    }
+
+    /// Whether a part of a long message from `member`, a node of this group, has arrived within `max_age`.
+    /// Its later messages wait behind that one.
+    pub fn is_receiving_from(&self, member: Member, max_age: Duration) -> bool {
+        let times = &self.environment.hints.receive_times;
+        let time = member.get_node_index().and_then(|index| times.get(&index));
+        let is_recent = time.is_some_and(|&time| self.environment.now <= time + max_age);
+        self.read_flag(Hint::ReceivingFrom(member), is_recent)
+    }
+
+    /// Whether the nodes that have confirmed a part of a long message from this one within `max_age` form
+    /// a majority of the group with it.
+    pub fn is_sending_to_majority(&self, max_age: Duration) -> bool {
+        let times = self.environment.hints.send_times.values();
+        let count = times
+            .filter(|&&time| self.environment.now <= time + max_age)
+            .count();
+        self.read_flag(
+            Hint::SendingToMajority,
+            count > 0 && count >= self.get_group_size() / 2,
+        )
     }
 
     /// Returns the total time for which this node has waited for input. The difference of two results

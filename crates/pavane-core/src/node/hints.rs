@@ -113,6 +113,16 @@ impl Node {
         }
     }
 
+    /// Announces that more of a long message from the node at `node_index` has arrived, for `Context::is_receiving_from`.
+    pub fn record_partial_input(&mut self, node_index: usize) {
+        (self.environment.hints.receive_times).insert(node_index, self.environment.now);
+    }
+
+    /// Announces that the node at `node_index` has received more of a long message, for `Context::is_sending_to_majority`.
+    pub fn record_partial_delivery(&mut self, node_index: usize) {
+        (self.environment.hints.send_times).insert(node_index, self.environment.now);
+    }
+
     /// Takes the last argument of `Context::log_notice`.
     pub fn take_notice(&mut self) -> Option<String> {
         self.environment.hints.notice.take()

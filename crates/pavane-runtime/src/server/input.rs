@@ -331,6 +331,9 @@ impl Server {
                 _ => self.handle_peer_packet(index, packet, shared.slice_ref(payload))?,
             }
         }
+        if !is_cut_off {
+            self.record_partial_input(index, input.len());
+        }
         let consumed_bytes = shared.len() - offset - input.len();
         *buffer = shared.into();
         Ok(consumed_bytes)

@@ -230,6 +230,11 @@ impl Server {
                     *subscriber.is_missed.get_or_insert_default() |= is_missed;
                 }
             }
+            Packet::PartialDelivery
+                if self.membership.get_group_index(source) == self.group_index =>
+            {
+                self.node.record_partial_delivery(source)
+            }
             Packet::Shortage(shortage, storage) => (self.shortage_monitor.as_mut())
                 .filter(|_| self.membership.get_group_index(source) == self.group_index)
                 .ok_or(WireError::Unexpected)?

@@ -9,6 +9,7 @@ mod certificates;
 mod clients;
 mod deployment;
 mod input;
+mod long_messages;
 mod messages;
 mod metrics;
 mod pacing;
@@ -114,6 +115,7 @@ pub(crate) struct Server {
     /// The nodes that are told when this node starts or stops leading, by index.
     subscribers: HashMap<usize, Subscriber>,
     rounds: pacing::Rounds,
+    partial_inputs: long_messages::PartialInputs,
     start_time: Instant,
     /// The start of the current turn, since `start_time`.
     now: Duration,

@@ -184,6 +184,7 @@ impl Server {
             leadership: None,
             subscribers: Default::default(),
             rounds: Default::default(),
+            partial_inputs: Default::default(),
             start_time: Instant::now(),
             now: Duration::ZERO,
             stop_time: None,

@@ -63,6 +63,11 @@ impl Replica {
     }
 
     pub(crate) fn begin_grace_period(&mut self, context: &mut Context) {
+        // Heartbeats wait behind a long append. A leader without a majority sends only its window of those.
+        let max_age = self.election_timeout / 2;
+        if (self.leader).is_some_and(|leader| context.is_receiving_from(leader, max_age)) {
+            return self.trust_leader(context);
+        }
         let timeout = self.election_timeout / 3 + context.get_port().get_start_delay();
         self.set_leader_timer(timeout, context);
         self.schedule_election(timeout, context);

@@ -1,0 +1,91 @@
+//! Replicas on machines whose links are slow. It needs root.
+
+use metastore::Write;
+use tokio::runtime::Runtime;
+
+use crate::namespaces::{Network, get_host};
+use crate::support::{Cluster, EXECUTABLE_DIRECTORY, wait_until};
+
+const REPLICA_COUNT: usize = 3;
+
+/// Runs `test` on a shard whose replicas send at `rate_mbit`. A further machine has the other nodes.
+fn run_on_slow_links(rate_mbit: u32, test: impl FnOnce(&Cluster) + Send + 'static) {
+    // The build may need the network.
+    let executable_directory = &*EXECUTABLE_DIRECTORY;
+    let run_test = move || {
+        let network = Network::create_and_enter(REPLICA_COUNT + 1);
+        let cluster = Cluster::create_empty();
+        let mut topology = format!(
+            "group = [{{ kind = 'shard', replicas = {REPLICA_COUNT} }}, {{ kind = 'sequencer', replicas = 1 }}, {{ kind = 'gateway' }}]\n"
+        );
+        for index in 0..=REPLICA_COUNT {
+            let kinds = if index < REPLICA_COUNT {
+                "'shard'"
+            } else {
+                "'sequencer', 'gateway'"
+            };
+            let host = get_host(index);
+            topology +=
+                &format!("[[machine]]\nname = 'm{index}'\nhost = '{host}'\nkinds = [{kinds}]\n");
+        }
+        let topology_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&topology_file, topology).unwrap();
+        let path = topology_file.path().to_str().unwrap();
+        cluster.run_pavane(&[
+            "init",
+            "--topology",
+            path,
+            "--executables",
+            executable_directory,
+        ]);
+        for index in 0..=REPLICA_COUNT {
+            let command = cluster.create_pavane_command(&["up", "--machine", &format!("m{index}")]);
+            network.run_command(index, &command);
+        }
+        cluster.run_pavane(&["status", "--wait"]);
+        (0..REPLICA_COUNT).for_each(|index| network.limit_rate(index, rate_mbit));
+        test(&cluster);
+    };
+    std::thread::spawn(run_test).join().unwrap();
+}
+
+fn create_writes(prefix: &str, count: usize, value_bytes: usize) -> Vec<Write> {
+    let mut state = 1_u64;
+    let mut generate_byte = || {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1);
+        (state >> 56) as u8
+    };
+    Vec::from_iter((0..count).map(|index| Write {
+        key: format!("{prefix}/{index}").into(),
+        value: Some(Vec::from_iter((0..value_bytes).map(|_| generate_byte())).into()),
+    }))
+}
+
+fn get_shard_term(cluster: &Cluster) -> u64 {
+    let status: serde_json::Value =
+        serde_json::from_str(&cluster.run_pavane(&["status", "--wait", "--json"])).unwrap();
+    let nodes = (status["nodes"].as_array().unwrap().iter()).filter(|node| node["kind"] == "shard");
+    nodes
+        .filter_map(|node| node["term"].as_u64())
+        .max()
+        .unwrap()
+}
+
+/// The two copies take 1.7 s, which exceeds both `election_timeout` and `quorum_timeout`.
+#[test]
+#[ignore = "needs root"]
+fn longest_commit_causes_no_election_as_root() {
+    run_on_slow_links(40, |cluster| {
+        wait_until(|| cluster.wait_for_leader("shard-0") == "shard-0-0");
+        let first_term = get_shard_term(cluster);
+        Runtime::new().unwrap().block_on(async {
+            let writes = create_writes("large", 64, 65_000);
+            cluster
+                .create_client()
+                .commit_writes(Vec::new(), writes)
+                .await
+                .unwrap();
+        });
+        assert_eq!(get_shard_term(cluster), first_term);
+    });
+}

@@ -1,0 +1,22 @@
+# A legal commit on a slow link deposed every leader that sent it
+
+**Found by** a model that wrote none of the code, testing overload and slow links.
+
+**How it showed.** On links of 100 Mbit/s, one commit of 4 MiB caused four elections and ended as 504. A client that retried it caused 28 elections in 32 s.
+
+**Cause.** Heartbeats wait behind a long append on the same connection, and only a complete message restarted a follower's election timer. The leader's `quorum_timeout` likewise counted only complete rounds.
+
+**Fix.** Each read that extends an incomplete packet of 32 KiB or more from a replica of the group is a sign of life. A follower that has had one from its leader keeps trusting it, and confirms
+the progress every 100 ms. A leader does not step down while a majority confirms, up to the ten `quorum_timeout`s that a slow disk already gets. No timeout is longer: a sender that stops in the middle of a message is suspected
+at most 175 ms later than after a heartbeat. A leader that cannot commit sends only its window of long messages, so it cannot suppress elections for longer than those take.
+
+| Option | Result |
+|---|---|
+| Split entries into fragments of 128 KiB | Rejected by argument: a batch is taken once for each interval of up to 21 ms, which would cap the throughput, and a split record cannot be undone |
+| Let heartbeats overtake | Rejected by argument: the kernel's buffer holds megabytes before them, and each would start a catch-up of the entry that is arriving |
+| Count any bytes from the leader's node | Rejected: the probes of a hung leader would suppress elections |
+
+**Test.** `longest_commit_causes_no_election_as_root` in `crates/metastore-cli/tests/cluster/slow_machines.rs`, at 40 Mbit/s. Before, the term rose from 1 to 3.
+A first version allowed two elections, and passed without the fix: with only the senders' rates limited, one follower gets the entry first, and commits it as the next leader.
+
+**Remains.** Small commits of that group wait behind the long entry, since the log is ordered.

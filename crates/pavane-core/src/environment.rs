@@ -290,7 +290,9 @@ impl Environment {
         // Index 0 of a flag is true.
         match (self.timing.is_fault_free, hint) {
             (true, Hint::Stopping | Hint::Disconnected(_) | Hint::Damage) => return 1,
-            (true, Hint::ReceivingFrom(_) | Hint::SendingToMajority) => return 1,
+            (true, Hint::ReceivingFrom(_) | Hint::SendingToMajority | Hint::Congested(_)) => {
+                return 1;
+            }
             (true, Hint::Rank) | (false, _) => {}
             (true, _) => return 0,
         }

@@ -59,7 +59,7 @@ define_settings! {
     /// The memory for durable messages to the members of a group after one member has acknowledged its copy.
     /// Within it they count toward neither `unacknowledged_limit` nor `frame_limit`.
     straggler_bytes: usize = 1 << 30, 1 << 30;
-    /// Whether `Context::get_shortage` reports anything. In a scenario, each call then has several results.
+    /// Whether `Context::get_shortage` and `Context::is_congested` report anything. In a scenario, each call then has several results.
     reports_shortages: bool = true, false;
     /// Whether stored fields and roles that this build lacks are discarded instead of refused.
     drop_unknown_fields: bool = false, false;

@@ -94,6 +94,7 @@ pub(crate) enum Hint {
     OutputCount,
     Pressure(u8),
     Shortage,
+    Congested(Member),
     TurnDuration,
 }
 

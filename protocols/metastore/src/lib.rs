@@ -401,8 +401,8 @@ choreography! {
         if shards.(self.begin_loading(&part, context)) {
             wait shards.(self.has_loaded(&part)) timeout (self.grantor.participant.wait_timeout) else {}
         }
-        wait shards.(self.can_answer(&part)) timeout (self.grantor.participant.wait_timeout) else {}
-        shards.(self.answer_query(&part)) -> gateway.replies: Option<Answer>
+        wait shards.(self.can_answer(&part, gateway)) timeout (self.grantor.participant.wait_timeout) else {}
+        shards.(self.answer_query(&part, gateway)) -> gateway.replies: Option<Answer>
             until all or timeout (self.coordinator.get_remaining_timeout(failures));
         return gateway.(Ok((replies.is_complete(), Answers::collect_replies(&snapshot, &parts, replies))));
     }

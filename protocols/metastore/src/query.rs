@@ -305,9 +305,9 @@ impl Shard {
         (self.grantor.participant).can_request_log(from..from + length as u64)
     }
 
-    /// Holds unless the answer may be large, and must wait for `reply_bytes_per_second`, or takes long to
-    /// restore, and must wait for the next turn.
-    pub(crate) fn can_answer(&self, part: &ShardQuery) -> Condition {
+    /// Holds unless the answer may be large, and must wait for `reply_bytes_per_second` or the link to `gateway`,
+    /// or takes long to restore, and must wait for the next turn.
+    pub(crate) fn can_answer(&self, part: &ShardQuery, gateway: Member) -> Condition {
         let can_read = self.grantor.participant.can_read_at(&part.frontier);
         if !can_read.is_ready() && !matches!(part.query, Query::Log { .. }) {
             return can_read;
@@ -315,7 +315,7 @@ impl Shard {
         if part.byte_limit <= MIN_SHARD_BYTES && part.extension.is_none() {
             return Condition::Ready;
         }
-        self.grantor.participant.can_reply()
+        self.grantor.participant.can_reply_to(gateway)
     }
 
     /// Returns whether the query is for a part of the log that must first be loaded from the disk.
@@ -340,8 +340,8 @@ impl Shard {
     }
 
     /// Returns `None` if this shard cannot serve the query's cut. A newer cut will do.
-    pub(crate) fn answer_query(&mut self, part: &ShardQuery) -> Option<Answer> {
-        if !self.can_answer(part).is_ready() || !self.can_load(part).is_ready() {
+    pub(crate) fn answer_query(&mut self, part: &ShardQuery, gateway: Member) -> Option<Answer> {
+        if !self.can_answer(part, gateway).is_ready() || !self.can_load(part).is_ready() {
             return Some(Answer::Congested);
         }
         let answer = self.read_answer(part)?;

@@ -196,6 +196,7 @@ impl Participant {
         &mut self,
         batch: &mut Batch,
         reply: &mut BatchReply,
+        coordinator: Member,
         context: &mut Context,
     ) {
         let keys = take(&mut batch.keys);
@@ -204,7 +205,13 @@ impl Participant {
             self.apply_slices(context);
         }
         reply.values.reserve(keys.len() * EXPECTED_VALUE_BYTES);
-        reply.reads = self.read_current_keys(&keys, batch.get_read_mark(), &mut reply.values);
+        let is_congested = self.congested_readers.contains(coordinator);
+        reply.reads = self.read_current_keys(
+            &keys,
+            batch.get_read_mark(),
+            is_congested,
+            &mut reply.values,
+        );
         reply.has_foreign_key = (keys.iter().zip(&reply.reads))
             .any(|(key, result)| result.is_none() && !self.can_read(key));
         if !batch.may_wait && reply.reads.iter().any(Option::is_none) {

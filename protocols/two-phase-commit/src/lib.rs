@@ -158,6 +158,8 @@ choreography! {
         uncovered_deletions: Deletions,
         /// The bytes of large replies in the current `REPLY_INTERVAL`.
         reply_bytes: usize,
+        /// The coordinators whose links were congested at the start of that interval.
+        congested_readers: MemberSet,
         /// Set by an including role that wants to know of writes to keys with this prefix.
         watched_prefix: Option<Key>,
         /// The watched keys that were written. The including role removes them.
@@ -219,8 +221,8 @@ choreography! {
             participant.{ self.end_admission(admission, &mut reply, context); }
         } else if participant.(batch.may_wait) {
             wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {}
-            if participant.(self.exceeds_reply_limit(&batch.keys)) {
-                wait participant.(self.can_reply()) timeout (self.wait_timeout) else {}
+            if participant.(self.exceeds_reply_limit(&batch.keys, coordinator)) {
+                wait participant.(self.can_reply_to(coordinator)) timeout (self.wait_timeout) else {}
             }
             // A prepared write may already be acknowledged. Those after the mark can follow the reads.
             let mark: PrepareSequenceNumber = participant.(self.locks.mark_read(&batch.keys, batch.get_read_mark()));
@@ -228,7 +230,7 @@ choreography! {
             participant.{ batch.read_mark = Some(mark); }
         }
         let reports_at_once: bool = participant.(!batch.may_wait && !self.is_busy());
-        participant.{ self.run_operations(&mut batch, &mut reply, context); }
+        participant.{ self.run_operations(&mut batch, &mut reply, coordinator, context); }
 
         // Phase 1 of a transaction: each shard checks its conditions, takes its locks, and votes in its next report.
         let waiting_parts: Vec<DirectPart> = participant.(self.prepare_parts(&mut batch, &mut reply, context));
@@ -522,7 +524,7 @@ choreography! {
         participant.{ self.load_entries(context); }
     }
 
-    on timer renew_reply_limit at participant: Participant every (REPLY_INTERVAL) when (self.reply_bytes > 0) {
+    on timer renew_reply_limit at participant: Participant every (REPLY_INTERVAL) when (self.reply_bytes > 0 || !self.congested_readers.is_empty()) {
         participant.{ self.renew_reply_limit(context); }
     }
 

@@ -120,11 +120,12 @@ impl Participant {
 
     /// Reads the newest value of each key without waiting. A key has no result if a write that had
     /// committed at `mark` may be missing, if the values before it exceed 1 MiB, or if its value must
-    /// wait for `reply_bytes_per_second`.
+    /// wait for `reply_bytes_per_second`, or for a link that `is_congested`.
     pub(crate) fn read_current_keys(
         &mut self,
         keys: &[Key],
         mark: PrepareSequenceNumber,
+        is_congested: bool,
         values: &mut Vec<u8>,
     ) -> Vec<Option<ReadResult>> {
         let is_serving = self.source.is_serving();
@@ -134,6 +135,7 @@ impl Participant {
             if !is_readable
                 || !self.can_read(key)
                 || (!self.can_reply().is_ready() && self.has_large_value(key))
+                || (is_congested && self.has_large_value(key))
             {
                 return None;
             }

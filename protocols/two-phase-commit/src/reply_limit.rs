@@ -3,7 +3,7 @@
 //! A request of a few bytes can ask for megabytes, which the leader copies and holds until its round
 //! commits. A reader that waits here holds only its request.
 
-use crate::{Key, Participant};
+use crate::{Coordinator, Key, Participant};
 use pavane::prelude::*;
 
 const RENEWED: Signal = Signal::new("participant.reply_limit_renewed");
@@ -23,6 +23,11 @@ impl Participant {
         RENEWED.until(self.reply_bytes < self.get_reply_limit())
     }
 
+    /// Like [`Self::can_reply`], and holds only while the link to `reader` takes the earlier replies.
+    pub fn can_reply_to(&self, reader: Member) -> Condition {
+        RENEWED.until(self.can_reply().is_ready() && !self.congested_readers.contains(reader))
+    }
+
     /// Counts a value or a page of `byte_count` bytes.
     pub fn count_reply(&mut self, byte_count: usize) {
         if byte_count >= MIN_LARGE_BYTES {
@@ -35,14 +40,16 @@ impl Participant {
     }
 
     /// Whether the limit keeps the shard from reading all of `keys`.
-    pub(crate) fn exceeds_reply_limit(&self, keys: &[Key]) -> bool {
-        !self.can_reply().is_ready()
-            && !keys.is_empty()
+    pub(crate) fn exceeds_reply_limit(&self, keys: &[Key], reader: Member) -> bool {
+        !keys.is_empty()
+            && !self.can_reply_to(reader).is_ready()
             && keys.iter().all(|key| self.has_large_value(key))
     }
 
     pub(crate) fn renew_reply_limit(&mut self, context: &mut Context) {
         self.reply_bytes = 0;
+        let readers = context.list_members::<Coordinator>();
+        self.congested_readers = readers.select_members(|reader| context.is_congested(reader));
         context.notify(RENEWED);
     }
 }

@@ -1,6 +1,9 @@
 //! Replicas on machines whose links are slow. It needs root.
 
-use metastore::Write;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use metastore::{Write, scan};
 use tokio::runtime::Runtime;
 
 use crate::namespaces::{Network, get_host};
@@ -87,5 +90,48 @@ fn longest_commit_causes_no_election_as_root() {
                 .unwrap();
         });
         assert_eq!(get_shard_term(cluster), first_term);
+    });
+}
+
+/// The scans ask for 7 s of the link at once.
+#[test]
+#[ignore = "needs root"]
+fn scans_that_exceed_a_link_leave_it_to_short_requests_as_root() {
+    const SCANNER_COUNT: usize = 100;
+    run_on_slow_links(100, |cluster| {
+        Runtime::new().unwrap().block_on(async {
+            let client = cluster.create_client();
+            for index in 0..10 {
+                let writes = create_writes(&format!("item/{index}"), 10, 10_000);
+                client.commit_writes(Vec::new(), writes).await.unwrap();
+            }
+            let scan_keys = async || {
+                let request = scan::Request {
+                    prefix: "item/".into(),
+                    after: None,
+                    limit: 2048,
+                };
+                cluster.create_client().call(&request).await.unwrap();
+            };
+            let mut max_duration = Duration::ZERO;
+            let repeat_puts = async {
+                loop {
+                    let start_time = Instant::now();
+                    (client
+                        .commit_writes(Vec::new(), create_writes("short", 1, 1))
+                        .await)
+                        .unwrap();
+                    max_duration = max_duration.max(start_time.elapsed());
+                }
+            };
+            tokio::select! {
+                _ = join_all((0..SCANNER_COUNT).map(|_| scan_keys())) => {}
+                () = repeat_puts => {}
+            }
+            assert!(
+                max_duration < Duration::from_secs(4),
+                "a put took {max_duration:?}"
+            );
+        });
     });
 }

@@ -47,6 +47,8 @@ pub(crate) struct Hints {
     /// When a long message from each node of this group, and one to it, has last advanced.
     pub receive_times: BTreeMap<usize, Duration>,
     pub send_times: BTreeMap<usize, Duration>,
+    /// The indices of the nodes for which much output is queued.
+    pub congested_nodes: Vec<usize>,
 }
 
 impl Context<'_> {
@@ -138,6 +140,16 @@ impl Context<'_> {
             Hint::SendingToMajority,
             count > 0 && count >= self.get_group_size() / 2,
         )
+    }
+
+    /// Whether a message to the node `member` would wait behind a MiB or more that its link has not taken.
+    /// A role that then holds back long replies keeps its short ones fast.
+    #[inline]
+    pub fn is_congested(&self, member: Member) -> bool {
+        let nodes = &self.environment.hints.congested_nodes;
+        let is_listed = (member.get_node_index()).is_some_and(|index| nodes.contains(&index));
+        self.environment.settings.reports_shortages
+            && self.read_flag(Hint::Congested(member), is_listed)
     }
 
     /// Returns the total time for which this node has waited for input. The difference of two results

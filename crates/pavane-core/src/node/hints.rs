@@ -123,6 +123,18 @@ impl Node {
         (self.environment.hints.send_times).insert(node_index, self.environment.now);
     }
 
+    /// Returns the indices of the nodes for which `Context::is_congested` holds.
+    pub fn list_congested_nodes(&self) -> &[usize] {
+        &self.environment.hints.congested_nodes
+    }
+
+    /// Sets the result of `Context::is_congested`. Call [`Node::run_ready`] afterwards.
+    pub fn set_congested(&mut self, node_index: usize, is_congested: bool) {
+        let nodes = &mut self.environment.hints.congested_nodes;
+        nodes.retain(|&index| index != node_index);
+        nodes.extend(is_congested.then_some(node_index));
+    }
+
     /// Takes the last argument of `Context::log_notice`.
     pub fn take_notice(&mut self) -> Option<String> {
         self.environment.hints.notice.take()

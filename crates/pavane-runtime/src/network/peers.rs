@@ -249,6 +249,13 @@ impl Peers {
         self.queue_packet(connections, index, Route::Current, packet, payload);
     }
 
+    /// Returns the output for the node `index` that its current connection has not written.
+    pub fn get_queued_bytes(&self, connections: &mut Connections, index: usize) -> usize {
+        let id = self.find_connection(index, Route::Current);
+        (id.and_then(|id| connections.find_connection(id)))
+            .map_or(0, |connection| connection.channel.get_queued_bytes())
+    }
+
     fn find_connection(&self, index: usize, route: Route) -> Option<ConnectionId> {
         let peer = self.peers.get(&index)?;
         match (route, peer.link.get_tunnel_id()) {

@@ -1,6 +1,7 @@
-//! Makes each part of a long message between two replicas a sign of life, for both of them.
+//! Tells the roles when long messages occupy a link, and delay the short ones behind them.
 //!
-//! On a slow link, such a message delays the heartbeats behind it for longer than their timeouts.
+//! Between two replicas, each part of a long message is a sign of life for both, since it can delay the
+//! heartbeats for longer than their timeouts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +15,10 @@ use crate::wire::Packet;
 const MIN_PARTIAL_BYTES: usize = 32 << 10;
 /// The time for which a receiver has incomplete packets before it confirms them, and between two confirmations.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
+/// The queued output at which a peer counts as congested.
+const CONGESTED_BYTES: usize = 1 << 20;
+/// A shorter payload does not make a peer count as congested.
+const MIN_CONGESTING_BYTES: usize = 4 << 10;
 
 /// The long message from one replica that is in progress.
 pub(super) struct PartialInput {
@@ -25,6 +30,28 @@ pub(super) struct PartialInput {
 pub(super) type PartialInputs = BTreeMap<usize, PartialInput>;
 
 impl Server {
+    /// Follows the queuing of a payload of `byte_count` bytes for the peer `node_index`.
+    #[inline]
+    pub(super) fn detect_congestion(&mut self, node_index: usize, byte_count: usize) {
+        if byte_count >= MIN_CONGESTING_BYTES {
+            self.measure_congestion(node_index);
+        }
+    }
+
+    fn measure_congestion(&mut self, node_index: usize) {
+        let queued_bytes = self
+            .peers
+            .get_queued_bytes(&mut self.connections, node_index);
+        self.node
+            .set_congested(node_index, queued_bytes >= CONGESTED_BYTES);
+    }
+
+    pub(super) fn update_congestion(&mut self) {
+        for node_index in self.node.list_congested_nodes().to_vec() {
+            self.measure_congestion(node_index);
+        }
+    }
+
     /// Follows a read from the peer `node_index`, which has left an incomplete packet of `byte_count` bytes.
     pub(super) fn record_partial_input(&mut self, node_index: usize, byte_count: usize) {
         if byte_count < MIN_PARTIAL_BYTES {

@@ -29,6 +29,7 @@ impl Server {
         } else {
             self.peers
                 .send_packet(&mut self.connections, node_index, &packet, &payload);
+            self.detect_congestion(node_index, payload.len());
         }
     }
 

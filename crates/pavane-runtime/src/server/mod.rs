@@ -233,6 +233,7 @@ impl Server {
             self.node.set_machine_pressure(pressure);
         }
         self.poll_storage()?;
+        self.update_congestion();
         self.update_shortage();
         self.node.poll_compaction();
         if self.node.is_checkpoint_forced() {

@@ -2,7 +2,8 @@
 
 use super::{create_commit, create_plain_store, create_read, create_scan};
 use crate::admission::STALLED_PAGES;
-use crate::{commit, read_log};
+use crate::{commit, read_log, scan};
+use pavane::RefusalKind;
 use pavane::checker::prelude::*;
 use two_phase_commit::Participant;
 
@@ -14,8 +15,10 @@ const HEAVY_WRITE_COUNT: usize = 256;
 const SPAN_COUNT: u64 = 200;
 
 pub fn list_scenarios() -> Vec<Scenario> {
-    let mut scenarios =
-        vec![create_limited_replies("limited-reads").add_request("gateway", create_read(&[0]))];
+    let mut scenarios = vec![
+        create_limited_replies("limited-reads").add_request("gateway", create_read(&[0])),
+        create_congested_link(),
+    ];
     let nightly_scenarios = [
         create_limited_replies("limited-scan").add_request("gateway", create_scan(100)),
         create_plain_store("heavy-commits", 1, 1)
@@ -47,13 +50,35 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios
 }
 
+/// The read may have congested the link to the gateway. No other limit delays the scan.
+fn create_congested_link() -> Scenario {
+    create_plain_store("scan-on-congested-link", 1, 2)
+        .set_parameter("reports_shortages", true)
+        .add_client(
+            Client::new()
+                .send("gateway", create_large_commit())
+                .send("gateway", create_read(&[0]))
+                .send("gateway", create_scan(100)),
+        )
+        .limit_starts("renew_reply_limit", 2)
+        .limit_timeouts(1)
+        .expect_refusal(
+            "the scan is refused as overloaded",
+            |_: &scan::Request, refusal| refusal.kind == RefusalKind::Overloaded,
+        )
+}
+
+fn create_large_commit() -> commit::Request {
+    let mut commit = create_commit(1, &[], &[0]);
+    commit.writes[0].value = Some(vec![b'v'; LARGE_VALUE_BYTES].into());
+    commit
+}
+
 /// The read of the setup has used up the reply limit of shard 0, and a put replaces its value.
 fn create_limited_replies(name: &str) -> Scenario {
-    let mut large_commit = create_commit(1, &[], &[0]);
-    large_commit.writes[0].value = Some(vec![b'v'; LARGE_VALUE_BYTES].into());
     create_plain_store(name, 1, 2)
         .set_parameter("reply_bytes_per_second", 1)
-        .add_setup(Setup::request("gateway", large_commit))
+        .add_setup(Setup::request("gateway", create_large_commit()))
         .add_setup(Setup::request("gateway", create_read(&[0])))
         .add_request("gateway", create_commit(2, &[], &[0]))
         .limit_starts("renew_reply_limit", 1)

@@ -170,6 +170,30 @@ pub async fn unread_responses_share_a_bound() {
     wait_until(async || cluster.read_metric(FRONT, metric).await == 0.0).await;
 }
 
+pub async fn new_responses_displace_no_client_that_reads() {
+    const RESPONSE_BYTES: usize = 35 << 20;
+    let cluster = Cluster::start("", &[FRONT]).await;
+    let input = encode_first_request(&repeat::Request {
+        length: RESPONSE_BYTES as _,
+    });
+    let mut reader = open_stream(&cluster, FRONT, &input).await;
+    let (mut buffer, mut read_bytes) = (vec![0; 1 << 20], 0);
+    let mut other_streams = Vec::new();
+    while read_bytes < RESPONSE_BYTES {
+        reader
+            .read_exact(&mut buffer)
+            .await
+            .expect("the node keeps the connection of the first reader");
+        read_bytes += buffer.len();
+        if other_streams.len() < 6 {
+            let mut stream = open_stream(&cluster, FRONT, &input).await;
+            // This is beyond the answer to the handshake, and within both a response and its refusal.
+            stream.read_exact(&mut [0; 48]).await.unwrap();
+            other_streams.push(stream);
+        }
+    }
+}
+
 pub async fn requests_of_disconnected_clients_are_counted() {
     let cluster = Cluster::start("", &[FRONT]).await;
     let stream = open_stream(

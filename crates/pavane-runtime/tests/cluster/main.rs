@@ -69,6 +69,7 @@ fn main() {
             idle_connections_leave_descriptors_for_clients_peers_and_the_log,
             incomplete_requests_share_a_bound,
             unread_responses_share_a_bound,
+            new_responses_displace_no_client_that_reads,
             requests_of_disconnected_clients_are_counted,
         },
         unhandled_damage::{replica_replaces_its_log_after_a_read_of_a_damaged_payload_has_stopped_it},

@@ -3,6 +3,7 @@
 //! At a bound the node ends its least useful connection instead of refusing the next one, so idle or
 //! stalled clients cannot lock out other clients, peers or the log.
 
+use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
@@ -24,6 +25,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The incomplete requests of all clients.
 const MAX_INPUT_BYTES: usize = 128 << 20;
+/// A client that has read nothing for this long is closed if its output displaces that of another.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A response of this length is refused while it would exceed the limit on unread output.
+const MIN_REFUSED_BYTES: usize = 64 << 10;
 /// The descriptors that connections leave to the log and other files, or half the limit if less.
 const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 const MIN_CONNECTION_LIMIT: usize = 16;
@@ -44,6 +49,8 @@ pub(super) struct Usage {
     activity_time: Duration,
     /// When the incomplete handshake or request, or the closing, began.
     start_time: Option<Duration>,
+    /// When its socket last accepted output, or its unread output began.
+    output_time: Duration,
     has_sent_request: bool,
     input_bytes: usize,
     output_bytes: usize,
@@ -67,6 +74,8 @@ pub(crate) struct Limits {
     /// The clients that got further output while their sockets were full.
     pub(super) blocked_clients: Vec<ConnectionId>,
     pub(super) expiry_time: Option<Duration>,
+    /// The unread output beside which the last refused response would fit, until it has fallen to that.
+    target_output_bytes: Option<usize>,
 }
 
 impl Limits {
@@ -88,6 +97,10 @@ impl Limits {
 
     fn record_activity(&mut self, usage: &mut Usage, now: Duration) {
         usage.activity_time = now;
+        self.schedule_expiry(now);
+    }
+
+    fn schedule_expiry(&mut self, now: Duration) {
         let latest = now + EXPIRY_INTERVAL;
         self.expiry_time = Some(self.expiry_time.map_or(latest, |time| time.min(latest)));
     }
@@ -291,7 +304,18 @@ impl Connections {
         let large = clients
             .into_iter()
             .filter(|(_, client)| client.usage.input_bytes >= min_bytes);
-        for id in Vec::from_iter(large.map(|(id, _)| id)) {
+        // Those that have stalled since the newest one began end first. Then the newest do, so that the others complete.
+        let mut large = Vec::from_iter(large);
+        let newest_time = large
+            .iter()
+            .map(|(_, client)| client.usage.start_time)
+            .max()
+            .flatten();
+        large.sort_by_key(|(_, client)| {
+            (Some(client.usage.activity_time) > newest_time)
+                .then_some(Reverse(client.usage.start_time))
+        });
+        for id in Vec::from_iter(large.into_iter().map(|(id, _)| id)) {
             if self.limits.input_bytes <= MAX_INPUT_BYTES - MAX_INPUT_BYTES / 16 {
                 break;
             }
@@ -307,14 +331,67 @@ impl Connections {
             return;
         };
         let usage = &mut connection.usage;
-        self.limits.output_bytes -= usage.output_bytes;
-        usage.output_bytes = connection.channel.get_queued_bytes();
+        let queued_bytes = connection.channel.get_queued_bytes();
+        if has_written || usage.output_bytes == 0 {
+            usage.output_time = self.now;
+        }
+        self.limits.output_bytes -= std::mem::replace(&mut usage.output_bytes, queued_bytes);
         self.limits.output_bytes += usage.output_bytes;
         if has_written {
             self.limits.record_activity(usage, self.now);
             if connection.is_paused || connection.protocol == Protocol::Closing {
                 // The time for which the node did not read is not the client's delay.
                 usage.start_time = usage.start_time.and(Some(self.now));
+            }
+        }
+    }
+
+    /// Returns whether a response of `byte_count` bytes may be queued for `id`, and then counts it. It closes
+    /// stalled clients to make room, but none that reads: each would retry, and displace the next.
+    #[inline]
+    pub fn reserve_output(&mut self, id: ConnectionId, byte_count: usize) -> bool {
+        byte_count < MIN_REFUSED_BYTES || self.reserve_long_output(id, byte_count)
+    }
+
+    fn reserve_long_output(&mut self, id: ConnectionId, byte_count: usize) -> bool {
+        // The rest of the limit is for short responses. One response may be larger than the limit.
+        let max_bytes = self.limits.max_output_bytes;
+        let max_bytes = (max_bytes - max_bytes / 16).saturating_sub(byte_count);
+        let has_room = self.close_stalled_readers(max_bytes);
+        if let Some(connection) = find_slot(&mut self.slots, id).filter(|_| has_room) {
+            if connection.usage.output_bytes == 0 {
+                connection.usage.output_time = self.now;
+            }
+            connection.usage.output_bytes += byte_count;
+            self.limits.output_bytes += byte_count;
+        }
+        has_room
+    }
+
+    /// Returns whether that has lowered the unread output to `max_bytes`. Otherwise it is repeated later.
+    fn close_stalled_readers(&mut self, max_bytes: usize) -> bool {
+        if self.limits.output_bytes > max_bytes {
+            let clients = self
+                .list_clients(|usage| usage.output_bytes > 0)
+                .into_iter();
+            let stalled =
+                clients.filter(|(_, client)| client.usage.output_time + STALL_TIMEOUT <= self.now);
+            self.close_readers(stalled.map(|(id, _)| id).collect(), max_bytes);
+        }
+        let has_room = self.limits.output_bytes <= max_bytes;
+        if !has_room {
+            self.limits.target_output_bytes = Some(max_bytes);
+            self.limits.schedule_expiry(self.now);
+        }
+        has_room
+    }
+
+    /// Closes `ids` in order, while the unread output exceeds `max_bytes`.
+    fn close_readers(&mut self, ids: Vec<ConnectionId>, max_bytes: usize) {
+        for id in ids {
+            if self.limits.output_bytes > max_bytes {
+                self.limits.eviction_count += 1;
+                self.close_connection(id, None);
             }
         }
     }
@@ -331,12 +408,10 @@ impl Connections {
         let mut clients = self.list_clients(|usage| usage.output_bytes > 0);
         // One response may be larger than the limit.
         clients.pop();
-        for id in Vec::from_iter(clients.into_iter().map(|(id, _)| id)) {
-            if self.limits.output_bytes > limit - limit / 16 {
-                self.limits.eviction_count += 1;
-                self.close_connection(id, None);
-            }
-        }
+        self.close_readers(
+            clients.into_iter().map(|(id, _)| id).collect(),
+            limit - limit / 16,
+        );
     }
 
     /// Sends the cause for which a client's incomplete request is dropped, and ends its connection.
@@ -404,6 +479,9 @@ impl Connections {
             .iter()
             .filter_map(|(_, slot)| slot.get_deadline());
         self.limits.expiry_time = deadlines.min().map(|time| time.max(now + interval));
+        if let Some(max_bytes) = self.limits.target_output_bytes.take() {
+            self.close_stalled_readers(max_bytes);
+        }
     }
 }
 

@@ -259,6 +259,11 @@ impl Clients {
                     Err(refusal) => Err(refusal),
                 }
             }
+            Ok((payload, _))
+                if !connections.reserve_output(request.destination.connection, payload.len()) =>
+            {
+                Err(create_output_refusal())
+            }
             result => result,
         };
         procedure.send_result(connections, request.destination, result);
@@ -406,6 +411,12 @@ impl Procedure {
             .and_then(|(payload, _)| format_result(&self.info, payload));
         send_json_result(connections, connection, json, watermark);
     }
+}
+
+/// Replaces a response for which the limit on unread output has no room. Its request may have had an effect.
+fn create_output_refusal() -> Refusal {
+    let message = "the response was dropped: other clients have yet to read their responses";
+    Refusal::new(RefusalKind::Unknown, message)
 }
 
 fn send_packet_result(

@@ -157,6 +157,13 @@ impl Server {
                 }
                 continue;
             }
+            let result =
+                result.and_then(
+                    |json| match self.connections.reserve_output(id, json.len()) {
+                        true => Ok(json),
+                        false => Err(super::create_output_refusal().into()),
+                    },
+                );
             let refusal = result.as_ref().err().map(|error| error.1.kind);
             if self.clients.procedures[index].end_request(&mut self.connections, id, refusal) {
                 send_json_result(&mut self.connections, id, result, conversion.watermark);

@@ -75,6 +75,22 @@ impl ParameterInfo {
             is_scenario_only: T::IS_SCENARIO_ONLY,
         }
     }
+
+    /// Describes the values that fit the type of the field.
+    pub(crate) fn describe_values(&self) -> String {
+        let mut maxima = (0..u64::BITS).map(|shift| u64::MAX >> shift);
+        if let Some(maximum) =
+            maxima.find(|&value| (self.accepts_value)(ParameterValue::Integer(value)))
+        {
+            format!("an integer without a unit, up to {maximum}")
+        } else if (self.accepts_value)(ParameterValue::Duration(Duration::from_secs(1))) {
+            "a duration with a unit, such as \"600s\"".to_owned()
+        } else if (self.accepts_value)(ParameterValue::Boolean(true)) {
+            "true or false".to_owned()
+        } else {
+            "a value that its type accepts".to_owned()
+        }
+    }
 }
 
 impl crate::System {
@@ -121,6 +137,22 @@ impl Parameters {
             Some(&value) => T::convert_value(value)
                 .unwrap_or_else(|| panic!("parameter {role}.{field} cannot be {value:?}")),
             None => default,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parameter_describes_the_values_of_its_type() {
+        for (info, expected) in [
+            (ParameterInfo::of::<u8>("count"), "up to 255"),
+            (ParameterInfo::of::<Duration>("timeout"), "a duration"),
+            (ParameterInfo::of::<bool>("flag"), "true or false"),
+        ] {
+            assert!(info.describe_values().contains(expected), "{}", info.name);
         }
     }
 }

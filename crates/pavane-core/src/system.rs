@@ -238,9 +238,10 @@ impl System {
                     names.join(", ")
                 ));
             }
-            if !matches.all(|(_, info)| (info.accepts_value)(value)) {
+            if let Some((_, info)) = matches.find(|(_, info)| !(info.accepts_value)(value)) {
                 return Err(format!(
-                    "parameter `{name}` has another type or range than {value:?}"
+                    "parameter `{name}` must be {}",
+                    info.describe_values()
                 ));
             }
         }

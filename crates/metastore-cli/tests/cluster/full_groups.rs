@@ -348,3 +348,33 @@ async fn one_commit_deletes_large_values_without_copying_them_all() {
         );
     }
 }
+
+#[test]
+fn a_limit_under_which_an_empty_replica_is_full_is_refused() {
+    let cluster = Cluster::create_empty();
+    for setting in [
+        ("memory_limit_bytes", 0),
+        ("memory_limit_bytes", 4096),
+        ("disk_limit_bytes", 0),
+    ] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, create_topology(Some(setting)).to_string()).unwrap();
+        let path = file.path().to_str().unwrap();
+        let arguments = [
+            "init",
+            "--topology",
+            path,
+            "--executables",
+            &crate::support::EXECUTABLE_DIRECTORY,
+        ];
+        let output = cluster.create_pavane_command(&arguments).output().unwrap();
+        let (text, expected) = (
+            String::from_utf8_lossy(&output.stderr),
+            format!("`{}` is {}, but must be at least", setting.0, setting.1),
+        );
+        assert!(
+            !output.status.success() && text.contains(&expected),
+            "{text}"
+        );
+    }
+}

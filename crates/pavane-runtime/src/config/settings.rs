@@ -45,6 +45,33 @@ macro_rules! declare_settings {
     };
 }
 
+/// An empty replica is short of memory or disk below these limits.
+const MIN_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
+const MIN_DISK_LIMIT_BYTES: u64 = 4 << 20;
+
+impl SettingsOverrides {
+    /// Fails with the name of a limit under which an empty replica refuses growth, and the cause.
+    pub(super) fn validate_limits(&self) -> Result<(), (&'static str, String)> {
+        let memory_bytes = self.memory_limit_bytes.map(|byte_count| byte_count as u64);
+        for (name, byte_count, min_bytes) in [
+            ("memory_limit_bytes", memory_bytes, MIN_MEMORY_LIMIT_BYTES),
+            (
+                "disk_limit_bytes",
+                self.disk_limit_bytes,
+                MIN_DISK_LIMIT_BYTES,
+            ),
+        ] {
+            if let Some(byte_count) = byte_count.filter(|&byte_count| byte_count < min_bytes) {
+                let message = format!(
+                    "`{name}` is {byte_count}, but must be at least {min_bytes}; omit it for no limit"
+                );
+                return Err((name, message));
+            }
+        }
+        Ok(())
+    }
+}
+
 /// The value of a setting that the pacer now derives. Manifests of version 1 contain such values.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct RemovedSetting;

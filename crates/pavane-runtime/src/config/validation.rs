@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pavane_core::{Membership, Parameters, System};
 use toml::de::{DeTable, DeValue};
 
-use super::{ConfigError, ParameterValue, Topology};
+use super::{ConfigError, ParameterValue, SettingsOverrides, Topology};
 
 /// Returns the line, from 1, of the value at `path` in the TOML `text`, or of its closest enclosing
 /// table if it is omitted. `path` holds table keys and array indices, separated by dots.
@@ -52,6 +52,11 @@ impl Topology {
                 result.map_err(|message| (format!("{table}.{name}"), message))
             })
         };
+        let validate_limits = |table: &str, settings: &SettingsOverrides| {
+            (settings.validate_limits())
+                .map_err(|(name, message)| (format!("{table}.{name}"), message))
+        };
+        validate_limits("runtime", &self.runtime)?;
         let mut sizes = Vec::new();
         for (index, group) in self.groups.iter().enumerate() {
             let size = (group.kind.as_str(), group.replicas.unwrap_or(1) as usize);
@@ -67,6 +72,7 @@ impl Topology {
                 );
                 return Err((format!("group.{index}.witnesses"), message));
             }
+            validate_limits(&format!("group.{index}.runtime"), &group.runtime)?;
             validate_parameters(&format!("group.{index}.parameters"), &group.parameters)?;
         }
         Membership::new(system, &sizes)

@@ -45,6 +45,10 @@ impl Storage {
 
     /// Follows the confirmation of the record with `markers`.
     pub(super) fn continue_forced_checkpoint(&mut self, markers: Markers) {
+        // An idle role must also complete the pass after which no build needs the earlier types.
+        if markers.has_new_types && !markers.is_phased {
+            self.force_checkpoint(self.begin_position);
+        }
         let Some(position) = self.forced_position.filter(|_| markers.is_forced) else {
             return;
         };

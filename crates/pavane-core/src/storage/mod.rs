@@ -119,16 +119,19 @@ pub(crate) struct Markers {
     is_phased: bool,
     /// Whether the record continues a forced checkpoint.
     is_forced: bool,
+    /// Whether it is the first with the types of this build.
+    has_new_types: bool,
 }
 
 impl Markers {
     /// Returns the markers of the first and of the last fragment of the record.
     pub fn split(self) -> (Self, Self) {
-        let (has_begin, has_end, is_forced) = (false, false, false);
+        let (has_begin, has_end, is_forced, has_new_types) = (false, false, false, false);
         (
             Self {
                 has_end,
                 is_forced,
+                has_new_types,
                 ..self
             },
             Self { has_begin, ..self },
@@ -323,6 +326,7 @@ impl Storage {
         }
         Markers {
             is_forced,
+            has_new_types,
             ..markers
         }
     }
@@ -458,7 +462,7 @@ impl Storage {
             has_begin,
             has_end: !is_paused,
             is_phased,
-            is_forced: false,
+            ..Markers::default()
         }
     }
 

@@ -293,3 +293,14 @@ fn a_large_migration_of_an_unreplicated_role_is_split_into_records() {
     let (row_count, log) = write_row(&cluster.logs[0]);
     assert_eq!((row_count, write_row(&log).0), (expected, expected + 1));
 }
+
+#[test]
+fn an_idle_role_completes_the_checkpoint_that_follows_a_change_of_types() {
+    let mut cluster = table::start_leader(&[]);
+    for _ in 0..12 {
+        cluster.send_request(0, table::write::Request { length: 1 << 20 });
+    }
+    let (entries, _) = commit_entries(&mut cluster);
+    let (_, checkpoint_index) = commit_entries(&mut sequence::start_leader(&entries));
+    assert!(checkpoint_index > entries.len() as u64);
+}

@@ -14,7 +14,8 @@ retains no earlier entry, and deletes the earlier segments. A follower asks its 
 **Tests.** `only_copy_is_rewritten_from_memory_before_a_stop` and `emptied_replica_rejoins_an_idle_group_whose_entry_has_no_intact_copy` in `crates/metastore-cli/tests/cluster/damaged_logs.rs`.
 In both, `pavane cluster restart` exited with 2 before.
 
-**A wrong guess.** The first version retained the entries from the first one in the new segment. A log also keeps the entry before its first, with its payload, and that kept the damaged segment.
+**Wrong guesses.** The first version retained the entries from the first one in the new segment. A log also keeps the entry before its first, with its payload, and that kept the damaged segment.
+The second let the process exit once the deletion was queued, and in one run of two the manifest still listed that segment. The stop now waits for the manifest.
 
 **Cost.** One write of the state. The global log on that node's disk ends at the damage's discovery, so only its part in memory remains readable.
 

@@ -13,4 +13,5 @@ The first version waited on the hint itself, which the checker refuses as nondet
 **Tests.** `scans_that_exceed_a_link_leave_it_to_short_requests_as_root` in `crates/metastore-cli/tests/cluster/slow_machines.rs`. Before, a request timed out after 120 s.
 The scenario `scan-on-congested-link` catches the mutation `pages-fill-congested-link`.
 
-**Remains.** Replies are held until their round commits, so one interval of `reply_bytes_per_second`, 9.6 MiB by default, can enter an empty queue. Small requests wait for that much of the link.
+**Remains.** Replies are held until their round commits, so one interval of `reply_bytes_per_second`, 9.6 MiB by default, can enter an empty queue. Small requests wait for that much of the link:
+in one run of the original load they took up to 2.5 s, 166 scans succeeded instead of about 50, and the others were refused as `overloaded`.

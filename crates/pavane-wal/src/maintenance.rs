@@ -22,10 +22,15 @@ const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The queue is bounded by the segment count: each segment causes a few commands.
 pub(crate) enum Command {
-    PrepareSegment { sector_count: u32, prewrite: bool },
+    PrepareSegment {
+        sector_count: u32,
+        prewrite: bool,
+    },
     MoveStart(LogStart),
     SetCheckpoint(Range<u64>),
     DeleteFreeFiles,
+    /// Reports that all earlier commands have succeeded.
+    Confirm(Sender<()>),
 }
 
 struct Worker {
@@ -79,6 +84,7 @@ impl Worker {
                         .expect("the receiver outlives the thread");
                 }
                 Command::MoveStart(start) => self.move_start(start)?,
+                Command::Confirm(sender) => _ = sender.send(()),
                 Command::DeleteFreeFiles => {
                     (self.free_paths.drain(..)).try_for_each(|path| delete_segment(&path))?
                 }
@@ -202,6 +208,15 @@ impl Maintenance {
             .as_ref()
             .expect("set until drop")
             .send(command);
+    }
+
+    /// Blocks until the queued commands have run, and returns the failure of any.
+    pub fn wait_for_commands(&self) -> Result<()> {
+        let (sender, receiver) = mpsc::channel();
+        self.send_command(Command::Confirm(sender));
+        let has_failed = receiver.recv().is_err();
+        while has_failed && self.take_segment(true)?.is_some() {}
+        Ok(())
     }
 
     /// Returns the failure with which the thread has exited, if it has. A prepared segment may precede it.

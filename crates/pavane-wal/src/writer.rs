@@ -294,6 +294,12 @@ impl Writer {
         self.maintenance.send_command(Command::DeleteFreeFiles);
     }
 
+    /// Blocks until a recovery would skip the segments that [`Self::delete_prefix`] has freed.
+    pub fn wait_for_deletions(&mut self) -> Result<()> {
+        (self.maintenance.wait_for_commands())
+            .inspect_err(|error| self.failure = Some(error.to_string()))
+    }
+
     /// Deletes the records that end at or before `offset`, without blocking.
     ///
     /// Space is freed in whole segments, so a later recovery may start at the `offset` of an

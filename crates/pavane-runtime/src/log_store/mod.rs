@@ -47,6 +47,9 @@ pub(crate) struct Storage {
     pub pinned_offset: Option<u64>,
     /// The `retained_offset` of the last job with `deletes_files`.
     deleted_offset: Option<u64>,
+    /// The `retained_offset` of the last job with `ends_damage` that has started, and of the last that has ended.
+    pending_intact_offset: u64,
+    intact_offset: u64,
     status: DirectoryStatus,
     has_unreplicated_data: bool,
     /// The start of the job in progress.
@@ -74,6 +77,8 @@ impl Storage {
             reader: writer.create_reader(),
             pinned_offset: None,
             deleted_offset: None,
+            pending_intact_offset: 0,
+            intact_offset: 0,
             status: DirectoryStatus::new(&history),
             has_unreplicated_data: history.has_unreplicated_data(),
             thread: WriterThread::spawn(writer, history, has_only_copy, waker)?,
@@ -103,6 +108,9 @@ impl Storage {
             .inspect(|pending| self.deferral.remove_record(pending.count_bytes()));
         if let Some(pending) = deferred.or_else(|| self.create_job(node)) {
             (self.job_start, self.job_index) = (Some(Instant::now()), pending.last_index);
+            if pending.job.ends_damage {
+                self.pending_intact_offset = pending.job.retained_offset;
+            }
             self.thread.submit_job(pending.job);
         }
     }
@@ -125,8 +133,10 @@ impl Storage {
             (node.get_retained_offset()).min(self.pinned_offset.unwrap_or(u64::MAX));
         let checkpoint_offset = node.get_checkpoint_offset();
         let rewrite_offset = node.get_rewrite_offset();
-        let deletes_files = (node.is_space_low() || self.has_damage(node))
-            && self.deleted_offset.replace(retained_offset) != Some(retained_offset);
+        let ends_damage = self.has_damage(node) && retained_offset >= rewrite_offset;
+        let deletes_files = ends_damage
+            || node.is_space_low()
+                && self.deleted_offset.replace(retained_offset) != Some(retained_offset);
         let append = node.take_write().map(|write| Append {
             payload_ranges: node.list_payload_ranges(write.offset),
             begins_segment: write.offset == rewrite_offset,
@@ -140,6 +150,7 @@ impl Storage {
                     append,
                     retained_offset,
                     deletes_files,
+                    ends_damage,
                     is_voting,
                 },
                 last_index: node.get_log_progress().last_index,
@@ -150,8 +161,7 @@ impl Storage {
 
     /// Whether the log has damage at which the next start would fail.
     pub fn has_damage(&self, node: &Node) -> bool {
-        let offset = node.get_rewrite_offset();
-        offset > 0 && self.reader.get_offsets().start < offset
+        self.intact_offset < node.get_rewrite_offset()
     }
 
     /// Tells `node` about the record that has been synced since the last call, if any.
@@ -179,6 +189,7 @@ impl Storage {
 
     fn handle_result(&mut self, node: &mut Node, result: JobResult) -> Option<Completion> {
         (self.job_start, self.status) = (None, result.status);
+        self.intact_offset = self.pending_intact_offset;
         let completion = result.completion?;
         self.last_duration = completion.duration;
         (self.deferral).record_sync(

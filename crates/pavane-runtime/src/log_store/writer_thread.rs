@@ -54,6 +54,8 @@ pub(super) struct Job {
     pub retained_offset: u64,
     /// Whether the files before `retained_offset` are deleted instead of recycled.
     pub deletes_files: bool,
+    /// Whether those are all damaged ones, so that the job ends only once a recovery would skip them.
+    pub ends_damage: bool,
     /// Whether the log is then that of a voting replica.
     pub is_voting: bool,
 }
@@ -121,6 +123,9 @@ impl Worker {
         self.writer.delete_prefix(job.retained_offset);
         if job.deletes_files {
             self.writer.delete_free_segments();
+        }
+        if job.ends_damage {
+            self.writer.wait_for_deletions()?;
         }
         if let Some(append) = &job.append {
             let Write { offset, bytes } = &append.write;

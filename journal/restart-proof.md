@@ -7,7 +7,7 @@ until an operator replaced both. etcd serves 0.16 s after such a restart.
 
 | Part | Does |
 |---|---|
-| Runtime | After each sync, writes to `/dev/shm` a `continuity_id`, a hash of the directory, generation, boot and start, the log's end, and [the progress record](bugs/restart-proof-shows-rollback.md). A start that matches them keeps the id, and any other draws a new one |
+| Runtime | After each sync, writes to `/dev/shm` a `continuity_id`, a hash of the directory, generation, boot and start, the log's end, and [the progress record](bugs/restart-proof-shows-rollback.md). A start [that matches them](bugs/crash-during-start-voids-proof.md) keeps the id, and any other draws a new one |
 | `Replica` | Stores the id and its epoch while it is voting. It resumes if the stored id is that of its process |
 | Checker | `Disk::Proven` keeps the id, and every other restart changes it |
 

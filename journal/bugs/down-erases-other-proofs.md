@@ -13,5 +13,7 @@ And an empty file of another user under the name of one proof made every `down` 
 
 **Cost.** None.
 
-**Open.** The foreign file still leaves that replica without a proof, which it logs, so it rejoins as after a reboot. A random name would not help: the same user can fill `/dev/shm`.
-`down` in a copy of a data directory still erases the proofs of the original.
+**A second fix.** `down` in a copy of a data directory still erased the proofs of the original. A proof now has the file ids of the directories from which it was written, and `down` keeps one that has neither of its own.
+The foreign file also left its replica without a proof. A start now writes the proof under a random name, and keeps that if it cannot rename it. Each start lists `/dev/shm` and deletes the node's other proofs,
+so that a start from a copy still voids them. A user who fills `/dev/shm` can still prevent the first proof.
+The tests are `down_in_a_copy_of_the_directory_keeps_the_restart_proofs`, which was expected to fail, and `entry_that_occupies_the_path_of_the_restart_proof_does_not_void_it`, which failed with two different ids.

@@ -18,11 +18,11 @@ A snapshot from before later starts without writes stays current. Nodes with the
 | Compare whatever directory the node starts in | A trial start on a copy would outdate the original |
 | Repair the record beside an unused acceptance | The new record would void it, and the operator would have to accept the loss twice |
 
-**Not covered.** A reboot and `down` erase the proofs, and so does a start from another data directory. A snapshot from before the node's first start has its permit and no record.
+**Not covered.** A reboot and `down` erase the proofs.
 
 **Tests.** `rollback_with_the_markers_is_lost_if_the_restart_proof_shows_later_writes` and `rollback_within_one_start_is_lost_unless_it_is_accepted_afterwards`. The tests that
 need a rollback or a power loss that no node can detect now erase the proof, as a reboot does, so that they still reach the comparison of histories.
 
 **Cost.** The write to shared memory after each sync has 135 bytes instead of 24, and nodes with the only copy make it too. A proof of 0.6.0 is void.
 
-**Still open.** A model that wrote none of the code found two gaps. `use_permit` ignores the proof, so a snapshot from before the first start bootstraps an empty store. And a refused start without the volume writes a proof without the mirror, which erases the evidence.
+**Two gaps** had [a fix of their own](permit-ignores-restart-proof.md).

@@ -248,9 +248,7 @@ fn executables_are_private_in_an_existing_directory() {
     assert_eq!(metadata.mode() & 0o777, 0o700);
 }
 
-/// An open bug: nothing tells `down` that the nodes run from the original.
 #[test]
-#[should_panic(expected = "the proof of a running replica is erased")]
 fn down_in_a_copy_of_the_directory_keeps_the_restart_proofs() {
     let machines = Machines::start("");
     machines.stop_machines(&["m1"]);
@@ -258,7 +256,5 @@ fn down_in_a_copy_of_the_directory_keeps_the_restart_proofs() {
     machines.start_machines(&["m1"]);
     machines.stop_machines(&["m4"]);
     let has_proof = get_proof_path(&machines.get_path(OPERATOR), "shard-0-0").exists();
-    // The directory of a test that panics is kept.
-    drop(machines);
     assert!(has_proof, "the proof of a running replica is erased");
 }

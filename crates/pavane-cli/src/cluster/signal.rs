@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::config::{NodeEntry, erase_restart_proof};
+use pavane_runtime::config::NodeEntry;
 use rustix::process::Signal;
 
 use super::Cluster;
@@ -139,8 +139,9 @@ pub fn stop_cluster(cluster: &Cluster) -> Result<()> {
     // The next start is a recovery, which compares the histories of all groups.
     let nodes = cluster.manifest.nodes.iter();
     let results = Vec::from_iter(
-        (nodes.filter(|node| owns_restart_proof(cluster, node)))
-            .map(|node| erase_restart_proof(cluster.manifest.cluster_id, &node.name)),
+        (nodes.filter(|node| owns_restart_proof(cluster, node))).map(|node| {
+            (cluster.directory).erase_own_restart_proof(cluster.manifest.cluster_id, &node.name)
+        }),
     );
     Ok(results.into_iter().collect::<Result<(), _>>()?)
 }

@@ -70,8 +70,15 @@ impl NodeDisk {
         } else {
             0
         };
-        let request = (self.create_permit_request(self.compute_verdict(end_offset)))
-            .filter(|_| self.get_acceptance().is_none());
+        let verdict = self.compute_verdict(end_offset);
+        if matches!(verdict, Verdict::Uncreated | Verdict::Exported) && self.has_used_permit() {
+            tracing::warn!(node = %name, "the restart proof shows that the node has used its permit");
+            // The proof does not outlast a reboot.
+            let permit = permit.filter(|permit| permit.is_for_export() == is_export);
+            return Ok(permit.map_or(Ok(()), |permit| permit.remove_file())?);
+        }
+        let request =
+            (self.create_permit_request(verdict)).filter(|_| self.get_acceptance().is_none());
         if let (None, Some(permit), Some(request)) = (grant, &mut permit, request) {
             grant = permit.grant_request(request)?;
         }
@@ -97,7 +104,8 @@ impl NodeDisk {
 
     pub(super) fn create_permit_request(&self, verdict: Verdict) -> Option<PermitRequest> {
         let lineage_id = self.superblock.lineage_id;
-        matches!(verdict, Verdict::Uncreated | Verdict::Exported).then(|| PermitRequest {
+        let needs_permit = matches!(verdict, Verdict::Uncreated | Verdict::Exported);
+        (needs_permit && !self.has_used_permit()).then(|| PermitRequest {
             directory_id: Recovery::derive_id(&(lineage_id, self.file_ids)),
             export_id: (verdict == Verdict::Exported).then_some(lineage_id),
         })

@@ -1,9 +1,9 @@
 //! Applies the verdict on a node's directory at its start, and keeps the progress record current afterwards.
 
-use pavane_core::{Recovery, RecoveryId};
+use pavane_core::Recovery;
 use serde::{Deserialize, Serialize};
 
-use super::restart_proof::RestartProof;
+use super::restart_proof::{RestartProof, draw_continuity_id};
 use super::superblock::{Acceptance, DirectoryState, Superblock, draw_lineage_id};
 use super::verdict::{Verdict, decide_verdict};
 use super::{NodeDisk, PermitRequest, PermitScope, get_unix_time_ms};
@@ -149,38 +149,28 @@ impl DiskHistory {
         };
 
         (self.verdict, self.end_offset) = (Some(verdict), end_offset);
+        if self.durability.has_durable_state || self.durability.has_peers {
+            self.restart_proof = RestartProof::create(&self.disk, proven_id, end_offset)
+                .inspect_err(|error| tracing::warn!(%error, "cannot create the restart proof, so the next start has none"))
+                .ok();
+        }
         let can_rejoin = self.durability.is_replicated && !self.has_unreplicated_data();
         if !has_lost_disk || accepts_loss && !can_rejoin {
             self.activate_directory()?;
         } else if !self.is_exported() {
             self.record_refusal(can_rejoin)?;
         }
-        if self.durability.has_durable_state || self.durability.has_peers {
-            let continuity_id = self.begin_restart_proof(proven_id)?;
-            recovery.continuity_id = self.durability.has_peers.then_some(continuity_id);
-        }
+        self.update_restart_proof()?;
+        // Without shared memory for this node, every start has a new id.
+        recovery.continuity_id = self.durability.has_peers.then(|| {
+            (self.restart_proof.as_ref())
+                .map_or_else(draw_continuity_id, RestartProof::get_continuity_id)
+        });
         Ok(recovery)
     }
 
-    /// Returns `proven_id` or else a new id. Without shared memory for this node, every start has a new id.
-    fn begin_restart_proof(
-        &mut self,
-        proven_id: Option<RecoveryId>,
-    ) -> Result<RecoveryId, ConfigError> {
-        let draw_id = || RecoveryId::hash_parts(&rand::random::<u64>());
-        let id = proven_id.unwrap_or_else(draw_id);
-        self.restart_proof = RestartProof::create(&self.disk, id)
-            .inspect_err(|error| tracing::warn!(%error, "cannot create the restart proof, so the next start has none"))
-            .ok();
-        self.update_restart_proof()?;
-        Ok(self
-            .restart_proof
-            .as_ref()
-            .map_or_else(draw_id, |proof| proof.continuity_id))
-    }
-
-    fn update_restart_proof(&self) -> Result<(), ConfigError> {
-        (self.restart_proof.iter())
+    fn update_restart_proof(&mut self) -> Result<(), ConfigError> {
+        (self.restart_proof.iter_mut())
             .try_for_each(|proof| proof.record_offset(&self.disk, self.end_offset))
     }
 

@@ -31,7 +31,7 @@ use file_id::{read_anchored_id, read_file_id};
 pub(crate) use history::{DiskHistory, Durability};
 use legacy::{LINEAGE_NAME, LegacyTrust};
 pub use permit::{Grant, PermitRequest, PermitScope};
-use progress::{Progress, ProgressRecord, StartSummary};
+use progress::{Progress, ProgressRecord, RecordMirror, StartSummary};
 pub use restart_proof::erase_restart_proof;
 use superblock::{
     Acceptance, DirectoryState, SUPERBLOCK_NAME, SUPERBLOCK_VERSION, Superblock, draw_lineage_id,
@@ -66,6 +66,8 @@ struct NodeDisk {
     progress: Progress,
     /// The summary of the next record.
     summary: StartSummary,
+    /// Those of the restart proof at this start. A command has none.
+    mirrors: Vec<RecordMirror>,
 }
 
 impl ClusterDirectory {
@@ -116,6 +118,7 @@ impl NodeDisk {
             legacy_trust: None,
             summary: (progress.get_record()).map_or_else(Default::default, |record| record.summary),
             progress,
+            mirrors: Vec::new(),
         };
         disk.load_legacy_times()?;
         let path = disk.get_path(SUPERBLOCK_NAME);
@@ -137,6 +140,7 @@ impl NodeDisk {
         node: &NodeEntry,
     ) -> Result<Self, ConfigError> {
         let mut disk = Self::load(directory, manifest, node)?;
+        disk.load_mirrors()?;
         disk.repair_progress_record().map(|()| disk)
     }
 

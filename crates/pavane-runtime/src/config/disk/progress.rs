@@ -173,12 +173,21 @@ fn read_modification_time(path: &Path) -> Result<Option<SystemTime>, ConfigError
 }
 
 /// An original record, as a [restart proof](super::restart_proof) repeats it outside the file system.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct RecordMirror {
     /// The [file id](read_file_id) of the directory of records, which a rollback keeps and a copy does not.
-    directory_id: u64,
-    start_number: u64,
+    pub directory_id: u64,
+    pub start_number: u64,
     pub record: ProgressRecord,
+}
+
+impl RecordMirror {
+    /// Returns whether `other` is a later record of the same directory.
+    pub fn precedes(&self, other: &Self) -> bool {
+        self.directory_id == other.directory_id
+            && (self.start_number, self.record.end_offset)
+                < (other.start_number, other.record.end_offset)
+    }
 }
 
 /// The progress records of one node.
@@ -278,18 +287,27 @@ impl Progress {
         })
     }
 
-    /// Returns whether the original record has returned to a state before `mirror`. Each later record outranks `mirror`.
-    pub fn compare_mirror(&mut self, mirror: &RecordMirror) -> bool {
-        self.mirrored_start_number = mirror.start_number;
-        self.create_mirror().is_some_and(|own| {
-            own.directory_id == mirror.directory_id
-                && (own.start_number, own.record.end_offset)
-                    < (mirror.start_number, mirror.record.end_offset)
-        })
+    /// Returns the record of `mirrors` from before a rollback of the original one. Each later record outranks `mirrors`.
+    pub fn find_later_record(&mut self, mirrors: &[RecordMirror]) -> Option<ProgressRecord> {
+        let start_numbers = mirrors.iter().map(|mirror| mirror.start_number);
+        self.mirrored_start_number = start_numbers.max().unwrap_or(0);
+        let own = self.create_mirror()?;
+        Some(mirrors.iter().find(|mirror| own.precedes(mirror))?.record)
+    }
+
+    /// See [`RecordMirror::directory_id`].
+    pub fn get_directory_id(&self) -> u64 {
+        self.directory_id
     }
 
     pub fn is_recording(&self) -> bool {
         self.file.is_some()
+    }
+
+    /// Returns the start number that [`Self::begin_recording`] will use.
+    pub fn get_next_start_number(&self) -> u64 {
+        let last_number = (self.record_names.last()).map_or(0, |last| last.start_number);
+        (last_number.max(self.mirrored_start_number)).saturating_add(1)
     }
 
     /// Durably replaces all earlier records.
@@ -301,10 +319,7 @@ impl Progress {
     fn create_record(&mut self, mut record: ProgressRecord) -> io::Result<()> {
         create_private_directory(&self.record_directory)?;
         self.directory_id = read_directory_id(&self.record_directory)?;
-        let last_number = (self.record_names.last()).map_or(0, |last| last.start_number);
-        let start_number = last_number
-            .max(self.mirrored_start_number)
-            .saturating_add(1);
+        let start_number = self.get_next_start_number();
         let name = RecordName {
             start_number,
             rename_count: 0,

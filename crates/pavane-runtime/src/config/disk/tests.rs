@@ -1,4 +1,5 @@
 mod interruptions;
+mod restart_proofs;
 
 use std::process::Command;
 
@@ -191,6 +192,7 @@ fn interrupted_bootstrap_is_repeated_only_for_the_same_directory() {
         "rm -r data; mv waiting data",
     ] {
         machine.run_shell(script);
+        erase_restart_proof(machine.manifest.cluster_id, "a-0-0").unwrap();
         assert!(machine.grant_request(machine.request_permit()).is_none());
         assert!(machine.start_node(grant, 0).0.has_lost_disk);
     }
@@ -214,9 +216,12 @@ fn export_disables_its_source_and_activates_one_copy() {
     let (recovery, history) = machine.start_node(None, 0);
     assert!(recovery.has_lost_disk && history.get_permit_request().is_none());
     machine.run_shell("rm -r $N");
+    let cluster_id = machine.manifest.cluster_id;
+    erase_restart_proof(cluster_id, "a-0-0").unwrap();
     assert!(machine.grant_request(machine.request_permit()).is_none());
     for is_first in [true, false] {
         machine.run_shell("rm -r data; mkdir data; cp -a admin/nodes data");
+        erase_restart_proof(cluster_id, "a-0-0").unwrap();
         let grant = machine.grant_request(machine.request_permit());
         assert_eq!(machine.start_node(grant, 0).0.has_lost_disk, !is_first);
     }

@@ -44,7 +44,7 @@ pub use outcomes::RequestStatus;
 pub use parts::LegacyPart;
 pub use pavane::ByteString;
 pub use record::Payload;
-pub use retries::RetryLimits;
+pub use retries::{RequestContent, RetryLimits};
 pub use shard_map::{
     HashInterval, MovedShards, OwnedShards, Reassignment, Reassignments, ShardMap,
     compute_shard_index, find_tag,

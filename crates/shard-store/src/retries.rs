@@ -29,6 +29,19 @@ impl Payload<'_> {
     }
 }
 
+/// Identifies a request by the hash of its client id, its request id and the hash of its content.
+#[pavane::data]
+#[derive(Copy, PartialOrd, Ord)]
+pub struct RequestContent(u64, u64, u64);
+
+impl RequestContent {
+    /// Returns the request of `attempt`.
+    pub fn from_attempt(attempt: &Attempt) -> Self {
+        let key = RequestKey::new(&attempt.commit.client_id, attempt.commit.request_id);
+        Self(key.client_key, key.request_id, attempt.get_content_hash())
+    }
+}
+
 impl Store {
     /// Whether it has dropped no outcome, and no outcome or part is from a version before 0.3.0.
     pub fn lacks_legacy_outcomes(&self) -> bool {
@@ -43,6 +56,30 @@ impl Store {
             && clients.count_records() == 0
             && *forgotten == Default::default()
             && (outcome_hashes.chain(part_hashes)).all(|hash| hash != UNKNOWN_CONTENT_HASH)
+    }
+
+    /// Iterates over the transactions in memory, from `first_position` on, that are among `requests`. It yields the value
+    /// of the request, the position and the version. Only the home of a transaction can also compare its content.
+    pub fn find_transactions<'a, T>(
+        &'a self,
+        requests: &'a BTreeMap<RequestContent, T>,
+        first_position: u64,
+    ) -> impl Iterator<Item = (&'a T, (u64, u64))> {
+        let transactions = self.contents.transactions.iter_from(first_position);
+        transactions.flat_map(move |(position, bytes)| {
+            let payload = Payload::from_history(bytes);
+            let key = payload.get_request_key();
+            let create_bound = |hash| RequestContent(key.client_key, key.request_id, hash);
+            let is_same_content = move |request: &RequestContent| {
+                (self.contents.outcomes.queue.find_outcome(key)).is_none_or(|outcome| {
+                    outcome.get_location() != Some(Location::Position(position))
+                        || [request.2, UNKNOWN_CONTENT_HASH].contains(&outcome.content_hash)
+                })
+            };
+            (requests.range(create_bound(0)..=create_bound(u64::MAX)))
+                .filter(move |(request, _)| is_same_content(request))
+                .map(move |(_, value)| (value, (position, payload.version)))
+        })
     }
 
     /// `commit` is this shard's part of a request with this `content_hash`.

@@ -6,6 +6,8 @@ mod absent_shards;
 mod announcements;
 #[path = "forked_rollbacks/failovers.rs"]
 mod failovers;
+#[path = "forked_rollbacks/lost_sequencer.rs"]
+mod lost_sequencer;
 #[path = "forked_rollbacks/restores.rs"]
 mod restores;
 

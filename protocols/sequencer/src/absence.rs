@@ -140,7 +140,7 @@ impl Sequencer {
             }
         });
         self.absences.merge(&absences, Absence::clone_from);
-        self.complete_recovery();
+        self.complete_recovery(|sources| context.choose_member(sources));
         context.set_problem(self.get_health(context).into_problem());
     }
 

@@ -319,7 +319,7 @@ impl Sequencer {
             self.update_mismatch(context);
         }
         if self.get_mismatch().is_none() && self.list_awaited_sources(context).is_empty() {
-            self.complete_recovery();
+            self.complete_recovery(|sources| context.choose_member(sources));
         }
         context.set_problem(self.get_health(context).into_problem());
     }
@@ -349,8 +349,9 @@ impl Sequencer {
         self.accepts_loss && self.operator_time_ms > self.get_last_restore_time_ms()
     }
 
-    /// Begins to serve. Each source has made a claim that does not prevent that, or is absent.
-    pub(crate) fn complete_recovery(&mut self) {
+    /// Begins to serve. Each source has made a claim that does not prevent that, or is absent. `choose_source` orders
+    /// the sources that get positions after an accepted loss.
+    pub(crate) fn complete_recovery(&mut self, choose_source: impl FnMut(&MemberSet) -> Member) {
         let accepts_loss = self.has_new_acceptance();
         self.evidence_reports = MemberMap::new();
         let has_unproven_cuts = self.has_new_operator_time() && !self.is_committed_backup;
@@ -363,7 +364,7 @@ impl Sequencer {
         if has_unproven_cuts {
             self.renumber_unproven_cuts();
         }
-        self.open_claimed_sessions(accepts_loss);
+        self.open_claimed_sessions(accepts_loss, choose_source);
         let next_version = self.sessions.version_floor + 1;
         let offset = next_version.saturating_sub(self.ledger.end.position);
         self.sessions.version_offset = offset.max(self.sessions.version_offset);
@@ -371,10 +372,14 @@ impl Sequencer {
         self.store_source_terms();
     }
 
-    fn open_claimed_sessions(&mut self, accepts_loss: bool) {
+    fn open_claimed_sessions(
+        &mut self,
+        accepts_loss: bool,
+        choose_source: impl FnMut(&MemberSet) -> Member,
+    ) {
         let mut claims = std::mem::take(&mut self.claims);
         if accepts_loss {
-            self.adopt_claims(&claims);
+            self.adopt_claims(&claims, choose_source);
         } else {
             claims.retain(|source, claim| self.compare_claim(source, claim).is_match());
         }
@@ -600,7 +605,11 @@ impl Sequencer {
 
     /// Makes the ledger agree with every claim. If one differed, the global log has gaps, so it is
     /// trimmed to its end.
-    fn adopt_claims(&mut self, claims: &MemberMap<HistorySummary>) {
+    fn adopt_claims(
+        &mut self,
+        claims: &MemberMap<HistorySummary>,
+        choose_source: impl FnMut(&MemberSet) -> Member,
+    ) {
         let mut differing = claims.clone();
         differing.retain(|source, claim| !self.compare_claim(source, claim).is_match());
         let Some((Max(cut), Max(position))) =
@@ -642,7 +651,9 @@ impl Sequencer {
             slices,
             applied_cuts: MemberMap::new(),
         });
-        let batch = Batch::from_applied_cuts(differing.map_values(|_, _| u64::MAX));
+        let mut applied_cuts = differing.map_values(|_, _| u64::MAX);
+        self.repeat_lost_decisions(claims, &mut applied_cuts, choose_source);
+        let batch = Batch::from_applied_cuts(applied_cuts);
         self.ledger
             .apply_change(batch.build_cut(&self.ledger, 0, 0));
         self.raise_log_start(self.ledger.get_first_position());

@@ -207,7 +207,7 @@ mod tests {
         let mut sequencer = Sequencer::create(&Default::default());
         let watermarks = Vec::from_iter((0..2000).map(|index| {
             sequencer.recovery_id = RecoveryId::hash_parts(&index);
-            sequencer.complete_recovery();
+            sequencer.complete_recovery(|_| unreachable!("no loss is accepted"));
             sequencer.get_watermark()
         }));
         let response = sequencer.classify_watermarks(&watermarks);

@@ -24,6 +24,7 @@ mod health;
 mod ledger;
 mod proposals;
 mod renumbering;
+mod resolution;
 mod scenarios;
 mod session;
 mod source;
@@ -39,6 +40,7 @@ pub use contact::FailureDetector;
 pub use epochs::{Epochs, HistoryResponse, HistoryStatus, TermRange};
 pub use health::Health;
 pub use ledger::{Cut, SequencerState};
+pub use resolution::{FoundDecision, Resolution};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use session::{
     Grant, HistorySummary, Origin, Session, SessionId, Succession, TermAnswer, TermReport, Terms,
@@ -185,6 +187,10 @@ choreography! {
         recovery_id: RecoveryId,
         /// The transactions that were undecided at the start, until the histories are compared.
         recovered_transactions: TransactionIds,
+        /// Whether the claim waits for [`Source::end_resolution`].
+        is_resolving: bool,
+        /// The decisions of those transactions at other sources, after an accepted loss.
+        resolution: Resolution,
         /// Whether the including role is still rebuilding its volatile state.
         is_restoring: bool,
         /// The position of the last transaction in a slice, or 0.
@@ -456,7 +462,7 @@ choreography! {
 
     /// Compares the histories of a source and the sequencer. The sequencer's frame dies with its
     /// process, so a claim that reaches it was made after its recovery.
-    on condition open_session at source: Source when (self.is_claim_due) {
+    on condition open_session at source: Source when (self.is_claim_due && !self.is_resolving) {
         source.{
             self.is_claim_due = false;
             self.claim_timer.set(CLAIM_INTERVAL, context);

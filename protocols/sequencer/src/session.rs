@@ -3,7 +3,7 @@
 //! A source and the sequencer exchange reports and slices only within a *session*. A session ends
 //! when either reads its state from disks again (a [`Recovery`]), since those may be old or empty.
 
-use crate::{Health, Progress, Slice, Source, TransactionId};
+use crate::{Health, Progress, Resolution, Slice, Source, TransactionId};
 use pavane::prelude::*;
 
 /// The rise of the floor for each millisecond up to the last restore, apart from [`ADDED_VERSIONS_PER_MILLISECOND`].
@@ -119,6 +119,7 @@ pub struct HistorySummary {
     pub(crate) end_position: u64,
     /// Its undecided transactions, if it has recovered or failed over since the last comparison.
     pub(crate) prepared: Option<TransactionIds>,
+    pub(crate) resolution: Resolution,
 }
 
 /// Announces the term of a source's leader.
@@ -244,7 +245,7 @@ impl Source {
         }
     }
 
-    fn is_recovering(&self) -> bool {
+    pub(crate) fn is_recovering(&self) -> bool {
         self.session.source_recovery != self.recovery_id
     }
 
@@ -280,6 +281,7 @@ impl Source {
     fn forget_compared_transactions(&mut self) {
         if !self.is_uncompared() {
             self.recovered_transactions = TransactionIds::default();
+            self.resolution = Resolution::default();
         }
     }
 
@@ -334,6 +336,7 @@ impl Source {
             prepared: self
                 .is_uncompared()
                 .then(|| self.recovered_transactions.clone()),
+            resolution: self.resolution.clone(),
         }
     }
 

@@ -23,6 +23,7 @@ mod participant;
 mod reads;
 mod reply;
 mod reply_limit;
+mod resolution;
 mod routes;
 pub mod scenarios;
 mod shard_export;
@@ -41,6 +42,7 @@ pub use ownership::{MOVE_CLIENT_ID, Moves};
 pub use participant::Counters;
 pub use reads::{Page, PageLimit, ReadResult};
 pub use reply::{Reply, RequestError, convert_expiry, convert_verdict};
+pub use resolution::CommittedParts;
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use shard_export::{
     Chunk, ChunkReply, Export, MAX_HANDOVER_TIMEOUT_FACTOR, MovePhase, OutgoingMove,
@@ -62,6 +64,7 @@ use outcome_ages::OUTCOME_MARK_COUNT;
 use participant::BlockReason;
 use pavane::{Watermark, prelude::*};
 use reply_limit::REPLY_INTERVAL;
+use resolution::DecisionQuery;
 use routes::get_final_outcome;
 use sequencer::{Decision, DirectVote, TransactionId, Verdict};
 use shard_store::{Archive, ArchiveReader, ArchiveWriter, EarlyBlock};
@@ -484,6 +487,19 @@ choreography! {
         when (self.can_renumber_entries()) interval (Duration::from_micros(1))
     {
         participant.{ self.renumber_entries(context); }
+    }
+
+    /// After an accepted loss, only another shard may still have the decision of a prepared part.
+    on condition resolve_parts at participant: Participant when (self.can_resolve_parts()) interval (Duration::from_millis(100)) {
+        let peers: [Participant] = participant.(context.list_members::<Participant>());
+        participant.(self.create_decision_query()) -> peers.query: DecisionQuery when (self.deferred_decisions.is_empty());
+        peers.(self.find_committed_parts(&query)) -> participant.replies: join CommittedParts
+            until all or timeout (4 * self.wait_timeout);
+        participant.{
+            if let Some(parts) = replies.into_value() {
+                self.end_resolution(parts);
+            }
+        }
     }
 
     /// Deletes the keys that a move has left behind.

@@ -80,6 +80,7 @@ impl Participant {
             .map_or(self.counters.transaction_position, |last| last.position);
         self.source
             .restore_transactions(prepared, last_position, context);
+        self.source.begin_resolution(context);
         self.undo_queue = UndoQueue::new(
             self.counters.progress.count,
             self.counters.transaction_position,

@@ -56,7 +56,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
         shortages::list_scenarios(),
         slow_holders::list_scenarios(),
         whole_store::list_scenarios(),
-        vec![fleet::create_scenario(), restores::create_scenario()],
+        vec![
+            fleet::create_scenario(),
+            restores::create_scenario(),
+            restores::create_lost_decision(),
+        ],
     ];
     groups.into_iter().flatten().collect()
 }

@@ -1,4 +1,4 @@
-//! A restore of disks that end with an entry which only its shard has seen.
+//! A restore of disks that end with an entry which only its shard has seen, and a loss of the sequencer.
 
 use super::outages::create_nodes;
 use super::{INTACT, create_commit, find_key};
@@ -44,6 +44,44 @@ pub fn create_scenario() -> Scenario {
             let is_unproven = (node.get_role::<Participant>())
                 .is_some_and(|shard| shard.source.has_unproven_entry());
             !is_unproven && get_version(node) > Some(1)
+        })
+        .set_suite(Suite::Nightly)
+}
+
+fn mark_acceptance(restart_count: u32, recovery: Recovery) -> Vec<Recovery> {
+    let recoveries = mark_restore(restart_count, recovery).into_iter();
+    Vec::from_iter(recoveries.map(|recovery| Recovery {
+        accepts_loss: restart_count > 0,
+        ..recovery
+    }))
+}
+
+/// The sequencer loses the only cut, which decides a transaction that one shard may not have applied.
+pub fn create_lost_decision() -> Scenario {
+    create_nodes("accepted-loss-of-a-decision", 1)
+        .set_parameter("trusts_disks", false)
+        .add_setup(Setup::exclude("apply_decisions"))
+        .add_setup(Setup::request("gateway", create_commit(1, &[], &[0, 1])))
+        .allow_restarts("shard", 1, INTACT)
+        .allow_restarts("sequencer", 1, &[Disk::Empty])
+        .map_recoveries("shard", mark_acceptance)
+        .map_recoveries("sequencer", mark_acceptance)
+        .allow_losses(0)
+        .limit_timeouts(0)
+        .limit_abandonments(0)
+        .limit_starts("reconcile_ownership", 1)
+        .limit_starts("resolve_parts", 1)
+        .add_node_invariant("the transaction keeps its version", |node| {
+            node.get_role::<Participant>().is_none_or(|shard| {
+                let get_version = |index| Some(shard.get_newest(&find_key(index))?.1);
+                (0..2).filter_map(get_version).all(|version| version == 1)
+            })
+        })
+        .expect_node("a later slice repeats the decision", |node| {
+            node.get_role::<Participant>().is_some_and(|shard| {
+                (shard.source.inbox.iter())
+                    .any(|slice| slice.cut > 1 && !slice.decisions.is_empty())
+            })
         })
         .set_suite(Suite::Nightly)
 }

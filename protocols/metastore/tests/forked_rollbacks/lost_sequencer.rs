@@ -1,0 +1,68 @@
+//! An operator accepts the loss of the sequencer's disks, while one shard has missed the slice of a transaction.
+
+use crate::restores::create_commit;
+use crate::{Cluster, GATEWAY, SEQUENCER};
+use metastore::{CommitResponse, commit, read, read_log};
+use pavane_simulation::Records;
+
+const LAGGING_SHARD: usize = GATEWAY + 1;
+
+/// Pauses the second shard `tick_count` after a put on it and a transaction. Returns whether that was acknowledged.
+fn verify_atomicity(tick_count: u32, keeps_old_disks: bool) -> bool {
+    let mut cluster = Cluster::start_with_groups(&[("shard", 1)]);
+    cluster.commit_until_answered(&create_commit(1, 2));
+    let old_disks = cluster.copy_disks();
+    let [mut put, transaction] = [2, 3].map(|request_id| create_commit(request_id, 2));
+    put.writes.remove(0);
+    cluster.simulation.send_request(GATEWAY, &put);
+    let token = cluster.simulation.send_request(GATEWAY, &transaction);
+    cluster.run_ticks(tick_count);
+    cluster.simulation.machines[LAGGING_SHARD].is_paused = true;
+    cluster.run_ticks(200);
+    let response = cluster.simulation.take_response::<commit::Request>(token);
+
+    let mut disks = cluster.copy_disks();
+    for index in SEQUENCER {
+        disks[index] = match keeps_old_disks {
+            true => old_disks[index].clone(),
+            false => Records::new(),
+        };
+    }
+    cluster.simulation.machines[LAGGING_SHARD].is_paused = false;
+    cluster.restore_disks(disks, None, true);
+    cluster.run_ticks(8000);
+    let keys = Vec::from_iter(transaction.writes.iter().map(|write| write.key.clone()));
+    let items = cluster.call_gateway(&read::Request { keys }).items;
+    let is_applied = |index: usize| items[index].value == transaction.writes[index].value;
+    assert_eq!(
+        is_applied(0),
+        is_applied(1),
+        "the transaction is half applied at tick_count {tick_count}: {items:?}"
+    );
+    let Some(Ok(CommitResponse::Committed { version, .. })) = response else {
+        return false;
+    };
+    assert!(
+        items.iter().all(|item| item.version == Some(version)),
+        "expected version {version} at tick_count {tick_count}: {items:?}"
+    );
+
+    // The put precedes the transaction, so it must not follow the trimmed part of the global log.
+    let (position, _) = cluster.commit_until_answered(&create_commit(4, 2));
+    let request = read_log::Request {
+        from: position,
+        limit: 1,
+    };
+    let first_position = cluster.call_gateway(&request).first_position;
+    assert_eq!(first_position, position, "tick_count {tick_count}");
+    true
+}
+
+#[test]
+fn accepted_loss_of_the_sequencer_completes_a_transaction_that_one_shard_has_applied() {
+    for keeps_old_disks in [false, true] {
+        let results = (0..10).map(|tick_count| verify_atomicity(tick_count, keeps_old_disks));
+        let results = Vec::from_iter(results);
+        assert!(!results[0] && results[9], "{results:?}");
+    }
+}

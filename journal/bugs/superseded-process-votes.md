@@ -39,3 +39,8 @@ The invariant now takes an admitted process at the entry with which it will vote
 
 **Cost.** About 20 bytes for each member in each append and ballot; the time was not measured. A rejoin has one round fewer. A recovery that fails between its votes leaves its voters
 non-voting, so the group then needs all replicas. A candidate that missed an admission needs one more attempt. The wire version is 7.
+
+**Open.** A former process that restarts beside its running successor rejoins, and so supersedes that one. No commit is lost, and one of the two votes.
+Its messages and files equal those of a machine that has its address back after the successor's death, which must rejoin without an operator.
+Only the successor's liveness differs, and the leader cannot observe it: peers answer on the connection that a member has opened last. Refusing a joiner while the admitted process still sends would also keep
+a real successor out for as long as a half-dead former one does.

@@ -145,6 +145,8 @@ pub struct RecoveryProposal {
     pub stored_commits: MemberMap<EntryId>,
     /// Whether the candidate is voting.
     pub is_voting: bool,
+    /// The time of the last `restore` or `accept-loss` after which the candidate has become a voter, or 0.
+    pub followed_time_ms: u64,
 }
 
 /// What some replicas know about their disks. See [`Recovery`].

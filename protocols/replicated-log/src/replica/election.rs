@@ -250,6 +250,7 @@ impl Replica {
             && !(self.is_awaiting_bootstrap(context) && proposal.request.ballot.term > 1)
             && proposal.request.ballot.last <= self.get_last();
         let Max(witness_end) = self.grant_pre_vote(proposal.request.clone(), context)?;
+        self.end_late_restore(proposal.followed_time_ms);
         self.detect_outdated_disk(&proposal.stored_commits, context);
         self.pull_from_candidate(&proposal);
         Some(self.create_disk_report(&proposal, is_preferred, witness_end, context))

@@ -73,6 +73,7 @@ impl Replica {
             commit: self.find_proven_commit(),
             stored_commits: (*self.stored_commits).clone(),
             is_voting: self.is_reported_as_voting(),
+            followed_time_ms: self.operator_record.group_time_ms,
         }
     }
 

@@ -118,13 +118,18 @@ impl Replica {
         }
     }
 
-    /// Handles an append, and returns whether this replica may follow its sender. The group may have recovered
-    /// from the same restore while this replica's disk was still empty.
+    /// Ends the restore of an imported backup if the group has followed a leader after the restore at `operator_time_ms`,
+    /// and that is the same one. It has then recovered while this replica's disk was still empty.
+    pub(super) fn end_late_restore(&mut self, operator_time_ms: u64) {
+        if self.operator_record.backup_end.is_some() && operator_time_ms == self.operator_time_ms {
+            self.set_restore_stage(RestoreStage::Ended);
+        }
+    }
+
+    /// Handles an append, and returns whether this replica may follow its sender.
     pub(super) fn end_restore(&mut self, epoch: Epoch) -> bool {
-        let is_same_restore = self.operator_record.backup_end.is_some()
-            && epoch.operator_time_ms == self.operator_time_ms;
+        self.end_late_restore(epoch.operator_time_ms);
         let can_follow = self.get_restore_stage() != RestoreStage::Restored;
-        let can_follow = can_follow || is_same_restore;
         if can_follow {
             self.set_restore_stage(RestoreStage::Ended);
         }

@@ -55,7 +55,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
     .chain([
         create_accepted_power_loss(),
         // The candidate hears of the leader while it waits.
-        enable_timers(create_scenario("partial-recovery-and-heartbeat", 5, Bounds { heartbeats: 1, writes: 1, ..NONE }))
+        enable_timers(create_scenario("partial-recovery-and-heartbeat", 5, Bounds { heartbeats: 1, writes: 1, restarts: 1, disks: &[Disk::Intact], ..NONE }))
+            .map_recoveries(KIND, |restart_count, recovery| vec![Recovery { accepts_loss: restart_count > 0, ..recovery }])
+            .expect_node("a replica may omit another", |node| {
+                (node.get_role::<Replica>()).is_some_and(|replica| replica.accepts_loss && !replica.has_leader())
+            })
             .set_parameter("recover_without_one_replica", true)
             .limit_starts("recover_partially", 1)
             .set_suite(Suite::Nightly),

@@ -186,3 +186,37 @@ fn late_import_follows_only_a_leader_of_the_same_restore() {
         assert_eq!(cluster.get_replica(2).is_voting(), is_expected);
     }
 }
+
+#[test]
+fn late_import_takes_part_only_in_a_recovery_of_the_same_restore() {
+    for is_same_restore in [true, false] {
+        let (mut cluster, follower, last) = create_pinned_backup();
+        let chunks = export_chunks(&mut cluster, follower, last).unwrap();
+        (0..3).for_each(|index| cluster.kill_node(index));
+        cluster.run_for(10 * TICK);
+        let restore = create_restore(&cluster);
+        (0..2).for_each(|index| import_chunks(&mut cluster, index, &chunks, restore));
+        let lost_disk = pavane::Recovery {
+            has_lost_disk: true,
+            ..Default::default()
+        };
+        restart_on_disk(&mut cluster, 2, &Records::new(), lost_disk);
+        wait_for_service(&mut cluster);
+        write_value(&mut cluster, 0, "after the restore");
+
+        let disks = [0, 1].map(|index| cluster.machines[index].copy_disk());
+        (0..3).for_each(|index| cluster.kill_node(index));
+        cluster.run_for(10 * TICK);
+        let late_restore = match is_same_restore {
+            true => restore,
+            false => create_restore(&cluster),
+        };
+        import_chunks(&mut cluster, 2, &chunks, late_restore);
+        (0..2).for_each(|index| restart_on_disk(&mut cluster, index, &disks[index], restore));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.are_all_voting(), is_same_restore);
+        if is_same_restore {
+            assert_value(&mut cluster, 0, "after the restore");
+        }
+    }
+}

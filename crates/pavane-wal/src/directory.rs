@@ -135,6 +135,19 @@ impl Directory {
         self.move_files("outdated")
     }
 
+    /// Lists the results of [`Self::set_aside_files`] in the directory at `path`. It takes no lock.
+    pub fn list_corrupt_directories(path: &Path) -> Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for entry in fs::read_dir(path).add_context("list", path)? {
+            let entry = entry.add_context("list", path)?;
+            let is_corrupt = (entry.file_name().to_str())
+                .and_then(|name| name.strip_prefix("corrupt-"))
+                .is_some_and(|number| number.parse::<u64>().is_ok());
+            paths.extend(is_corrupt.then(|| entry.path()));
+        }
+        Ok(paths)
+    }
+
     fn move_files(&self, prefix: &str) -> Result<PathBuf> {
         self.verify_unused()?;
         let mut number = 1;

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use crate::directory::LockedDirectory;
@@ -13,12 +14,13 @@ use crate::error::IoContext;
 use crate::manifest::{LogStart, MANIFEST_NAME, Manifest};
 use crate::metadata::{MetadataFile, get_metadata_path};
 use crate::segment::{Segment, get_segment_path};
-use crate::{Error, Result};
+use crate::{Error, Options, Result};
 
 /// Free files are kept up to the number of live segments plus this count: a checkpoint frees about
 /// half of the log at once, and the log then grows back to the same size.
 const EXTRA_FREE_SEGMENT_COUNT: u64 = 2;
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
+const NO_SEQUENCE: u64 = u64::MAX;
 
 /// The queue is bounded by the segment count: each segment causes a few commands.
 pub(crate) enum Command {
@@ -31,13 +33,18 @@ pub(crate) enum Command {
     DeleteFreeFiles,
     /// Reports that all earlier commands have succeeded.
     Confirm(Sender<()>),
+    /// `first_unsynced_sequence` has changed from [`NO_SEQUENCE`].
+    ScheduleMetadataSync,
 }
 
 struct Worker {
     directory: Arc<LockedDirectory>,
     manifest: Manifest,
     free_paths: Vec<PathBuf>,
-    copies_metadata: bool,
+    options: Options,
+    /// The first segment whose metadata file has unsynced frames.
+    first_unsynced_sequence: Arc<AtomicU64>,
+    metadata_sync_time: Option<Instant>,
 }
 
 /// A segment has a metadata file only with [`crate::Options::copies_metadata`].
@@ -63,14 +70,20 @@ impl Worker {
     ) -> Result<()> {
         self.delete_excess_files()?;
         loop {
+            let timeout = (self.metadata_sync_time).map_or(VERIFICATION_INTERVAL, |time| {
+                VERIFICATION_INTERVAL.min(time.saturating_duration_since(Instant::now()))
+            });
             let received = match self.manifest.get_sequences().is_empty() {
                 true => commands.recv().map_err(RecvTimeoutError::from),
-                false => commands.recv_timeout(VERIFICATION_INTERVAL),
+                false => commands.recv_timeout(timeout),
             };
             self.verify_files()?;
             let command = match received {
                 Ok(command) => command,
-                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Timeout) => {
+                    self.sync_due_metadata()?;
+                    continue;
+                }
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             };
             match command {
@@ -92,8 +105,30 @@ impl Worker {
                     self.manifest.checkpoint = checkpoint;
                     self.manifest.store(&self.directory)?;
                 }
+                Command::ScheduleMetadataSync => {
+                    self.metadata_sync_time =
+                        Some(Instant::now() + self.options.metadata_sync_interval)
+                }
             }
         }
+    }
+
+    fn sync_due_metadata(&mut self) -> Result<()> {
+        if (self
+            .metadata_sync_time
+            .take_if(|time| *time <= Instant::now()))
+        .is_none()
+        {
+            return Ok(());
+        }
+        let first_sequence = (self.first_unsynced_sequence).swap(NO_SEQUENCE, Ordering::SeqCst);
+        for sequence in first_sequence.max(self.manifest.start.sequence)..self.manifest.end_sequence
+        {
+            let path = get_metadata_path(&get_segment_path(&self.directory.path, sequence));
+            ignore_missing_file(fs::File::open(&path).and_then(|file| file.sync_data()))
+                .add_context("sync", &path)?;
+        }
+        Ok(())
     }
 
     /// A log that could not be recovered must acknowledge no more records.
@@ -129,7 +164,7 @@ impl Worker {
             sector_count,
             prewrite,
         )?;
-        if self.copies_metadata {
+        if self.options.copies_metadata {
             segment.metadata = Some(MetadataFile::create(&segment, self.manifest.log_id)?);
         }
         // The file must be durable before the manifest lists it.
@@ -165,14 +200,16 @@ pub(crate) struct Maintenance {
     commands: Option<Sender<Command>>,
     results: Receiver<Result<Segment>>,
     thread: Option<JoinHandle<()>>,
+    first_unsynced_sequence: Arc<AtomicU64>,
 }
 
 impl Maintenance {
     pub fn spawn(
         directory: Arc<LockedDirectory>,
         manifest: Manifest,
-        copies_metadata: bool,
+        options: Options,
     ) -> Result<Self> {
+        let first_unsynced_sequence = Arc::new(AtomicU64::new(NO_SEQUENCE));
         let (commands, command_receiver) = mpsc::channel();
         let (result_sender, results) = mpsc::channel();
         // Deleting them would make the file system discard their blocks, which delays every sync.
@@ -181,7 +218,9 @@ impl Maintenance {
         let mut worker = Worker {
             directory: directory.clone(),
             manifest,
-            copies_metadata,
+            options,
+            first_unsynced_sequence: first_unsynced_sequence.clone(),
+            metadata_sync_time: None,
             free_paths: files.into_iter().map(|(_, path)| path).collect(),
         };
         let thread = thread::Builder::new()
@@ -198,7 +237,15 @@ impl Maintenance {
             commands: Some(commands),
             results,
             thread: Some(thread),
+            first_unsynced_sequence,
         })
+    }
+
+    /// Call it after a write to the metadata file of segment `sequence`.
+    pub fn schedule_metadata_sync(&self, sequence: u64) {
+        if (self.first_unsynced_sequence).fetch_min(sequence, Ordering::SeqCst) == NO_SEQUENCE {
+            self.send_command(Command::ScheduleMetadataSync);
+        }
     }
 
     pub fn send_command(&self, command: Command) {

@@ -5,7 +5,7 @@
 //! "Protocol-Aware Recovery for Consensus-Based Storage", FAST 2018).
 //!
 //! A frame is written after its batch is synced, so it also proves that the batch was not torn. It is
-//! not synced itself: recovery writes the frames that a power loss has discarded.
+//! synced in the background, and recovery writes the frames that a power loss has discarded.
 
 use std::collections::BTreeMap;
 use std::fs::File;

@@ -1,5 +1,7 @@
 //! The tunable parameters of the log.
 
+use std::time::Duration;
+
 /// How a new segment file gets its disk space. A recycled file needs none of these.
 ///
 /// The measurements are in `journal/write-ahead-log.md`.
@@ -36,6 +38,11 @@ pub struct Options {
     /// the caller must then obtain the payloads elsewhere. Turn it on if peers hold them
     /// (`journal/entry-repair.md`).
     pub copies_metadata: bool,
+    /// The time between two syncs of those copies, while records are appended. A power loss discards the later ones.
+    pub metadata_sync_interval: Duration,
+    /// An offset after which no caller has relied on the log, if one is known. Recovery then accepts a deleted or
+    /// unreadable part of the last segments that follows it.
+    pub acknowledged_offset: Option<u64>,
 }
 
 impl Options {
@@ -52,6 +59,8 @@ impl Default for Options {
             allocation: Allocation::default(),
             starts_at_checkpoint: false,
             copies_metadata: false,
+            metadata_sync_interval: Duration::from_millis(250),
+            acknowledged_offset: None,
         }
     }
 }

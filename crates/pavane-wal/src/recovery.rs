@@ -15,7 +15,7 @@ use crate::directory::LockedDirectory;
 use crate::index::Index;
 use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::metadata::{BatchMetadata, MetadataFile};
-use crate::segment::{BlockReader, FIRST_DATA_SECTOR, Segment};
+use crate::segment::{BlockReader, FIRST_DATA_SECTOR, Segment, create_missing_segment};
 use crate::{Error, Options, Result, Writer};
 
 /// The syncs of other nodes on the disk queue behind one such read of each recovering node.
@@ -32,6 +32,8 @@ struct SegmentScan {
     max_gap_sector_count: u32,
     /// The last batch, if it has one record and the metadata file lacks it.
     uncopied_record: Option<(BatchHeader, Bytes)>,
+    /// The failed read of a block that may belong to a complete batch at `next_sector_index`.
+    read_error: Option<Error>,
 }
 
 impl SegmentScan {
@@ -49,13 +51,30 @@ impl SegmentScan {
         Ok(headers.min_by_key(|header| header.offset))
     }
 
+    /// Returns the reason for which a batch may follow the last one, after [`Self::recover_batch`] has found none.
+    fn into_tail_error(self) -> Option<Error> {
+        let segment = &self.blocks.segment;
+        let create_error = || Error::new_corruption(&segment.path, "the segment is missing");
+        self.read_error.or(segment.is_missing.then(create_error))
+    }
+
     /// Like [`Self::read_batch`], but restores a damaged batch that the metadata file describes.
     fn recover_batch(
         &mut self,
         offset: u64,
         damaged_ranges: &mut Vec<Range<u64>>,
     ) -> Result<Option<(BatchHeader, Records)>> {
-        self.uncopied_record = None;
+        (self.uncopied_record, self.read_error) = (None, None);
+        // The failed read may be transient, and explains why the blocks after it do not fit.
+        (self.read_or_restore_batch(offset, damaged_ranges))
+            .map_err(|error| self.read_error.take().unwrap_or(error))
+    }
+
+    fn read_or_restore_batch(
+        &mut self,
+        offset: u64,
+        damaged_ranges: &mut Vec<Range<u64>>,
+    ) -> Result<Option<(BatchHeader, Records)>> {
         let (sector_index, sector_count) =
             (self.next_sector_index, self.blocks.segment.sector_count);
         let Some(metadata) = &mut self.blocks.segment.metadata else {
@@ -109,7 +128,18 @@ impl SegmentScan {
         while next_index < limit_sector_index && next_index - gap_start < self.max_gap_sector_count
         {
             let sector_index = next_index;
-            let (header, body) = match self.blocks.read_block(sector_index, end_sector_index)? {
+            let block = match self.blocks.read_block(sector_index, end_sector_index) {
+                Err(error) if error.is_unreadable() => {
+                    if !std::mem::replace(&mut is_torn, true) {
+                        self.read_error = Some(error);
+                    }
+                    // Each read of a bad sector may take seconds.
+                    next_index = (sector_index + 1).next_multiple_of(BLOCK_SECTOR_COUNT);
+                    continue;
+                }
+                result => result?,
+            };
+            let (header, body) = match block {
                 (
                     BlockState::Valid {
                         header,
@@ -182,6 +212,10 @@ pub struct Recovery {
     /// Records that end at or before this offset are not returned.
     start_offset: u64,
     damaged_ranges: Vec<Range<u64>>,
+    /// Why a segment may have a batch after the last one so far. A batch of a later segment at that offset refutes it.
+    tail_error: Option<Error>,
+    /// The first segment whose metadata file may have unsynced frames.
+    first_unsynced_sequence: u64,
 }
 
 impl Recovery {
@@ -197,9 +231,12 @@ impl Recovery {
             options,
             index: Index::new(manifest.start),
             next_sequence: manifest.start.sequence,
+            // A killed process may have left such frames in its last two segments, which a prepared one follows.
+            first_unsynced_sequence: manifest.end_sequence.saturating_sub(3),
             manifest,
             scan: None,
             damaged_ranges: Vec::new(),
+            tail_error: None,
             records: Records::default(),
         };
         if options.starts_at_checkpoint && options.is_worth_skipping(skipped_offsets) {
@@ -272,7 +309,11 @@ impl Recovery {
     }
 
     fn open_scan(&self, sequence: u64) -> Result<SegmentScan> {
-        let segment = Segment::open(&self.directory.path, self.manifest.log_id, sequence)?;
+        let (path, log_id) = (&self.directory.path, self.manifest.log_id);
+        let segment = match self.options.copies_metadata {
+            true => Segment::open_or_replace(path, log_id, sequence)?,
+            false => Segment::open(path, log_id, sequence)?,
+        };
         // A killed process may have written a batch without syncing it. Only the active
         // segment and its prepared successor can hold one.
         if self.manifest.end_sequence - sequence <= 2 {
@@ -282,6 +323,7 @@ impl Recovery {
             blocks: BlockReader::new(segment, READ_AHEAD_SECTOR_COUNT),
             next_sector_index: FIRST_DATA_SECTOR,
             uncopied_record: None,
+            read_error: None,
             max_gap_sector_count: if self.has_skipped_records() {
                 MAX_GAP_SECTOR_COUNT
             } else {
@@ -319,17 +361,22 @@ impl Recovery {
     fn load_batch(&mut self) -> Result<bool> {
         loop {
             if let Some(scan) = &mut self.scan
-                && let Some((header, records)) =
-                    scan.recover_batch(self.index.end_offset, &mut self.damaged_ranges)?
+                && let Some((header, records)) = (scan
+                    .recover_batch(self.index.end_offset, &mut self.damaged_ranges))
+                .map_err(|error| self.tail_error.take().unwrap_or(error))?
             {
                 self.index
                     .add_batch(scan.blocks.segment.sequence, header, scan.next_sector_index);
-                self.records = records;
+                (self.records, self.tail_error) = (records, None);
                 return Ok(true);
             }
-            self.scan = None;
+            let tail_error = self.scan.take().and_then(SegmentScan::into_tail_error);
+            self.tail_error = self.tail_error.take().or(tail_error);
             if self.next_sequence >= self.manifest.end_sequence {
-                return Ok(false);
+                let is_complete = (self.options.acknowledged_offset)
+                    .is_some_and(|offset| offset <= self.index.end_offset);
+                let error = self.tail_error.take().filter(|_| !is_complete);
+                return error.map_or(Ok(false), Err);
             }
             self.scan = Some(self.open_next_scan()?);
             self.next_sequence += 1;
@@ -393,6 +440,8 @@ impl Recovery {
             && let Some(metadata) = &mut scan.blocks.segment.metadata
         {
             let ranges = list_payload_ranges();
+            let sequence = scan.blocks.segment.sequence;
+            self.first_unsynced_sequence = self.first_unsynced_sequence.min(sequence);
             metadata.append_batch(BatchMetadata::new(
                 header,
                 scan.next_sector_index,
@@ -436,6 +485,9 @@ impl Recovery {
             .index
             .get_last_sequence()
             .map_or(start.sequence, |last| last + 1);
+        for sequence in start.sequence..end_sequence {
+            create_missing_segment(&self.directory.path, sequence)?;
+        }
         // A killed process may have exchanged the manifest's two files without syncing the directory.
         // Until that is done, a power loss can restore the file that the next `store` overwrites.
         self.directory.sync_entries()?;
@@ -448,7 +500,9 @@ impl Recovery {
                 MetadataFile::restore_header(&self.directory.path, self.manifest.log_id, sequence)?;
             }
         }
-        Writer::new(self.directory, self.manifest, self.index, self.options)
+        let writer = Writer::new(self.directory, self.manifest, self.index, self.options)?;
+        writer.schedule_metadata_sync(self.first_unsynced_sequence);
+        Ok(writer)
     }
 }
 
@@ -486,7 +540,7 @@ mod tests {
             }
             segment.write_sectors(FIRST_DATA_SECTOR, sectors).unwrap();
             let segment = Segment::open(temporary.path(), 0, 0).unwrap();
-            let mut scan = SegmentScan { blocks: BlockReader::new(segment, 16), next_sector_index: FIRST_DATA_SECTOR, max_gap_sector_count: u32::MAX, uncopied_record: None };
+            let mut scan = SegmentScan { blocks: BlockReader::new(segment, 16), next_sector_index: FIRST_DATA_SECTOR, max_gap_sector_count: u32::MAX, uncopied_record: None, read_error: None };
             match scan.recover_batch(0, &mut Vec::new()) {
                 Ok(Some((header, records))) => {
                     let lengths: Vec<usize> = records.map(|(_, record)| record.len()).collect();

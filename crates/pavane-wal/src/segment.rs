@@ -13,7 +13,7 @@ use crate::block::{
 };
 use crate::directory::FILE_MODE;
 use crate::error::IoContext;
-use crate::metadata::{MetadataFile, find_salt};
+use crate::metadata::{MetadataFile, find_salt, get_metadata_path};
 use crate::{Error, FORMAT_VERSION, READABLE_VERSIONS, Result};
 
 /// The first full block is the segment header.
@@ -32,6 +32,16 @@ pub(crate) fn parse_segment_sequence(path: &Path) -> Option<u64> {
         .strip_suffix(".wal")?
         .parse()
         .ok()
+}
+
+/// Creates an empty file in place of a deleted segment, whose blocks then count as damaged.
+pub(crate) fn create_missing_segment(directory: &Path, sequence: u64) -> Result<()> {
+    let path = get_segment_path(directory, sequence);
+    let mut options = OpenOptions::new();
+    match (options.write(true).create_new(true).mode(FILE_MODE)).open(&path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        result => result.map(drop).add_context("create", &path),
+    }
 }
 
 fn encode_segment_header(version: u32, log_id: u64, sequence: u64) -> Vec<u8> {
@@ -75,6 +85,8 @@ pub(crate) struct Segment {
     pub sector_count: u32,
     /// Present while the segment is written or recovered with [`crate::Options::copies_metadata`].
     pub metadata: Option<MetadataFile>,
+    /// Whether the file is deleted. It then reads as an empty one, and `file` is its metadata file.
+    pub is_missing: bool,
 }
 
 impl Segment {
@@ -132,6 +144,28 @@ impl Segment {
         Ok(segment)
     }
 
+    /// Like [`Self::open`], but also succeeds if only the metadata file is left.
+    pub fn open_or_replace(directory: &Path, log_id: u64, sequence: u64) -> Result<Self> {
+        let path = get_segment_path(directory, sequence);
+        let is_missing = !path.try_exists().add_context("inspect", &path)?;
+        let Some(salt) = is_missing
+            .then(|| find_salt(&path, (log_id, sequence)))
+            .flatten()
+        else {
+            return Self::open(directory, log_id, sequence);
+        };
+        let metadata_path = get_metadata_path(&path);
+        Ok(Self {
+            file: File::open(&metadata_path).add_context("open", &metadata_path)?,
+            path,
+            sequence,
+            salt,
+            sector_count: 0,
+            metadata: None,
+            is_missing,
+        })
+    }
+
     /// Returns the verified first block, and adopts its salt.
     fn read_header_block(&mut self) -> Result<FullBlock> {
         let mut buffer = SectorBuffer::default();
@@ -161,6 +195,7 @@ impl Segment {
             sequence,
             salt: 0,
             metadata: None,
+            is_missing: false,
             sector_count,
         })
     }
@@ -219,7 +254,7 @@ impl Segment {
         let bytes = sectors.as_flattened_mut();
         let mut filled_bytes = 0;
         // A read that ends inside a page reached the end of the file.
-        while filled_bytes < bytes.len() && filled_bytes % BLOCK_BYTES == 0 {
+        while !self.is_missing && filled_bytes < bytes.len() && filled_bytes % BLOCK_BYTES == 0 {
             let position = get_position(sector_index) + filled_bytes as u64;
             match self.file.read_at(&mut bytes[filled_bytes..], position) {
                 Ok(0) => break,

@@ -146,7 +146,7 @@ impl Writer {
             buffer: SectorBuffer::default(),
             active: None,
             checkpoint_offset: manifest.checkpoint.start,
-            maintenance: Maintenance::spawn(directory.clone(), manifest, options.copies_metadata)?,
+            maintenance: Maintenance::spawn(directory.clone(), manifest, options)?,
             failure: None,
             _directory: directory,
         })
@@ -215,8 +215,17 @@ impl Writer {
             );
             (metadata.append_batch(batch))
                 .inspect_err(|error| self.failure = Some(error.to_string()))?;
+            let sequence = active.segment.sequence;
+            self.schedule_metadata_sync(sequence);
         }
         Ok(end_offset)
+    }
+
+    /// Makes the background thread sync the metadata files from that of segment `sequence` on.
+    pub(crate) fn schedule_metadata_sync(&self, sequence: u64) {
+        if self.options.copies_metadata {
+            self.maintenance.schedule_metadata_sync(sequence);
+        }
     }
 
     /// Writes and syncs the longest prefix of `records` that fits a batch, and returns its length.

@@ -1,7 +1,7 @@
 //! Replicas whose logs are damaged, or cannot be read.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use metastore::{Write, read_log};
@@ -207,6 +207,38 @@ async fn unreadable_log_is_set_aside_only_while_the_other_replicas_run() {
     verify_log_entry(&client, 1).await;
 }
 
+#[tokio::test]
+async fn bad_sector_without_data_stops_no_replica() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    let library_path = compile_library(&cluster, "failing_read");
+    cluster.apply_action("kill", &names[2..]);
+    // The first unused block could hold a further batch, and a later one could not.
+    for block_distance in [0, 2] {
+        let (key, value) = ("key".into(), Some("value".into()));
+        (client
+            .commit_writes(Vec::new(), vec![Write { key, value }])
+            .await)
+            .unwrap();
+        cluster.apply_action("kill", &names[1..2]);
+        let find_unused_block = |path: PathBuf| {
+            let bytes = fs::read(&path).unwrap();
+            let block_count = 1 + bytes.iter().rposition(|&byte| byte != 0)? / 4096;
+            let offset = (block_count + block_distance) * 4096;
+            (offset < bytes.len()).then(|| (fs::metadata(path).unwrap().ino(), offset))
+        };
+        let segments = list_segments(&cluster, &names[1]).into_iter();
+        let (inode, offset) = segments.rev().find_map(find_unused_block).unwrap();
+        let mut command = cluster.create_pavane_command(&["start", &names[1]]);
+        command
+            .env("LD_PRELOAD", &library_path)
+            .env("BAD_INODE", inode.to_string())
+            .env("BAD_OFFSET", offset.to_string());
+        expect_success(command.output().unwrap());
+    }
+    commit_value(&client, 1).await;
+}
+
 const SHARD_REPLICAS: [&str; 3] = ["shard-0-0", "shard-0-1", "shard-0-2"];
 
 /// Commits four values, each of which is in a record of its own on the replicas called `names`.
@@ -340,6 +372,19 @@ async fn majority_with_damaged_logs_supplies_the_commit_that_the_intact_replica_
     damage_value(&cluster, SHARD_REPLICAS[0], 3);
     damage_value(&cluster, SHARD_REPLICAS[1], 2);
     cluster.run_pavane(&["up"]);
+    for number in 1..=5 {
+        verify_log_entry(&client, number).await;
+    }
+}
+
+#[tokio::test]
+async fn majority_with_deleted_segments_supplies_the_commit_that_the_intact_replica_missed() {
+    let (cluster, client) = stop_with_lagging_replica().await;
+    // The second segment is the last one with a record.
+    for (name, number) in SHARD_REPLICAS.into_iter().zip([1, 5]) {
+        fs::remove_file(find_value(&cluster, name, number).unwrap().0).unwrap();
+    }
+    cluster.run_pavane(&["up", "--timeout", "30"]);
     for number in 1..=5 {
         verify_log_entry(&client, number).await;
     }

@@ -1,6 +1,7 @@
 //! Recovery from the write-ahead log.
 
 use std::path::Path;
+use std::time::Duration;
 
 use pavane_core::Node;
 use pavane_wal::{Directory, Options, Writer};
@@ -11,6 +12,9 @@ use super::unhandled_damage;
 use crate::NodeError;
 use crate::config::DiskHistory;
 use crate::replica_group::ReplicaGroup;
+
+/// The least mean time between two syncs of metadata files on one host. Each commits the file system's journal.
+const METADATA_SYNC_INTERVAL: Duration = Duration::from_millis(32);
 
 /// Replays the `directory` at `path` into a node from `create_node`, and starts that
 /// node. `group` is given if it can supply all its data. Otherwise corruption is an error.
@@ -39,6 +43,8 @@ pub(crate) fn recover_node(
         let mut recovery = directory.recover(Options {
             starts_at_checkpoint,
             copies_metadata: is_replica,
+            metadata_sync_interval: METADATA_SYNC_INTERVAL * sharing_count.max(8) as u32,
+            acknowledged_offset: history.get_acknowledged_offset(),
             ..Options::default()
         })?;
         while let Some((offset, record)) = recovery.read_record()? {

@@ -7,6 +7,8 @@ use crate::*;
 
 const OPTIONS: Options = Options {
     copies_metadata: false,
+    metadata_sync_interval: std::time::Duration::ZERO,
+    acknowledged_offset: None,
     initial_segment_bytes: 256 << 10,
     max_segment_bytes: 256 << 10,
     allocation: pavane_wal::Allocation::Adaptive,

@@ -338,3 +338,40 @@ fn repair_of_the_active_metadata_file_shares_it_with_the_writer() {
     flip_first_batch(directory.path());
     assert_eq!(repair_metadata(&writer.create_reader()), (1, 1));
 }
+
+#[test]
+fn deleted_segment_costs_only_its_payloads_if_a_later_one_shows_its_end() {
+    for starts_at_checkpoint in [false, true] {
+        let (directory, expected) = create_log(3);
+        let segments = list_segments(directory.path());
+        segments[..2]
+            .iter()
+            .for_each(|path| fs::remove_file(path).unwrap());
+        for _ in 0..2 {
+            let log = recover_log(directory.path(), starts_at_checkpoint).unwrap();
+            assert_eq!(log.records.last(), expected.last());
+            assert!(starts_at_checkpoint || log.records[0] == remove_payload(&expected[0]));
+            assert_eq!(verify_log(&log.writer.create_reader())[0].start, 0);
+        }
+    }
+}
+
+/// A link to `/dev/null` takes the place of each metadata file, since a sync of that device fails.
+#[test]
+fn metadata_file_is_synced_without_a_further_append() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = recover_log(directory.path(), false).unwrap().writer;
+    writer.append_record(0, b"first", &[]).unwrap();
+    let path = list_segments(directory.path())[0].with_extension("meta");
+    let link_path = directory.path().join("link");
+    std::os::unix::fs::symlink("/dev/null", &link_path).unwrap();
+    fs::rename(link_path, path).unwrap();
+    _ = writer.append_record(5, b"second", &[]);
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(20);
+    while writer.poll_failure().is_ok() {
+        assert!(std::time::Instant::now() < deadline, "no sync");
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    let error = writer.poll_failure().unwrap_err().to_string();
+    assert!(error.contains("sync") && error.contains(".meta"), "{error}");
+}

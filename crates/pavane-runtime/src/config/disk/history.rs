@@ -246,6 +246,13 @@ impl DiskHistory {
         !self.disk.summary.is_incomplete && decide_verdict(&facts) == Verdict::Current
     }
 
+    /// Returns the offset after which no output has depended on the log, if the progress record shows it.
+    pub fn get_acknowledged_offset(&self) -> Option<u64> {
+        let record = self.disk.read_facts(0, self.durability).record?;
+        (record.is_original && record.has_same_lineage && record.is_exact)
+            .then_some(record.end_offset)
+    }
+
     /// Identifies the latest record, unless that is a copy or of another generation. The result
     /// changes before the node acknowledges a further entry, on any directory.
     fn hash_record(&self) -> Option<u64> {

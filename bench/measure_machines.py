@@ -177,6 +177,7 @@ class Machine:
         self.exchange.gather_values()
         address = None
         if self.is_coordinator:
+            self.run_cluster_command("bootstrap")
             self.run_cluster_command("status", "--wait")
             nodes = json.loads(self.run_cluster_command("status", "--json"))["nodes"]
             key = ("gateway", self.arguments.machine)

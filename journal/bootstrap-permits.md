@@ -23,7 +23,7 @@ A permit is bound, with a sync, to the id of the first directory that asks, befo
 superblock, so an emptied directory and a copy of the waiting one both have another. A grant can therefore be repeated at any time.
 
 File identity does not survive `cp`, `rsync` or `tar`, but it does survive a disk image. So a permit is used implicitly only in the boot and on the device
-of its creation. An explicit `bootstrap` from a rolled-back disk remains, as part of the assumption in docs/operations/lost-data.md.
+of its creation. `bootstrap` takes one of another boot [only with a flag](bugs/overlooked-permit.md).
 
 For a move, an `import` command that trusts an export was the first plan. The export stays on the old host, and is the obvious thing to copy again after the new
 host loses its disk. So an export gets a permit too, which names its lineage. The cost is that the old host must reach the new one once.

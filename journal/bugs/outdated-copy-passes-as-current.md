@@ -15,7 +15,9 @@
 | Trust a directory if `cluster.json` was migrated from an old version | Every upgraded cluster has such a manifest |
 | Read the format from the log's manifest | A start rewrites that before it stores the superblock |
 
-**Not covered.** A copy of 0.4.0 or 0.5.0 that lacks `lineage.json` and its progress record still looks like a directory of 0.3.0, until its first start with a later release.
+**A copy without `lineage.json` and its progress record** also looked like a directory of 0.3.0. One of 0.5.0 is now recognized by the version of its records, which costs a directory of 0.3.0 further reads of its log at the upgrade
+(`copy_of_release_0_5_0_without_its_lineage_does_not_pass_as_a_directory_of_0_3_0`). One of 0.4.0 still passes: it has the same files and format versions as a copy of 0.3.0.
+The stamp in the marker would tell both copies from an original, but 0.3.0 served copies, and its data must still open.
 
 **Tests.** `earlier_copy_with_hard_links_is_lost`, `log_without_a_superblock_or_a_record_is_trusted_only_with_a_file_of_release_0_3_0` and
 `record_with_any_flipped_bit_is_ignored_and_one_of_version_3_is_read`. Three tests that forge a record now renew or omit its checksum.

@@ -13,5 +13,4 @@
 
 **Cost.** An addition needs a majority of the durable nodes to answer or have their directories here.
 
-**Open.** A cluster without any durable node has only stateless ones to ask. And the permit is issued before that majority has stored the addition, so a failure during `init` can leave it
-with fewer until the nodes tell each other. Checking at the delivery does not suffice, since a node takes a permit from its own directory. The permit would need a pending state that a repeated `init` completes.
+**Open.** A cluster without any durable node has only stateless ones to ask. The permit is [pending](added-permit-precedes-majority.md) until that majority has stored the addition.

@@ -7,8 +7,10 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, PermitScope};
-use crate::control::{ControlClient, ControlRequest};
+use crate::config::{
+    ClusterDirectory, ClusterId, ConfigError, Grant, Manifest, NodeEntry, PermitScope,
+};
+use crate::control::{ControlClient, ControlRequest, NodeDescription};
 use crate::network::{find_listening_user, is_identified_user};
 
 const MIN_DELIVERY_INTERVAL: Duration = Duration::from_millis(20);
@@ -33,29 +35,70 @@ struct Delivery {
 }
 
 impl Delivery {
-    /// Returns the reason for which the permit of `node` remains, if it does.
-    async fn deliver_permit(&self, node: &NodeEntry) -> Result<Option<String>, ConfigError> {
+    fn new(
+        directory: &ClusterDirectory,
+        manifest: &Manifest,
+        scope: PermitScope,
+    ) -> Result<Self, ConfigError> {
+        let is_shared =
+            (manifest.nodes.iter()).any(|node| manifest.get_settings(&node.kind).allow_other_users);
+        Ok(Self {
+            directory: directory.clone(),
+            cluster_id: manifest.cluster_id,
+            scope,
+            client: ControlClient::new(directory, manifest)?,
+            owner_id: (directory.get_root().metadata().ok())
+                .filter(|_| !manifest.tls && !is_shared)
+                .map(|metadata| metadata.uid()),
+        })
+    }
+
+    /// Fails with the reason if `node` does not answer, or another user's process does.
+    async fn send_grant(
+        &self,
+        node: &NodeEntry,
+        grant: Option<Grant>,
+    ) -> Result<NodeDescription, String> {
         if let Some(owner_id) = self.owner_id
             && let Some(user_id) = find_listening_user(&node.address)
             && !(is_identified_user(user_id)
                 && [owner_id, 0, rustix::process::geteuid().as_raw()].contains(&user_id))
         {
-            return Ok(Some(format!(
+            return Err(format!(
                 "user {user_id} listens on {}, and does not own the data directory",
                 node.address
-            )));
+            ));
         }
-        let send_request = async |grant| {
-            let request = ControlRequest::Bootstrap {
-                name: node.name.clone(),
-                grant,
-            };
-            self.client.send_request(&node.address, &request).await
+        let request = ControlRequest::Bootstrap {
+            name: node.name.clone(),
+            grant,
         };
-        let description = match send_request(None).await {
+        let response = self.client.send_request(&node.address, &request).await;
+        response.map_err(|error| format!("{}: {error}", node.address))
+    }
+
+    /// Revokes the permit of `node`, whose directory is current, and deletes its image.
+    fn revoke_permit(&self, node: &NodeEntry) -> Result<(), ConfigError> {
+        let permit = (self.directory).lock_permit(self.cluster_id, &node.name, self.scope)?;
+        permit.map_or(Ok(()), |permit| {
+            if permit.applies_to(node) {
+                let path = self.directory.get_node_directory(&node.name);
+                _ = std::fs::remove_file(path.join(crate::backup::IMAGE_NAME));
+                _ = std::fs::remove_dir(path);
+            }
+            permit.remove_file()
+        })
+    }
+
+    /// Returns the reason for which the permit of `node` remains, if it does.
+    async fn deliver_permit(&self, node: &NodeEntry) -> Result<Option<String>, ConfigError> {
+        let description = match self.send_grant(node, None).await {
             Ok(description) => description,
-            Err(error) => return Ok(Some(format!("{}: {error}", node.address))),
+            Err(reason) => return Ok(Some(reason)),
         };
+        if description.has_current_disk {
+            return self.revoke_permit(node).map(|()| None);
+        }
         if description.permit_request.is_some() {
             let path = self.directory.get_node_directory(&node.name);
             if let Err(error) = crate::backup::send_image(&self.client, &path, &node.address).await
@@ -76,18 +119,14 @@ impl Delivery {
         }
         let grant = match description.permit_request {
             Some(request) => permit.grant_request(request)?,
-            None if description.has_current_disk || !permit.is_for_export() => {
-                if description.has_current_disk {
-                    let path = self.directory.get_node_directory(&node.name);
-                    _ = std::fs::remove_file(path.join(crate::backup::IMAGE_NAME));
-                    _ = std::fs::remove_dir(path);
-                }
-                return permit.remove_file().map(|()| None);
-            }
+            None if !permit.is_for_export() => return permit.remove_file().map(|()| None),
             None => None,
         };
         let reason = match (grant, permit.is_for_export()) {
             (Some(_), _) => "it is opening its directory",
+            _ if permit.is_pending() => {
+                "no majority has stored its addition; repeat `pavane cluster init`"
+            }
             (None, true) => {
                 "its directory is not a complete copy of the export, or another copy has received the permit"
             }
@@ -95,9 +134,9 @@ impl Delivery {
         };
         drop(permit);
         if grant.is_some()
-            && let Err(error) = send_request(grant).await
+            && let Err(reason) = self.send_grant(node, grant).await
         {
-            return Ok(Some(format!("{}: {error}", node.address)));
+            return Ok(Some(reason));
         }
         Ok(Some(reason.to_owned()))
     }
@@ -114,17 +153,7 @@ pub async fn deliver_permits(
     if names.is_empty() {
         return Ok(Vec::new());
     }
-    let is_shared =
-        (manifest.nodes.iter()).any(|node| manifest.get_settings(&node.kind).allow_other_users);
-    let delivery = Arc::new(Delivery {
-        directory: directory.clone(),
-        cluster_id: manifest.cluster_id,
-        scope,
-        client: ControlClient::new(directory, manifest)?,
-        owner_id: (directory.get_root().metadata().ok())
-            .filter(|_| !manifest.tls && !is_shared)
-            .map(|metadata| metadata.uid()),
-    });
+    let delivery = Arc::new(Delivery::new(directory, manifest, scope)?);
     let nodes = (manifest.nodes.iter()).filter(|node| names.binary_search(&node.name).is_ok());
     let tasks = JoinSet::from_iter(nodes.cloned().map(|node| {
         let delivery = delivery.clone();
@@ -142,6 +171,25 @@ pub async fn deliver_permits(
         .collect::<Result<Vec<_>, ConfigError>>()?;
     pending.sort();
     Ok(pending)
+}
+
+/// Revokes the permit in `directory` of each of `nodes` that has a current directory. It creates no node.
+pub async fn revoke_permits(
+    directory: &ClusterDirectory,
+    manifest: &Manifest,
+    nodes: Vec<NodeEntry>,
+) -> Result<(), ConfigError> {
+    let delivery = Arc::new(Delivery::new(directory, manifest, PermitScope::AnyBoot)?);
+    let tasks = JoinSet::from_iter(nodes.into_iter().map(|node| {
+        let delivery = delivery.clone();
+        async move {
+            match delivery.send_grant(&node, None).await {
+                Ok(description) if description.has_current_disk => delivery.revoke_permit(&node),
+                _ => Ok(()),
+            }
+        }
+    }));
+    tasks.join_all().await.into_iter().collect()
 }
 
 /// Delivers the permits of a node's data directory to the nodes of other machines, until it is dropped.

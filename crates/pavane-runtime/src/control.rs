@@ -106,6 +106,12 @@ pub struct NodeDescription {
     pub build: BuildDescription,
     /// Whether the replica has not voted since a start with an empty directory.
     pub has_incomplete_log: bool,
+    /// Whether the replica is voting, and knows of no damaged entry.
+    #[serde(default)]
+    pub is_intact_voter: bool,
+    /// The time of the `accept-loss` with which the replica has started, until it votes.
+    #[serde(default)]
+    pub acceptance_time_ms: Option<u64>,
     /// Whether its directory has all that it has acknowledged.
     pub has_current_disk: bool,
     /// It is given if a permit would make its directory current.

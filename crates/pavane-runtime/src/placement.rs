@@ -91,7 +91,7 @@ impl Manifest {
         }
     }
 
-    /// Adopts the changes of `placement` that this manifest lacks, and returns the indices of their nodes.
+    /// Adopts the changes of `placement` that this manifest lacks, and returns the indices of the nodes with a new generation.
     ///
     /// # Errors
     /// If the two disagree about the node at an index. The manifest is then unchanged.
@@ -111,9 +111,17 @@ impl Manifest {
                 nodes.push(node.clone());
             } else if let Some(known) = nodes.get_mut(index)
                 && known.name == node.name
-                && known.generation < node.generation
             {
-                *known = node.clone();
+                // A node raises this by itself, without a new generation.
+                let min_data_generation = known.min_data_generation.max(node.min_data_generation);
+                let is_later = known.generation < node.generation;
+                if is_later {
+                    *known = node.clone();
+                }
+                known.min_data_generation = min_data_generation;
+                if !is_later {
+                    continue;
+                }
             } else {
                 continue;
             }
@@ -150,11 +158,13 @@ impl PlacementRecord {
 
     /// Reads the record of the node called `name`. A damaged one counts as absent, since peers supply
     /// its contents again. The write-ahead log reports a directory of another cluster.
-    pub fn load(directory: &ClusterDirectory, name: &str, cluster_id: ClusterId) -> Option<Self> {
-        let record = load_checksummed::<Self>(&Self::get_path(directory, name), RECORD_VERSION);
-        record
-            .ok()?
-            .filter(|record| record.cluster_id == cluster_id)
+    pub fn load(
+        directory: &ClusterDirectory,
+        name: &str,
+        cluster_id: ClusterId,
+    ) -> Result<Option<Self>, ConfigError> {
+        let record = load_checksummed::<Self>(&Self::get_path(directory, name), RECORD_VERSION)?;
+        Ok(record.filter(|record| record.cluster_id == cluster_id))
     }
 
     /// Durably records the placement of `manifest` for the process of `node`.
@@ -168,7 +178,7 @@ impl PlacementRecord {
             generation: node.generation,
             placement: manifest.get_placement(),
         };
-        if Self::load(directory, &node.name, manifest.cluster_id).as_ref() == Some(&record) {
+        if Self::load(directory, &node.name, manifest.cluster_id)?.as_ref() == Some(&record) {
             return Ok(());
         }
         save_checksummed(
@@ -181,13 +191,17 @@ impl PlacementRecord {
 
 impl ClusterDirectory {
     /// Returns the generation with which the node called `name` last ran in this directory.
-    pub fn load_last_generation(&self, name: &str, cluster_id: ClusterId) -> Option<u64> {
-        PlacementRecord::load(self, name, cluster_id).map(|record| record.generation)
+    pub fn load_last_generation(
+        &self,
+        name: &str,
+        cluster_id: ClusterId,
+    ) -> Result<Option<u64>, ConfigError> {
+        Ok(PlacementRecord::load(self, name, cluster_id)?.map(|record| record.generation))
     }
 
     /// Adds the placement of `manifest` to the record of the stopped node called `name`, if it has one here.
     pub fn record_placement(&self, name: &str, manifest: &Manifest) -> Result<(), ConfigError> {
-        let record = PlacementRecord::load(self, name, manifest.cluster_id);
+        let record = PlacementRecord::load(self, name, manifest.cluster_id)?;
         let Some((record, index)) = record.zip(manifest.find_node(name)) else {
             return Ok(());
         };
@@ -199,13 +213,14 @@ impl ClusterDirectory {
     }
 
     /// Adds what the nodes in this directory have recorded to `manifest`. A node whose record
-    /// contradicts the manifest reports that when it starts.
+    /// is unreadable, or contradicts the manifest, reports that when it starts.
     pub fn merge_recorded_placements(&self, manifest: &mut Manifest) {
         let mut known = manifest.get_placement();
         for index in 0..manifest.nodes.len() {
             let record =
                 PlacementRecord::load(self, &manifest.nodes[index].name, manifest.cluster_id);
-            if let Some(record) = record.filter(|record| known.is_behind(&record.placement)) {
+            if let Some(record) = (record.ok().flatten()).filter(|record| record.placement != known)
+            {
                 _ = manifest.merge_placement(&record.placement);
                 known = manifest.get_placement();
             }

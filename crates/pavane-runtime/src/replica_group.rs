@@ -7,13 +7,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::config::{ClusterDirectory, Manifest, NodeEntry};
-use crate::control::{ControlClient, ControlRequest};
+use crate::control::{ControlClient, ControlRequest, NodeDescription};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The time for which a replica with an unreadable log waits for others that start with it.
 const PEER_START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The replica group of `node`.
+#[derive(Clone)]
 pub(crate) struct ReplicaGroup {
     directory: ClusterDirectory,
     manifest: Manifest,
@@ -33,9 +34,9 @@ impl ReplicaGroup {
         (self.manifest.nodes.iter()).filter(|other| other.is_same_group(&self.node))
     }
 
-    /// Returns whether the other replicas that answer with a complete log are a majority of the whole group.
-    /// A starting replica does not answer, so two never count on each other.
-    fn has_complete_majority(&mut self) -> bool {
+    /// Returns whether the other replicas that answer with a description that `is_counted` are a majority of the whole
+    /// group. A starting replica does not answer, so two never count on each other.
+    pub fn has_majority(&mut self, is_counted: impl Fn(NodeDescription) -> bool) -> bool {
         self.directory.merge_recorded_placements(&mut self.manifest);
         let client = ControlClient::new(&self.directory, &self.manifest);
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -47,7 +48,7 @@ impl ReplicaGroup {
         let is_complete = |peer: &&NodeEntry| {
             let response =
                 runtime.block_on(client.send_request(&peer.address, &ControlRequest::Describe));
-            response.is_ok_and(|description| !description.has_incomplete_log)
+            response.is_ok_and(&is_counted)
         };
         let peers = self
             .list_replicas()
@@ -60,7 +61,7 @@ impl ReplicaGroup {
     /// Returns whether the group can do without this replica's log, after a wait for its start.
     pub fn wait_for_complete_majority(&mut self) -> bool {
         let deadline = Instant::now() + PEER_START_TIMEOUT;
-        while !self.has_complete_majority() {
+        while !self.has_majority(|description| !description.has_incomplete_log) {
             if Instant::now() > deadline {
                 return false;
             }

@@ -55,6 +55,7 @@ fn each_machine_and_client_has_its_own_key_and_only_the_operator_issues() {
         .unwrap();
         machines.run_pavane(name, &format!("up --machine {name}"));
     }
+    machines.run_pavane(OPERATOR, "bootstrap");
     let status = machines.run_pavane(OPERATOR, "status --wait");
     assert!(status.contains("expires within 30 days"), "{status}");
     machines.commit_keys(10);

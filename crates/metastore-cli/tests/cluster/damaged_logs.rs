@@ -208,6 +208,27 @@ async fn unreadable_log_is_set_aside_only_while_the_other_replicas_run() {
 }
 
 #[tokio::test]
+async fn corrupt_files_are_deleted_only_if_space_is_short_and_the_other_replicas_vote() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    commit_value(&client, 1).await;
+    cluster.apply_action("kill", &names[..2]);
+    // A sparse file of 4 TiB makes any disk short of space.
+    let paths = [(0, 1 << 42), (1, 1)].map(|(index, length)| {
+        let path = get_node_path(&cluster, &names[index]).join("corrupt-1");
+        fs::create_dir(&path).unwrap();
+        let file = File::create(path.join("000000000000.wal")).unwrap();
+        file.set_len(length).unwrap();
+        path
+    });
+    cluster.run_pavane(&["start", &names[0]]);
+    assert!(paths[0].exists());
+    cluster.run_pavane(&["up"]);
+    wait_until(|| !paths[0].exists());
+    assert!(paths[1].exists());
+}
+
+#[tokio::test]
 async fn bad_sector_without_data_stops_no_replica() {
     let cluster = start_cluster();
     let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));

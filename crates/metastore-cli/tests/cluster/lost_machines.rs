@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::atomic::Ordering;
 
-use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
+use crate::placement::{Machines, OPERATOR, assert_refused, copy_path, format_topology};
 use crate::rollback::roll_back_record;
 use crate::support::{expect_success, wait_until};
 
@@ -100,8 +100,8 @@ fn fresh_directories_do_not_bootstrap_a_cluster_again() {
     machines.accept_loss(0);
 }
 
-#[test]
-fn accepted_loss_revokes_the_unused_permits_that_reach_its_nodes() {
+/// Starts machines 1 to 3 without their permits.
+fn start_with_overlooked_permits() -> Machines {
     let machines = Machines::create();
     expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
     for name in NAMES {
@@ -113,17 +113,57 @@ fn accepted_loss_revokes_the_unused_permits_that_reach_its_nodes() {
     for name in NAMES {
         machines.run_pavane(name, &format!("up --machine {name}"));
     }
-    for name in ["m1", OPERATOR] {
-        machines.run_pavane(name, "status --wait");
-    }
+    machines.run_pavane("m1", "status --wait");
+    machines
+}
+
+#[test]
+fn accepted_loss_revokes_the_unused_permits_that_reach_its_nodes() {
+    let machines = start_with_overlooked_permits();
+    machines.run_pavane(OPERATOR, "status");
+    assert_eq!(machines.count_permits(), 0);
     machines.commit_keys(2);
     machines.stop_machines(&NAMES);
     for name in NAMES {
         machines.delete_directory(name);
     }
     machines.expect_lost_data(NAMES);
-    let permits = fs::read_dir(machines.get_path("operator/permits"));
-    assert_eq!(permits.into_iter().flatten().count(), 0);
+}
+
+#[test]
+fn status_creates_no_node_with_an_overlooked_permit() {
+    let machines = start_with_overlooked_permits();
+    machines.stop_machines(&NAMES);
+    for name in NAMES {
+        machines.delete_directory(name);
+    }
+    let permit_count = machines.count_permits();
+    machines.expect_lost_data(NAMES);
+    assert!(permit_count > 0 && machines.count_permits() == permit_count);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn bootstrap_refuses_the_permits_of_another_boot_without_a_confirmation_as_root() {
+    let machines = Machines::create();
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
+    for name in NAMES {
+        machines.distribute_files(name);
+        machines.start_machine(name);
+    }
+    let run_after_reboot = |arguments| {
+        let command = machines.create_command(OPERATOR, arguments);
+        let script = r#"mount --bind /proc/version /proc/sys/kernel/random/boot_id && exec "$@""#;
+        let mut wrapper = std::process::Command::new("unshare");
+        wrapper.args(["--mount", "sh", "-c", script, "sh"]);
+        wrapper.arg(command.get_program()).args(command.get_args());
+        wrapper.output().unwrap()
+    };
+    let permit_count = machines.count_permits();
+    assert_refused(run_after_reboot("bootstrap"), "--never-started");
+    assert_eq!(machines.count_permits(), permit_count);
+    expect_success(run_after_reboot("bootstrap --never-started"));
+    machines.commit_keys(2);
 }
 
 #[test]

@@ -356,3 +356,39 @@ fn machine_that_dies_before_the_first_start_is_replaced() {
     machines.run_pavane(OPERATOR, "bootstrap");
     machines.run_pavane(OPERATOR, "status --wait");
 }
+
+#[test]
+fn export_with_a_mistyped_host_can_be_corrected_before_the_old_hosts_export() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    let format_hosts = |prefix| format_topology(&[1, 2, 3]).replace("127.0.0.", prefix);
+    for prefix in ["127.0.9.", "127.0.1."] {
+        expect_success(machines.run_export(OPERATOR, &format_hosts(prefix)));
+    }
+    for name in NAMES {
+        machines.distribute_files(name);
+        expect_success(machines.run_export(name, &format_hosts("127.0.1.")));
+    }
+    machines.start_exports(NAMES, ["m4", "m5", "m6"]);
+    machines.verify_keys();
+}
+
+#[test]
+fn directory_whose_replica_has_rejoined_without_its_export_is_not_exported() {
+    let machines = Machines::start("");
+    machines.stop_machines(&["m1"]);
+    let format_host = |host| format_topology(&[1, 2, 3]).replace("127.0.0.1", host);
+    expect_success(machines.run_export(OPERATOR, &format_host("127.0.1.1")));
+    machines.distribute_files("m4");
+    machines.run_pavane("m4", "up --machine m1");
+    machines.run_pavane("m2", "status --wait");
+    machines.commit_keys(10);
+    machines.stop_machines(&["m4"]);
+
+    // Only the running nodes know that the replica has rejoined.
+    expect_success(machines.run_export(OPERATOR, &format_host("127.0.2.1")));
+    assert_refused(
+        machines.run_export("m1", &format_host("127.0.2.1")),
+        "are not their current ones",
+    );
+}

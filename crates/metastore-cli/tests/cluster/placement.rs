@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use metastore::{Write, read};
 use metastore_client::{Gateways, StoreClient};
+use pavane::runtime::config::{ClusterDirectory, PermitScope};
 use pavane::runtime::tls::{Identity, load_client_config};
 use serde_json::{Value, json};
 
@@ -123,7 +124,17 @@ impl Machines {
             self.distribute_files(name);
             self.run_pavane(name, &format!("up --machine {name}"));
         }
+        if self.count_permits() > 0 {
+            self.run_pavane(OPERATOR, "bootstrap");
+        }
         self.run_pavane(OPERATOR, "status --wait");
+    }
+
+    pub(crate) fn count_permits(&self) -> usize {
+        let directory = ClusterDirectory::new(self.get_path(OPERATOR));
+        let cluster_id = directory.load_manifest().unwrap().cluster_id;
+        let names = directory.list_permits(cluster_id, PermitScope::AnyBoot);
+        names.unwrap().len()
     }
 
     /// Returns `field` of every node, by name.

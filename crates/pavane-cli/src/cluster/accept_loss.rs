@@ -117,7 +117,7 @@ pub fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
         // A translated address is not local.
         let is_hosted = is_on_this_machine(cluster, node)
             || has_run_here && node.generation == 0
-            || directory.has_current_directory(node, manifest.cluster_id);
+            || directory.has_current_directory(node, manifest.cluster_id)?;
         nodes.extend(is_hosted.then_some(node));
         machines.extend((has_run_here && node.is_local()).then_some(&node.machine));
     }

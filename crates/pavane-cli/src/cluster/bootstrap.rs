@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use pavane_runtime::bootstrap::{self, PendingNode};
-use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry, PermitScope};
+use pavane_runtime::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry, PermitScope};
 use pavane_runtime::control::ControlRequest;
 
 use super::builds::Build;
@@ -97,25 +97,69 @@ pub fn issue_added_permits(
     Ok(())
 }
 
-/// Issues the permits of a new cluster, or records the added durable nodes in the stopped nodes' directories.
-pub fn issue_permits(
-    directory: &ClusterDirectory,
-    previous: Option<&Manifest>,
-    manifest: &Manifest,
-    build: &Build,
-) -> Result<()> {
-    let (old_nodes, new_nodes) =
-        (manifest.nodes).split_at(previous.map_or(0, |previous| previous.nodes.len()));
-    let new_nodes = list_durable_nodes(new_nodes, build);
-    for node in old_nodes.iter().filter(|_| !new_nodes.is_empty()) {
-        // A running node has been told.
+/// Lets the added nodes use their permits, once a majority of the earlier nodes has stored the addition. It also
+/// completes an interrupted one.
+pub fn confirm_added_permits(cluster: &Cluster, build: &Build) -> Result<()> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let mut indices = Vec::new();
+    for (index, node) in manifest.nodes.iter().enumerate() {
+        if node.addition_id > 0 && directory.has_pending_permit(manifest.cluster_id, node)? {
+            indices.push(index);
+        }
+    }
+    let (Some(&first_index), Some(&last_index)) = (indices.first(), indices.last()) else {
+        return Ok(());
+    };
+    let mut nodes = list_durable_nodes(&manifest.nodes[..first_index], build);
+    if nodes.is_empty() {
+        nodes = Vec::from_iter(&manifest.nodes[..first_index]);
+    }
+    let (node_count, mut missing_nodes) = (nodes.len(), Vec::new());
+    let new_names = directory.list_permits(manifest.cluster_id, PermitScope::AnyBoot)?;
+    for node in nodes {
+        // A node that is not created yet gets its manifest from here.
+        let mut is_stored = new_names.contains(&node.name);
         if let Ok(lock) = File::open(directory.get_node_directory(&node.name))
             && lock.try_lock().is_ok()
         {
             directory.record_placement(&node.name, manifest)?;
+            is_stored |= directory.has_current_data(manifest, node)?;
         }
+        missing_nodes.extend((!is_stored).then_some(node));
     }
-    for node in new_nodes.iter().filter(|_| previous.is_none()) {
+    if 2 * missing_nodes.len() >= node_count {
+        let (placement, base) = (manifest.get_placement(), None);
+        let request = ControlRequest::UpdatePlacement { placement, base };
+        let responses = StatusClient::new(cluster)?.send_requests(&missing_nodes, &request)?;
+        let mut results = responses.iter().map(|response| {
+            (response.as_ref()).is_ok_and(|node| {
+                node.has_current_disk && node.placement.get_node_count() > last_index
+            })
+        });
+        missing_nodes.retain(|_| results.next() == Some(false));
+    }
+    ensure!(
+        2 * missing_nodes.len() < node_count,
+        "node `{}` is added, but cannot start until a majority of the earlier nodes has stored that; start these, and repeat this command: {}",
+        manifest.nodes[first_index].name,
+        summarize_items(missing_nodes.iter().map(|node| node.name.clone()), ", ")
+    );
+    for index in indices {
+        directory.confirm_added_permit(manifest.cluster_id, &manifest.nodes[index])?;
+    }
+    Ok(())
+}
+
+/// Issues the permits of a new cluster.
+pub fn issue_permits(
+    directory: &ClusterDirectory,
+    manifest: &Manifest,
+    build: &Build,
+) -> Result<()> {
+    for node in list_durable_nodes(&manifest.nodes, build) {
         directory.issue_permit(manifest.cluster_id, &node.name, 0)?;
     }
     Ok(())
@@ -145,27 +189,68 @@ pub fn awaits_remote_permits(cluster: &Cluster, has_named_machine: bool) -> bool
     !has_permits(cluster) && (has_export || has_named_machine && is_new_machine())
 }
 
-/// See [`bootstrap::deliver_permits`].
-pub fn offer_permits(cluster: &Cluster, scope: PermitScope) -> Result<Vec<PendingNode>> {
+fn run_requests<T>(requests: impl Future<Output = Result<T, ConfigError>>) -> Result<T> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let delivery = bootstrap::deliver_permits(&cluster.directory, &cluster.manifest, scope);
-    Ok(builder.enable_all().build()?.block_on(delivery)?)
+    Ok(builder.enable_all().build()?.block_on(requests)?)
+}
+
+/// Revokes the permit of each node that answers in `survey`, and is current without having used it. It would otherwise
+/// create that node again after the loss of its machine.
+pub fn revoke_unneeded_permits(cluster: &Cluster, survey: &ClusterStatus) -> Result<()> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let names = directory.list_permits(manifest.cluster_id, PermitScope::AnyBoot)?;
+    let mut nodes = Vec::from_iter(cluster.list_answering_nodes(survey).into_iter().cloned());
+    nodes.retain(|node| names.binary_search(&node.name).is_ok());
+    if nodes.is_empty() {
+        return Ok(());
+    }
+    run_requests(bootstrap::revoke_permits(directory, manifest, nodes))
+}
+
+/// Fails if a permit is from another boot. The directory may then be an earlier image, whose
+/// permits were used, and no file shows that.
+fn verify_same_boot(cluster: &Cluster) -> Result<()> {
+    let recent_names =
+        (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::ThisBoot)?;
+    let names =
+        (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::AnyBoot)?;
+    let mut old_names = (names
+        .into_iter()
+        .filter(|name| !recent_names.contains(name)))
+    .peekable();
+    ensure!(
+        old_names.peek().is_none(),
+        "the permits of these nodes are from another boot or device, so this directory may be an image from before their use: {}. \
+         If the nodes have served since, a permit would start them without that data. If they have not, pass --never-started",
+        summarize_items(old_names, ", ")
+    );
+    Ok(())
 }
 
 /// Returns once each permit of the directory is used. Fails if no permit is left for a node that awaits one.
-pub fn deliver_permits(cluster: &Cluster, timeout: Duration) -> Result<()> {
+pub fn deliver_permits(cluster: &Cluster, scope: PermitScope, timeout: Duration) -> Result<()> {
     let deadline = Instant::now() + timeout;
     let mut cluster = cluster.clone();
-    let survey = ClusterStatus::run(&mut cluster)?;
     let names =
         (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::AnyBoot)?;
+    let survey = ClusterStatus::run(&mut cluster)?;
+    if scope == PermitScope::ThisBoot {
+        verify_same_boot(&cluster)?;
+    }
     if names.is_empty() {
         record_delivered_images(&cluster)?;
         verify_no_waiting_node(&cluster, &survey)?;
         return print_line("This directory has no unused permit");
     }
     loop {
-        let pending = offer_permits(&cluster, PermitScope::AnyBoot)?;
+        let pending = run_requests(bootstrap::deliver_permits(
+            &cluster.directory,
+            &cluster.manifest,
+            scope,
+        ))?;
         if pending.is_empty() {
             record_delivered_images(&cluster)?;
             return print_line(format_args!(

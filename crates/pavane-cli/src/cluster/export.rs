@@ -40,15 +40,16 @@ impl ExportArguments {
             ..previous.manifest.clone()
         };
         let build = previous.inspect_build();
-        relocation::record_new_hosts(&previous, &survey, &mut manifest, &build, true);
+        relocation::record_new_hosts(&previous, &survey, &mut manifest, &build, true)?;
 
         let Cluster { directory, .. } = &previous;
-        let sources = Vec::from_iter(manifest.nodes.iter().filter(|node| {
-            let generation = directory.load_last_generation(&node.name, manifest.cluster_id);
-            node.is_exported
-                && directory.get_node_directory(&node.name).exists()
-                && generation.unwrap_or(0) < node.data_move_generation
-        }));
+        let mut sources = Vec::new();
+        for node in manifest.nodes.iter().filter(|node| node.is_exported) {
+            let generation = directory.load_last_generation(&node.name, manifest.cluster_id)?;
+            let is_source = directory.get_node_directory(&node.name).exists()
+                && generation.unwrap_or(0) < node.data_move_generation;
+            sources.extend(is_source.then_some(node));
+        }
         ensure!(
             manifest != previous.manifest || manifest.nodes.iter().any(|node| node.is_exported),
             "the topology gives no node another host"

@@ -138,7 +138,7 @@ impl InstallArguments {
                 manifest.tls == previous.manifest.tls || !survey.has_process(previous),
                 "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
             );
-            relocation::record_new_hosts(previous, survey, &mut manifest, &build, false);
+            relocation::record_new_hosts(previous, survey, &mut manifest, &build, false)?;
             bootstrap::issue_added_permits(previous, survey, &mut manifest, &build)?;
             relocation::apply_new_addresses(previous, survey, &manifest, &build)?;
         }
@@ -154,7 +154,9 @@ impl InstallArguments {
                 }
         });
         // After an interruption, a repetition would not take the nodes of the manifest for new ones.
-        bootstrap::issue_permits(&directory, previous_manifest, &manifest, &build)?;
+        if previous_manifest.is_none() {
+            bootstrap::issue_permits(&directory, &manifest, &build)?;
+        }
         directory.install_manifest(&manifest)?;
         let cluster = Cluster {
             directory,
@@ -163,6 +165,7 @@ impl InstallArguments {
         if source_directory.is_some() {
             needs_restart |= build.install(&cluster, false)?;
         }
+        bootstrap::confirm_added_permits(&cluster, &build)?;
         let is_running = |node| matches!(cluster.find_process(node), Ok(Some(_)));
         if needs_restart && cluster.manifest.nodes.iter().any(is_running) {
             eprintln!(

@@ -107,6 +107,9 @@ pub enum ClusterCommand {
     Bootstrap {
         #[command(flatten)]
         directory: DirectoryArgument,
+        /// Confirms that the nodes have not served since their permits were issued, which this machine cannot tell after a reboot
+        #[arg(long)]
+        never_started: bool,
         #[command(flatten)]
         timeout: TimeoutArgument,
     },
@@ -458,8 +461,16 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                 directory.get_root().display()
             ))
         }
-        ClusterCommand::Bootstrap { directory, timeout } => {
-            bootstrap::deliver_permits(&directory.open_cluster()?, timeout.get_duration())
+        ClusterCommand::Bootstrap {
+            directory,
+            never_started,
+            timeout,
+        } => {
+            let scope = match never_started {
+                true => pavane_runtime::config::PermitScope::AnyBoot,
+                false => pavane_runtime::config::PermitScope::ThisBoot,
+            };
+            bootstrap::deliver_permits(&directory.open_cluster()?, scope, timeout.get_duration())
         }
         ClusterCommand::Export(arguments) => arguments.export_nodes(),
         ClusterCommand::Status {
@@ -474,10 +485,6 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                 start::wait_for_cluster(&mut cluster, timeout.get_duration())?;
                 survey = ClusterStatus::run(&mut cluster)?;
                 survey.verify_uniformity()?;
-            }
-            if wait {
-                // This revokes the permit of each node that serves without having used it.
-                bootstrap::offer_permits(&cluster, pavane_runtime::config::PermitScope::ThisBoot)?;
             }
             status::print_status(&cluster, survey, json)
         }

@@ -1,6 +1,6 @@
 //! Moves nodes to other machines, and guards changes of their addresses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -34,6 +34,9 @@ pub struct MoveArguments {
     /// Has no effect: each replica verifies its own disk
     #[arg(long = "trust-disks", hide = true)]
     _trust_disks: bool,
+    /// Extends the `accept-loss` with which a group waits to its dead replicas, even if no majority is left. Run it on the new machine
+    #[arg(long, requires = "to")]
+    accept_loss: bool,
     /// Leaves the start to `pavane cluster up`, even if the new machine is this host
     #[arg(long)]
     no_start: bool,
@@ -94,7 +97,7 @@ pub fn record_new_hosts(
     manifest: &mut Manifest,
     build: &Build,
     is_exported: bool,
-) {
+) -> Result<()> {
     let cluster_id = manifest.cluster_id;
     for (old, new) in previous.manifest.nodes.iter().zip(&mut manifest.nodes) {
         let is_other_host =
@@ -104,10 +107,11 @@ pub fn record_new_hosts(
         }
         if is_exported {
             new.record_export(old);
-        } else if !previous.directory.has_current_directory(old, cluster_id) || !new.is_local() {
+        } else if !previous.directory.has_current_directory(old, cluster_id)? || !new.is_local() {
             new.record_empty_start(old);
         }
     }
+    Ok(())
 }
 
 /// Verifies that the new addresses in `manifest` end no running process, and cost no group its majority
@@ -167,8 +171,9 @@ fn verify_added_ports(
     };
     ensure!(
         survey.reports.iter().any(NodeReport::has_answered)
-            || (old_nodes.iter())
-                .any(|node| directory.has_current_directory(node, manifest.cluster_id))
+            || (old_nodes.iter()).any(|node| directory
+                .has_current_directory(node, manifest.cluster_id)
+                .unwrap_or(false))
             || super::bootstrap::has_permits(previous),
         "no node answers or has its directory here, so a node that another directory has moved may have the address {} of `{}`; \
          start one node first, or run this command on a machine that has nodes",
@@ -223,7 +228,13 @@ pub fn apply_new_addresses(
 }
 
 /// Verifies that a majority of `replicas` answer and have all data that they ever synced, and that `name` is dead.
-fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str) -> Result<()> {
+/// If the operator `accepts_loss`, an unused acceptance of one replica suffices, and it returns the time of that.
+fn verify_surviving_disks(
+    cluster: &Cluster,
+    replicas: &[NodeReport],
+    name: &str,
+    accepts_loss: bool,
+) -> Result<Option<u64>> {
     let is_alive = |replica: &NodeReport| replica.is_active() || replica.is_linked;
     ensure!(
         !(replicas.iter()).any(|replica| replica.name == name && is_alive(replica)),
@@ -240,6 +251,17 @@ fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str
         .collect();
     let responses = StatusClient::new(cluster)?
         .send_requests(&cluster.find_nodes(&names)?, &ControlRequest::Describe)?;
+    let times_ms = (responses.iter().flatten()).filter_map(|node| node.acceptance_time_ms);
+    let acceptance_time_ms = times_ms.max();
+    if accepts_loss && acceptance_time_ms.is_some() {
+        return Ok(acceptance_time_ms);
+    }
+    let hint = match acceptance_time_ms {
+        Some(_) => {
+            ". If the others are dead, and have not served since `accept-loss`, pass --accept-loss"
+        }
+        None => "",
+    };
     let disk_count = (replicas.iter().zip(responses))
         .filter(|(replica, _)| replica.has_answered() && describe_exclusion(replica).is_none())
         .filter(|(replica, response)| {
@@ -252,25 +274,26 @@ fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str
         .count();
     ensure!(
         disk_count >= get_majority(replicas),
-        "only {disk_count} of the {} replicas in the group of `{name}` run with stored data that is current and intact, and its majority is {}",
+        "only {disk_count} of the {} replicas in the group of `{name}` run with stored data that is current and intact, and its majority is {}{hint}",
         replicas.len(),
         get_majority(replicas)
     );
-    Ok(())
+    Ok(None)
 }
 
 impl MoveArguments {
-    /// Verifies that the nodes in `names` can start empty, and returns the state that they will reach.
+    /// Verifies that the nodes in `names` can start empty. Returns the state that they will reach, and the time of the
+    /// acceptance of each that needs one.
     fn verify_move(
         &self,
         cluster: &Cluster,
         survey: &ClusterStatus,
         names: &BTreeSet<String>,
-    ) -> Result<Goal> {
+    ) -> Result<(Goal, BTreeMap<String, u64>)> {
         let build = cluster.inspect_build();
         build.verify_compatibility(cluster, survey)?;
         let is_moved = |replica: &NodeReport| names.contains(&replica.name);
-        let mut goal = Goal::Voting;
+        let (mut goal, mut acceptances) = (Goal::Voting, BTreeMap::new());
         for replicas in survey.reports.chunk_by(is_same_group) {
             let mut moved = replicas.iter().filter(|replica| is_moved(replica));
             let Some(NodeReport { name, kind, .. }) = moved.next() else {
@@ -287,7 +310,9 @@ impl MoveArguments {
             );
             verify_intact_history(replicas, name)?;
             if let Err(error) = verify_majorities(replicas, is_moved) {
-                verify_surviving_disks(cluster, replicas, name).context(error)?;
+                let time_ms = verify_surviving_disks(cluster, replicas, name, self.accept_loss)
+                    .context(error)?;
+                acceptances.extend(time_ms.map(|time_ms| (name.clone(), time_ms)));
                 // The group votes again only once all of its replicas run.
                 if replicas
                     .iter()
@@ -299,7 +324,7 @@ impl MoveArguments {
                 }
             }
         }
-        Ok(goal)
+        Ok((goal, acceptances))
     }
 
     /// Moves the nodes that `select_nodes` returns, and starts those whose new machine is this host.
@@ -367,7 +392,7 @@ impl MoveArguments {
                     if self.to.is_none()
                         && cluster
                             .directory
-                            .has_current_directory(node, cluster.manifest.cluster_id) => {}
+                            .has_current_directory(node, cluster.manifest.cluster_id)? => {}
                 false => stopped_names.push(node.name.clone()),
             }
         }
@@ -406,7 +431,7 @@ impl MoveArguments {
         );
         let names = BTreeSet::from_iter(nodes.iter().map(|node| node.name.clone()));
         let proofs = probe_replicas(&cluster, &mut survey.reports, nodes)?;
-        let goal = self
+        let (goal, acceptances) = self
             .verify_move(&cluster, &survey, &names)
             .context("no node was moved")?;
         let is_stopping = |report: &NodeReport| {
@@ -427,6 +452,18 @@ impl MoveArguments {
                 target => manifest.move_node(index, target),
             }
             .map_err(anyhow::Error::msg)?;
+        }
+        for (node, &time_ms) in
+            (manifest.nodes.iter()).filter_map(|node| Some((node, acceptances.get(&node.name)?)))
+        {
+            ensure!(
+                is_on_this_machine(&cluster, node),
+                "no node was moved: with --accept-loss, run this command on the new machine of `{}`",
+                node.name
+            );
+            // It applies only to the new generation.
+            let _node_locks = signal::lock_node_directories(&cluster, [node])?;
+            cluster.directory.accept_loss(&manifest, node, time_ms)?;
         }
         super::certificates::cover_new_hosts(&cluster, &manifest, &cluster.inspect_build())?;
         locks.renew_locks()?;

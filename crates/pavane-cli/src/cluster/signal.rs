@@ -153,7 +153,9 @@ fn owns_restart_proof(cluster: &Cluster, node: &NodeEntry) -> bool {
         directory,
         manifest,
     } = cluster;
-    let generation = directory.load_last_generation(&node.name, manifest.cluster_id);
+    let generation = directory
+        .load_last_generation(&node.name, manifest.cluster_id)
+        .unwrap_or(None);
     let has_left = generation.is_some_and(|generation| generation < node.min_data_generation);
     (generation.is_some() || cluster.get_pid_path(node).exists()) && !(has_left && node.is_local())
 }

@@ -13,7 +13,6 @@ use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{NodeEntry, PermitScope};
 use rustix::process::{Resource, getrlimit};
 
-use super::bootstrap::offer_permits;
 use super::build_directories::BuildDirectories;
 use super::process::spawn_process;
 use super::rebuilds::wait_for_rebuilds;
@@ -290,8 +289,6 @@ pub fn wait_for_nodes(
 pub fn wait_for_cluster(cluster: &mut Cluster, timeout: Duration) -> Result<()> {
     let root = cluster.directory.get_root().to_owned();
     wait_for_reports(&root, Goal::Serving, timeout, || {
-        // A user without access to the permits can still wait.
-        _ = offer_permits(cluster, PermitScope::ThisBoot);
         Ok(ClusterStatus::run(cluster)?.reports)
     })?;
     wait_for_rebuilds(

@@ -278,7 +278,7 @@ pub fn is_started_from_directory(cluster: &Cluster, node: &NodeEntry) -> bool {
         || (cluster.directory).load_last_generation(&node.name, cluster.manifest.cluster_id);
     node.machine.is_none()
         || cluster.get_pid_path(node).exists()
-            && load_generation().unwrap_or(0) == node.generation
+            && load_generation().is_ok_and(|generation| generation.unwrap_or(0) == node.generation)
             && node.is_local()
 }
 

@@ -247,6 +247,8 @@ impl ClusterStatus {
                 };
                 let builds = survey.builds.iter().map(|(build, _)| build);
                 survey.incompatibilities = survey.list_incompatibilities(cluster, builds)?;
+                // A user without access to the permits can still survey.
+                _ = super::bootstrap::revoke_unneeded_permits(cluster, &survey);
                 return Ok(survey);
             }
             cluster.manifest = manifest;

@@ -129,6 +129,21 @@ fn stateless_majority_does_not_show_that_an_added_node_is_new() {
 }
 
 #[test]
+fn added_node_uses_its_permit_only_after_a_majority_has_stored_the_addition() {
+    let project = Project::create_ledgers("unconfirmed_addition");
+    project.run_cluster_commands(&["down"]);
+    project.replace_text("topology.toml", "count = 1", "count = 2");
+    // The second and third of the three durable nodes cannot store it.
+    project
+        .run_shell("mkdir data/nodes/branch-0-0/placement.tmp data/nodes/branch-0-1/placement.tmp");
+    project.run_pavane(&format!("cluster {INIT_ARGUMENTS} --data-dir data"), 2);
+    project.assert_lost_nodes(&["account-1"]);
+    project.run_shell("rmdir data/nodes/*/placement.tmp");
+    project.run_cluster_commands(&[INIT_ARGUMENTS, "up"]);
+    assert_eq!(project.increment_counter("account-1"), 1);
+}
+
+#[test]
 fn unwritten_node_serves_after_a_data_move_only_with_its_directory() {
     let project = Project::create_ledgers("moved_unwritten");
     project.run_cluster_commands(&["down"]);

@@ -112,7 +112,9 @@ impl ClusterDirectory {
         self.merge_recorded_placements(&mut merged);
         copies.sort_by_cached_key(|copy| {
             let node = &merged.nodes[merged.find_node(copy.root.file_name()?.to_str()?)?];
-            let generation = self.load_last_generation(&node.name, merged.cluster_id);
+            let generation = self
+                .load_last_generation(&node.name, merged.cluster_id)
+                .ok()?;
             let time = fs::metadata(copy.get_manifest_path()).and_then(|file| file.modified());
             Some((generation == Some(node.generation), time.ok()))
         });

@@ -1,6 +1,7 @@
 //! The event loop's handle to the write-ahead log. Other threads make the calls that wait for the file system.
 
 mod background_reader;
+mod corrupt_files;
 mod deferral;
 mod log_disk;
 mod read_ahead;
@@ -20,6 +21,7 @@ use pavane_wal::Writer;
 use crate::NodeError;
 use crate::config::DiskHistory;
 use crate::network::Waker;
+pub(crate) use corrupt_files::CorruptFileCleaner;
 pub(crate) use deferral::Deferral;
 pub(crate) use recovery::recover_node;
 use writer_thread::{Append, Job, JobResult, WriterThread};

@@ -24,6 +24,8 @@ pub(crate) struct DirectoryStatus {
     pub is_exported: bool,
     pub is_incomplete: bool,
     pub permit_request: Option<PermitRequest>,
+    /// See [`DiskHistory::get_unused_acceptance_time_ms`].
+    pub acceptance_time_ms: Option<u64>,
     /// Whether that job has called [`DiskHistory::mark_voting`].
     pub(super) has_voted: bool,
 }
@@ -35,6 +37,7 @@ impl DirectoryStatus {
             is_exported: history.is_exported(),
             is_incomplete: history.is_incomplete(),
             permit_request: history.get_permit_request(),
+            acceptance_time_ms: history.get_unused_acceptance_time_ms(),
             has_voted: false,
         }
     }

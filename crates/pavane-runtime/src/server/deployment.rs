@@ -69,7 +69,7 @@ impl Deployment {
         let mut manifest = directory.load_manifest()?;
         let create_error =
             |message| ConfigError::from_message(&directory.get_manifest_path(), message);
-        let record = PlacementRecord::load(directory, name, manifest.cluster_id);
+        let record = PlacementRecord::load(directory, name, manifest.cluster_id)?;
         let build = BuildDescription::new(system, kind);
         // Stored data refers to nodes by index.
         if let Some(record) = &record
@@ -130,7 +130,7 @@ impl Deployment {
             && !self.build.has_unreplicated_data
         {
             let record =
-                PlacementRecord::load(&self.directory, &node.name, self.manifest.cluster_id);
+                PlacementRecord::load(&self.directory, &node.name, self.manifest.cluster_id)?;
             self.confirmed_node_count = record.map(|record| record.placement.get_node_count());
         }
         self.save_record(node, &self.manifest)
@@ -182,6 +182,21 @@ impl Server {
         self.peers.announce_placement(indices.collect());
     }
 
+    /// Outdates the source of this node's export, once the node has a current directory at its new host.
+    pub(super) fn outdate_export_source(&mut self) {
+        let entry = &mut self.entry;
+        if entry.is_exported
+            && entry.min_data_generation < entry.data_move_generation
+            && self.storage.get_status().is_active
+        {
+            entry.min_data_generation = entry.data_move_generation;
+            let mut manifest = self.deployment.manifest.clone();
+            manifest.nodes[self.node_index] = entry.clone();
+            (self.merge_placement(&manifest.get_placement()))
+                .expect("the placement has the same nodes");
+        }
+    }
+
     /// Merges the encoded placement of a peer, and returns it. Fails for a peer of an incompatible build.
     pub(super) fn receive_placement(&mut self, json: &[u8]) -> Result<Placement, String> {
         let PeerDeployment { placement, build } = serde_json::from_slice(json)
@@ -210,7 +225,7 @@ impl Server {
         let changed_indices = (manifest.merge_placement(placement)).map_err(|cause| {
             format!("node `{}` and its peer disagree: {cause}", self.entry.name)
         })?;
-        if changed_indices.is_empty() {
+        if manifest == deployment.manifest {
             return Ok(());
         }
         let membership = create_membership(&deployment.system, &manifest)?;
@@ -326,6 +341,9 @@ impl Server {
             placement: self.deployment.placement.clone(),
             build: self.deployment.build.clone(),
             has_incomplete_log: self.storage.get_status().is_incomplete,
+            is_intact_voter: self.node.get_voting() == Some(true)
+                && self.node.list_gauges().get("log_damaged_entries") <= Some(&0),
+            acceptance_time_ms: self.storage.get_status().acceptance_time_ms,
             has_current_disk: self.storage.get_status().is_active,
             permit_request: self.storage.get_status().permit_request,
             storage_conflicts,

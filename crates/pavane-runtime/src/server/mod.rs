@@ -97,6 +97,7 @@ pub(crate) struct Server {
     storage: Storage,
     /// It ends the event loop, so that the node starts again.
     grant: Option<Grant>,
+    _corrupt_file_cleaner: Option<crate::log_store::CorruptFileCleaner>,
     suspension_file: SuspensionFile,
     connections: Connections,
     peers: Peers,
@@ -234,6 +235,7 @@ impl Server {
         }
         self.poll_storage()?;
         self.update_congestion();
+        self.outdate_export_source();
         self.update_shortage();
         self.node.poll_compaction();
         if self.node.is_checkpoint_forced() {

@@ -13,7 +13,7 @@ use crate::config::{
     ClusterDirectory, ConfigError, DiskHistory, Durability, Grant, Manifest, get_listen_address,
     is_loopback_host,
 };
-use crate::log_store::{Deferral, Storage, recover_node};
+use crate::log_store::{CorruptFileCleaner, Deferral, Storage, recover_node};
 use crate::memory_limits::MemoryLimits;
 use crate::network::{Connections, Peers, Share};
 use crate::replica_group::ReplicaGroup;
@@ -93,17 +93,21 @@ impl Server {
             node.set_suspensions(&suspension_file.suspensions);
             node
         };
+        let replica_group = is_replica.then(|| ReplicaGroup::new(directory, &manifest, &entry));
         let (node, writer) = suspension_file.record_panic(|| {
             recover_node(
                 &path,
                 log_directory,
-                is_replica.then(|| ReplicaGroup::new(directory, &manifest, &entry)),
+                replica_group.clone(),
                 settings.allow_lost_disk,
                 sharing_count,
                 &mut history,
                 create_node,
             )
         })?;
+
+        let cleaner = replica_group.map(|group| CorruptFileCleaner::spawn(path.clone(), group));
+        let corrupt_file_cleaner = cleaner.transpose()?;
 
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let share = Share::new(&manifest, &entry, core_count);
@@ -143,6 +147,7 @@ impl Server {
                     sharing_count,
                 ))
             }),
+            _corrupt_file_cleaner: corrupt_file_cleaner,
             grant: None,
             suspension_file,
             peers: Peers::new(

@@ -146,7 +146,7 @@ impl SavedCluster {
                 let backup = ClusterDirectory::new(root);
                 let path = backup.get_node_directory(&node.name);
                 let generation = backup
-                    .load_last_generation(&node.name, manifest.cluster_id)
+                    .load_last_generation(&node.name, manifest.cluster_id)?
                     .unwrap_or(0);
                 if index.node_names.contains(&node.name)
                     && let Some(end_offset) = pavane_wal::Directory::find_end_offset(&path)?

@@ -50,6 +50,7 @@ pub(crate) struct DiskHistory {
     verdict: Option<Verdict>,
     /// The one that applies to this start.
     acceptance: Option<Acceptance>,
+    has_voted: bool,
     end_offset: u64,
     /// See [`crate::config::Origin::max_start_time_ms`].
     min_start_time_ms: u64,
@@ -74,6 +75,7 @@ impl DiskHistory {
             durability,
             verdict: None,
             acceptance: None,
+            has_voted: false,
             end_offset: 0,
             min_start_time_ms: manifest.get_min_start_time_ms(),
             witness_count: manifest.count_witnesses(node),
@@ -276,6 +278,11 @@ impl DiskHistory {
         self.disk.summary.is_incomplete && self.acceptance.is_none()
     }
 
+    /// Returns the time of the acceptance that applies to this start, until the replica votes.
+    pub fn get_unused_acceptance_time_ms(&self) -> Option<u64> {
+        (self.acceptance.filter(|_| !self.has_voted)).map(|acceptance| acceptance.time_ms)
+    }
+
     /// Returns whether the node has returned without its data to a directory that it had left behind.
     pub fn is_left_behind(&self) -> bool {
         let NodeDisk {
@@ -316,6 +323,7 @@ impl DiskHistory {
 
     /// Records that the synced log is that of a voting replica.
     pub fn mark_voting(&mut self) -> Result<(), ConfigError> {
+        self.has_voted = true;
         let was_incomplete = std::mem::take(&mut self.disk.summary.is_incomplete);
         if !self.is_active() {
             self.activate_directory()?;

@@ -22,6 +22,8 @@ const EMPTY_LOG_NAME: &str = "empty-log.json";
 const START_NAME: &str = "start";
 const INCOMPLETE_NAME: &str = "incomplete";
 const MAX_MANIFEST_VERSION: u32 = 3;
+/// The first byte of each record of durable state that release 0.5.0 writes.
+const RECORD_VERSION_OF_0_5_0: u8 = 4;
 
 #[derive(Default, Deserialize)]
 struct StorageMarker {
@@ -168,7 +170,27 @@ impl NodeDisk {
         };
         Ok(self.progress.read_record_time()?.is_none_or(is_discarded)
             && self.directory_generation.unwrap_or(0) >= self.node.min_data_generation
-            && self.has_early_files()?)
+            && self.has_early_files()?
+            && !self.has_record_of_release_0_5_0()?)
+    }
+
+    /// That release has the same small files as 0.3.0, apart from those that an incomplete copy lacks.
+    fn has_record_of_release_0_5_0(&self) -> Result<bool, ConfigError> {
+        let path = self.get_path(".");
+        let find_record = || {
+            let mut log = Directory::open_copy(&path)?;
+            while let Some((_, record)) = log.read_record()? {
+                if record[0] == RECORD_VERSION_OF_0_5_0 {
+                    return Ok(true);
+                }
+            }
+            Ok::<_, pavane_wal::Error>(false)
+        };
+        match find_record() {
+            // The start reports that, and uses no record of such a log.
+            Err(error) if error.is_corruption() => Ok(false),
+            result => result.map_err(|error| ConfigError::from_io(&path, io::Error::other(error))),
+        }
     }
 
     /// Returns whether the directory has something that no current release writes. Missing files prove nothing,

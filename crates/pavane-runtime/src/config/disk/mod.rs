@@ -114,7 +114,7 @@ impl NodeDisk {
             file_ids: [0; 2],
             directory_file_id: read_file_id(&node_path.join("."), true)
                 .map_err(|error| ConfigError::from_io(&node_path, error))?,
-            directory_generation: directory.load_last_generation(name, cluster_id),
+            directory_generation: directory.load_last_generation(name, cluster_id)?,
             legacy_trust: None,
             summary: (progress.get_record()).map_or_else(Default::default, |record| record.summary),
             progress,

@@ -58,6 +58,9 @@ struct PermitContents {
     directory_id: Option<u64>,
     /// The [`NodeEntry::addition_id`] that the node must have.
     addition_id: Option<u64>,
+    /// Whether a majority of the earlier nodes has yet to store that addition.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_pending: bool,
 }
 
 fn get_anchor_path(path: &Path) -> PathBuf {
@@ -115,6 +118,10 @@ impl Permit {
             .is_none_or(|id| id == node.addition_id)
     }
 
+    pub fn is_pending(&self) -> bool {
+        self.contents.is_pending
+    }
+
     pub fn is_for_export(&self) -> bool {
         self.contents.export_id.is_some()
     }
@@ -126,7 +133,8 @@ impl Permit {
 
     /// Durably binds the permit to the directory of `request`. Returns `None` if it is for another one.
     pub fn grant_request(&mut self, request: PermitRequest) -> Result<Option<Grant>, ConfigError> {
-        if self.contents.export_id != request.export_id
+        if self.contents.is_pending
+            || self.contents.export_id != request.export_id
             || *self
                 .contents
                 .directory_id
@@ -175,7 +183,7 @@ impl ClusterDirectory {
             .map(drop)
     }
 
-    /// Issues a permit that applies only once the cluster has the updated entry `node`. Call it before
+    /// Issues a permit that applies only to the updated entry `node`, after [`Self::confirm_added_permit`]. Call it before
     /// publishing that entry, so that an interruption leaves no node without a permit.
     pub fn issue_added_permit(
         &self,
@@ -186,6 +194,31 @@ impl ClusterDirectory {
         node.addition_id = rand::random_range(1..1 << 53);
         self.create_permit(cluster_id, &node.name, 0, None, Some(node.addition_id))
             .map(drop)
+    }
+
+    /// Returns whether `node` has a permit here that awaits [`Self::confirm_added_permit`].
+    pub fn has_pending_permit(
+        &self,
+        cluster_id: ClusterId,
+        node: &NodeEntry,
+    ) -> Result<bool, ConfigError> {
+        let permit = self.lock_permit(cluster_id, &node.name, PermitScope::AnyBoot)?;
+        Ok(permit.is_some_and(|permit| permit.is_pending() && permit.applies_to(node)))
+    }
+
+    /// Lets the added `node` use its permit. Call it once a majority of the earlier nodes has stored its entry, so that
+    /// no stale manifest can add it again.
+    pub fn confirm_added_permit(
+        &self,
+        cluster_id: ClusterId,
+        node: &NodeEntry,
+    ) -> Result<(), ConfigError> {
+        let permit = self.lock_permit(cluster_id, &node.name, PermitScope::AnyBoot)?;
+        let Some(mut permit) = permit.filter(|permit| permit.applies_to(node)) else {
+            return Ok(());
+        };
+        permit.contents.is_pending = false;
+        (permit.write_contents()).map_err(|error| ConfigError::from_io(&permit.path, error))
     }
 
     /// Returns once the permit is durable.
@@ -213,6 +246,7 @@ impl ClusterDirectory {
                     export_id,
                     directory_id: None,
                     addition_id,
+                    is_pending: addition_id.is_some(),
                 },
                 path: path.clone(),
             };
@@ -335,7 +369,8 @@ mod tests {
         let temporary = tempfile::tempdir().unwrap();
         let directory = ClusterDirectory::new(temporary.path());
         let (cluster_id, id) = (ClusterId(u128::MAX), Some(u64::MAX));
-        let permit = (directory.create_permit(cluster_id, "a", u64::MAX, id, id)).unwrap();
+        let mut permit = (directory.create_permit(cluster_id, "a", u64::MAX, id, id)).unwrap();
+        permit.contents.is_pending = false;
         let lock_permit = || directory.lock_permit(cluster_id, "a", PermitScope::ThisBoot);
         let request = PermitRequest {
             directory_id: u64::MAX,

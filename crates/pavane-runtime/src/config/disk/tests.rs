@@ -145,14 +145,15 @@ fn permit_creates_a_node_once_and_no_copy_of_it_does() {
 fn permit_of_an_addition_applies_only_if_that_addition_was_published() {
     for is_published in [true, false] {
         let mut machine = Machine::create(Durability::UNREPLICATED);
-        let Manifest {
-            cluster_id, nodes, ..
-        } = &mut machine.manifest;
-        machine
-            .directory
-            .issue_added_permit(*cluster_id, &mut nodes[0])
+        let (cluster_id, node) = (machine.manifest.cluster_id, &mut machine.manifest.nodes[0]);
+        (machine.directory)
+            .issue_added_permit(cluster_id, node)
             .unwrap();
-        nodes[0].addition_id += u64::from(!is_published);
+        assert!(machine.is_lost_at_start(), "the addition is not confirmed");
+        (machine.directory)
+            .confirm_added_permit(cluster_id, machine.get_node())
+            .unwrap();
+        machine.manifest.nodes[0].addition_id += u64::from(!is_published);
         assert_eq!(machine.is_lost_at_start(), !is_published);
     }
 }
@@ -299,6 +300,33 @@ fn log_without_a_superblock_or_a_record_is_trusted_only_with_a_file_of_release_0
         let machine = Machine::create(REPLICA);
         assert!(!machine.is_lost_at_start());
         machine.run_shell(&format!("rm -r $N/superblock data/markers; {script}"));
+        assert_eq!(machine.is_lost_at_start(), expected_loss);
+    }
+}
+
+#[test]
+fn copy_of_release_0_5_0_without_its_lineage_does_not_pass_as_a_directory_of_0_3_0() {
+    for (record_version, expected_loss) in [(3, false), (4, true)] {
+        let machine = Machine::create(REPLICA);
+        machine.start_node(None, 0);
+        machine.run_shell("rm -r $N/superblock data/markers; touch $N/start");
+        let identity = pavane_wal::Identity {
+            cluster: machine.manifest.cluster_id.to_string(),
+            node: "a-0-0".to_owned(),
+        };
+        let path = machine.load_disk().get_path(".");
+        let lock = loop {
+            // See `start_node`.
+            if let Ok(lock) = pavane_wal::Directory::lock(&path, identity.clone()) {
+                break lock;
+            }
+        };
+        (lock
+            .create_log(0)
+            .unwrap()
+            .append(0, &[[3], [record_version]]))
+        .unwrap();
+        drop(lock);
         assert_eq!(machine.is_lost_at_start(), expected_loss);
     }
 }

@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use serde::Deserialize;
 
 use crate::config::disk::get_unix_time_ms;
-use crate::config::{ClusterDirectory, ClusterId, Manifest, NodeEntry};
-use crate::placement::PlacementRecord;
+use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry};
 
 /// The factor of the counter in [`NodeEntry::generation`].
 const GENERATION_STRIDE: u64 = 1_000_000_000;
@@ -40,12 +39,15 @@ impl NodeEntry {
         self.min_data_generation = self.generation;
     }
 
-    /// Records that the directory of `previous` is exported to the node's new host. That outdates
-    /// the directory that an earlier move left behind.
+    /// Records that the directory of `previous` is exported to the node's new host. That outdates the directory that a
+    /// move of release 0.5.0 left behind. An earlier export may have had a mistyped host, so the node itself
+    /// outdates its source, once it is current without that.
     pub fn record_export(&mut self, previous: &Self) {
         self.generation = previous.generation;
         self.advance_generation(DATA_MOVE_INCREMENT);
-        self.min_data_generation = self.min_data_generation.max(self.data_move_generation);
+        if !self.is_exported {
+            self.min_data_generation = self.min_data_generation.max(self.data_move_generation);
+        }
         (self.data_move_generation, self.is_exported) = (self.generation, true);
     }
 }
@@ -70,9 +72,15 @@ impl Manifest {
 
 impl ClusterDirectory {
     /// Returns whether `node` has a directory here that its current generation has used.
-    pub fn has_current_directory(&self, node: &NodeEntry, cluster_id: ClusterId) -> bool {
-        let record = PlacementRecord::load(self, &node.name, cluster_id);
-        self.get_node_directory(&node.name).exists()
-            && record.map_or(0, |record| record.generation) == node.generation
+    pub fn has_current_directory(
+        &self,
+        node: &NodeEntry,
+        cluster_id: ClusterId,
+    ) -> Result<bool, ConfigError> {
+        Ok(self.get_node_directory(&node.name).exists()
+            && self
+                .load_last_generation(&node.name, cluster_id)?
+                .unwrap_or(0)
+                == node.generation)
     }
 }

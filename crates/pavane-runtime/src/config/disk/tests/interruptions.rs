@@ -137,6 +137,7 @@ fn unreadable_file_of_an_earlier_release_fails_the_start() {
         "restore.json",
         "empty-log.json",
         "cluster.json",
+        "placement",
     ] {
         let machine = Machine::create(REPLICA);
         machine.write_legacy_restore(true);

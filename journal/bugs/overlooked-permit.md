@@ -1,0 +1,19 @@
+# An overlooked permit, or one from an old disk image, started an empty store
+
+**Found by** a model that wrote none of the code, testing separate machines.
+
+**How it showed.** The nodes had started through `accept-loss --no-permits-left`, or the operator's disk had returned to an image from before `bootstrap`. All machines were then reimaged.
+`status --wait` or `bootstrap` created them again, and the store served without its keys.
+
+**Cause.** `status --wait` delivered permits, which the manual did not say. Only it and `bootstrap` revoked one. `bootstrap` took a permit of any boot, and an image preserves a permit's file id.
+
+**Fix.** No command but `bootstrap` delivers a permit. Each one that surveys the cluster revokes the permits of the nodes that are current.
+`bootstrap` refuses a permit of another boot or device, and names the risk, unless the operator states `--never-started`.
+
+**Tests.** In `lost_machines.rs`, `status_creates_no_node_with_an_overlooked_permit` and `bootstrap_refuses_the_permits_of_another_boot_without_a_confirmation_as_root` failed with exit code 0, and
+`accepted_loss_revokes_the_unused_permits_that_reach_its_nodes` with 9 permits left after `status`. The tests' `start_machines` relied on that delivery, and now runs `bootstrap`.
+
+**Cost.** A `bootstrap` after a reboot of the operator's machine needs the flag. While permits are left, each command sends one more request to their nodes.
+
+**Open.** An explicit `bootstrap` in the boot of `init` still creates the reimaged nodes, if no command there has reached them in between.
+Every machine then has the files and the messages of a first start, so [no rule can refuse it](../bootstrap-permits.md).

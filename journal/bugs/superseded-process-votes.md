@@ -40,6 +40,10 @@ The invariant now takes an admitted process at the entry with which it will vote
 **Cost.** About 20 bytes for each member in each append and ballot; the time was not measured. A rejoin has one round fewer. A recovery that fails between its votes leaves its voters
 non-voting, so the group then needs all replicas. A candidate that missed an admission needs one more attempt. The wire version is 7.
 
+**A later find.** A model that wrote none of the code restarted the cluster while the former process was cut off. The recovery replaced the successor's admission by one with index 0, so the former process rejoined at its return, and superseded the successor.
+A process that loses its admission now remembers the term of that. An append of a later recovery in which it has not voted, and which was not partial, shows that another process has, so it stops as superseded.
+The test is `former_process_does_not_rejoin_after_a_recovery_with_its_successor`, and `superseded-in-recovery-3` catches the mutation.
+
 **Open.** A former process that restarts beside its running successor rejoins, and so supersedes that one. No commit is lost, and one of the two votes.
 Its messages and files equal those of a machine that has its address back after the successor's death, which must rejoin without an operator.
 Only the successor's liveness differs, and the leader cannot observe it: peers answer on the connection that a member has opened last. Refusing a joiner while the admitted process still sends would also keep

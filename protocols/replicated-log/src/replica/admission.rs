@@ -8,7 +8,7 @@
 //! earlier leader, and each candidate that lacks it. So a quorum that includes an earlier process has told it of the admission.
 
 use crate::Replica;
-use crate::messages::{EntryId, Generations, Term, VoteRequest};
+use crate::messages::{EntryId, Epoch, Generations, Term, VoteRequest};
 use crate::replica::VotingStatus;
 use pavane::prelude::*;
 
@@ -75,6 +75,8 @@ pub struct RejoinHistory {
     /// The latest term in which a request may still cause an admission, or 0.
     pending_term: Term,
     pub(crate) admission_count: u32,
+    /// The term of the admission that this process has lost, until it takes part in another one.
+    revoked_term: Option<Term>,
 }
 
 impl Replica {
@@ -112,6 +114,7 @@ impl Replica {
             self.learn_admissions(&Admissions::new(context.get_member(), entry), context);
             let history = &mut self.rejoin_history;
             history.admission_count += 1;
+            history.revoked_term = None;
             if entry.term == history.pending_term {
                 history.pending_term = 0;
             }
@@ -162,13 +165,34 @@ impl Replica {
         let was_admitted = self.is_admitted();
         // A failed recovery and a late request of this process have admitted no other one.
         if was_admitted && entry.index > 0 && entry.term > self.rejoin_history.pending_term {
-            // If it rejoined, two running processes would supersede each other without end.
-            self.voting_status = VotingStatus::Superseded;
-            self.has_lost_log.set(true);
-            context.announce_supersession();
+            self.stop_as_superseded(context);
+        } else if was_admitted {
+            let own_entry = self.admissions.get_entry(context.get_member());
+            self.rejoin_history.revoked_term = Some(own_entry.term);
         }
         self.require_rejoin(context);
         was_admitted
+    }
+
+    /// If it rejoined, two running processes would supersede each other without end.
+    fn stop_as_superseded(&mut self, context: &mut Context) {
+        self.voting_status = VotingStatus::Superseded;
+        self.has_lost_log.set(true);
+        context.announce_supersession();
+    }
+
+    /// Handles an append of `epoch`. A recovery that is not partial needs the vote of each member, so one that has succeeded
+    /// without this process, after its admission, has admitted another one.
+    pub(super) fn detect_recovered_successor(&mut self, epoch: Epoch, context: &mut Context) {
+        let is_partial = epoch.previous.term == epoch.term;
+        let revoked_term = self.rejoin_history.revoked_term;
+        if self.voting_status == VotingStatus::Joining
+            && !is_partial
+            && revoked_term.is_some_and(|term| term < epoch.term)
+        {
+            self.stop_as_superseded(context);
+            self.report_status(context);
+        }
     }
 
     /// Answers the `resume` of `member` with the admissions that are later than those in its request, unless this disk may
@@ -204,6 +228,7 @@ impl Replica {
         if self.tracks_admissions() {
             let entries = (context.list_group()).map_members(|_| EntryId { term, index: 0 });
             self.learn_admissions(&Admissions(entries), context);
+            self.rejoin_history.revoked_term = None;
         }
         Some(())
     }

@@ -40,6 +40,7 @@ impl Replica {
         self.observe_bootstrap(context);
         self.observe_term(append.term);
         self.learn_admissions(&admissions, context);
+        self.detect_recovered_successor(epoch, context);
         self.observe_epoch(epoch);
         self.observe_leader(leader, append.is_stalled, context);
         self.store_summary(&append);

@@ -143,6 +143,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 Some((is_new_voter.then(|| node.get_member()), (*replica.admissions).clone()))
             },
             |(voter, _), (_, known)| voter.is_none_or(|member| known.get_entry(member).term == 2),
+        )
+        .expect_node(
+            "the former process learns of its successor",
+            test_replica(|replica| replica.voting_status == VotingStatus::Superseded),
         ),
         create_takeover("superseded-in-recovery-and-election", 3, Bounds { elections: 1, ..recovery }).set_suite(Suite::Nightly),
         add_witnesses(create_rejoin("superseded-acknowledgement-with-witness", 3, write), 3).set_suite(Suite::Nightly),

@@ -76,6 +76,27 @@ fn superseded_process_acknowledges_nothing_until_its_restart() {
 }
 
 #[test]
+fn former_process_does_not_rejoin_after_a_recovery_with_its_successor() {
+    for size in [3, 5] {
+        let mut cluster = start_proven_group(size, 0);
+        let member = (cluster.find_leader().unwrap().1 + 1) % size;
+        let former = start_successor(&mut cluster, member);
+        wait_for_service(&mut cluster);
+        (0..size).for_each(|index| set_continuity_id(&mut cluster, index, 2));
+        (0..size).for_each(|index| cluster.restart_node(index));
+        wait_for_service(&mut cluster);
+        crate::recovery::move_leadership(&mut cluster, (member + 1) % size);
+
+        let successor = std::mem::replace(&mut cluster.machines[member], former);
+        cluster.run_for(5 * SECOND);
+        assert_problem(&mut cluster, member, "superseded");
+        cluster.machines[member] = successor;
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.are_all_voting(), "size {size}");
+    }
+}
+
+#[test]
 fn retries_of_a_slow_rejoin_do_not_supersede_their_own_process() {
     for delay in [60, 150, 280].map(|count| count * TICK) {
         let mut cluster = start_proven_group(3, 0);

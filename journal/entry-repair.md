@@ -57,7 +57,7 @@ entries, set no log aside, and served again after 3.2 and 4.1 s. The benchmark f
 
 | Case | Result |
 |---|---|
-| A needed record is damaged or deleted in both files | The log is set aside, and supplies no entry |
+| A needed record is damaged or deleted in both files | The log is set aside, and supplies [only the later entries](bugs/corrupt-majority-lacks-commit.md) |
 | A record is damaged before it has a copy: in a log of 0.5.0 at its first start, or [just before a power loss](bugs/deleted-segment-discards-log.md) | The same. On a majority that stops the group, unless the later records show the logs' ends and an intact replica has them |
 | A commit is damaged on one replica, and the other that had it returns to an old disk without noticing | It is discarded, unless a later entry or an announcement shows the commit |
 | The background verification finds damage on a node with unreplicated state | It is logged. A checkpoint pass from memory could replace it |

@@ -15,7 +15,8 @@ pub enum BackupProcedure {
     /// `(backup_id: u64, last: (u64, u64), previous_index: Option<u64>) -> (u64, Vec<u8>)`, on a replica: returns the
     /// index at which the next chunk of the entries up to `last` ends, and that chunk.
     Export,
-    /// `(chunk: Vec<u8>)`, on a node that does not run: stores the next exported chunk.
+    /// `(chunk: Vec<u8>)`, on a node that does not run: stores the next exported chunk. A running replica with a
+    /// [`crate::Recovery::lost_log_end`] receives the last chunks of its corrupt log instead.
     Import,
     /// `(backup_id: u64, is_released: bool)`, on a replica: extends or ends a [`Self::Pin`], and never creates one.
     /// Without it, a pin lasts for the log's own timeout.

@@ -135,17 +135,16 @@ impl Directory {
         self.move_files("outdated")
     }
 
-    /// Lists the results of [`Self::set_aside_files`] in the directory at `path`. It takes no lock.
+    /// Lists the results of [`Self::set_aside_files`] in the directory at `path`, by number. It takes no lock.
     pub fn list_corrupt_directories(path: &Path) -> Result<Vec<PathBuf>> {
-        let mut paths = Vec::new();
+        let mut paths = std::collections::BTreeMap::new();
         for entry in fs::read_dir(path).add_context("list", path)? {
             let entry = entry.add_context("list", path)?;
-            let is_corrupt = (entry.file_name().to_str())
-                .and_then(|name| name.strip_prefix("corrupt-"))
-                .is_some_and(|number| number.parse::<u64>().is_ok());
-            paths.extend(is_corrupt.then(|| entry.path()));
+            let number = (entry.file_name().to_str())
+                .and_then(|name| name.strip_prefix("corrupt-")?.parse::<u64>().ok());
+            paths.extend(number.map(|number| (number, entry.path())));
         }
-        Ok(paths)
+        Ok(paths.into_values().collect())
     }
 
     fn move_files(&self, prefix: &str) -> Result<PathBuf> {

@@ -168,6 +168,8 @@ pub struct DiskReport {
     pub has_preferred_replica: bool,
     /// The end of the longest log of a witness, if that is longer than the candidate's.
     pub witness_end: EntryId,
+    /// The end of the longest corrupt log whose salvaged entries continue the candidate's.
+    pub salvaged_end: EntryId,
     /// The start times that are known.
     pub start_times_ms: MemberMap<u64>,
     pub operator_time_ms: u64,
@@ -200,6 +202,7 @@ impl Join for DiskReport {
             has_restored_replica: self.has_restored_replica || other.has_restored_replica,
             has_unrestored_replica: self.has_unrestored_replica || other.has_unrestored_replica,
             witness_end: self.witness_end.max(other.witness_end),
+            salvaged_end: self.salvaged_end.max(other.salvaged_end),
             has_lost_log: self.has_lost_log || other.has_lost_log,
             restore_time_ms: self.restore_time_ms.max(other.restore_time_ms),
             accepts_loss,

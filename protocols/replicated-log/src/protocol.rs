@@ -19,7 +19,9 @@ use crate::replica::{
     VotingStatus,
 };
 use crate::replica::{Damage, EntryDiscarded, EntryQuery, EntryReport, RepairReply, RepairRequest};
-use crate::replica::{DivergedCommit, OperatorRecord, Quorum, Resumption, VoterRecord};
+use crate::replica::{
+    DivergedCommit, OperatorRecord, Quorum, Resumption, SalvagedEntries, VoterRecord,
+};
 use pavane::{ScenarioFlag, prelude::*};
 use std::collections::BTreeMap;
 
@@ -47,6 +49,8 @@ choreography! {
         durable proven_index: Cell<Option<u64>>,
         /// [`Recovery::lost_log_end`] of this node, until it is voting.
         lost_log_end: Option<EntryId>,
+        /// The intact entries up to it.
+        salvaged_entries: SalvagedEntries,
         /// The payloads that replace damaged ones of `log`.
         durable repaired_payloads: SpillSequence<EntryId>,
         /// The entries of `log` that are damaged or repaired.
@@ -477,11 +481,11 @@ choreography! {
         leader.{ self.record_probe(entry, confirmations.is_met(), context); }
     }
 
-    /// Copies one chunk of the entries that a pre-vote has found only on witnesses.
+    /// Copies one chunk of the entries that a pre-vote has found only on witnesses, or in corrupt logs.
     on condition pull_from_witness at candidate: Replica when (self.adoption.is_some()) {
         let request: (Adoption, Pull) = candidate.(self.begin_adoption_pull());
         let witnesses: [Replica] = candidate.(context.list_group());
-        candidate.(request.clone()) -> witnesses.request: (Adoption, Pull) when (self.is_witness);
+        candidate.(request.clone()) -> witnesses.request: (Adoption, Pull) when (self.is_witness || self.has_salvaged_entries());
         witnesses.(self.serve_adoption(request, context))? -> candidate.replies: AdoptionReply
             until any or timeout (self.get_pull_timeout(context));
         if candidate.(self.adopt_entries(request, replies.into_map(), context)) {
@@ -705,7 +709,8 @@ choreography! {
         }
     }
 
-    /// Runs before the first start of a restored cluster. All replicas then have the same log.
+    /// Runs before the first start of a restored cluster. All replicas then have the same log. A replica with a
+    /// `lost_log_end` receives its salvaged entries in this way.
     on request import_backup_entries(chunk: Vec<u8>) at replica: Replica {
         if let Err(refusal) = replica.(self.import_entries(&chunk)) {
             refuse replica.(refusal);

@@ -371,14 +371,36 @@ async fn stop_with_lagging_replica() -> (Cluster, StoreClient) {
     (cluster, client)
 }
 
-/// Each entry is intact on two replicas, but no replica copies one from a log that was set aside.
+#[tokio::test]
+async fn majority_with_corrupt_logs_supplies_the_commit_that_the_intact_replica_missed() {
+    for has_further_restart in [false, true] {
+        let (cluster, client) = stop_with_lagging_replica().await;
+        let names = SHARD_REPLICAS.map(str::to_owned);
+        corrupt_log(&cluster, &names[0], 3);
+        corrupt_log(&cluster, &names[1], 2);
+        if has_further_restart {
+            cluster.apply_action("start", &names[..2]);
+            cluster.apply_action("kill", &names[..2]);
+        }
+        cluster.run_pavane(&["up"]);
+        for number in 1..=5 {
+            verify_log_entry(&client, number).await;
+        }
+    }
+}
+
+/// An open bug. Each entry is intact somewhere, but a corrupt log supplies only those after its damage.
 #[tokio::test]
 #[should_panic(expected = "its stored data is lost")]
-async fn majority_with_corrupt_logs_supplies_the_commit_that_the_intact_replica_missed() {
-    let (cluster, _) = stop_with_lagging_replica().await;
-    corrupt_log(&cluster, SHARD_REPLICAS[0], 3);
-    corrupt_log(&cluster, SHARD_REPLICAS[1], 2);
-    cluster.apply_action("start", &SHARD_REPLICAS.map(str::to_owned));
+async fn majority_with_corrupt_logs_supplies_a_commit_from_before_its_damage() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    cluster.apply_action("kill", &names[2..]);
+    replicate_values(&cluster, &client, &names[..2]).await;
+    cluster.apply_action("kill", &names[..2]);
+    corrupt_log(&cluster, &names[0], 3);
+    corrupt_log(&cluster, &names[1], 2);
+    cluster.apply_action("start", &names);
     let output = cluster
         .create_pavane_command(&["up", "--timeout", "5"])
         .output();

@@ -33,23 +33,39 @@ impl Node {
     pub fn import_entries(
         &mut self,
         chunk: &[u8],
-        mut append_record: impl FnMut(u64, &[u8]) -> io::Result<()>,
+        append_record: impl FnMut(u64, &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let request_index = self.find_backup_request(BackupProcedure::Import)?;
+        (self.call_backup_procedure(BackupProcedure::Import, &encode(chunk), append_record))
+            .map(drop)
+    }
+
+    /// Like [`Self::import_entries`] for any `procedure` that needs no message. Returns the encoded response.
+    pub fn call_backup_procedure(
+        &mut self,
+        procedure: BackupProcedure,
+        request: &[u8],
+        mut append_record: impl FnMut(u64, &[u8]) -> io::Result<()>,
+    ) -> io::Result<Vec<u8>> {
+        let request_index = self.find_backup_request(procedure)?;
         let (host_index, _) = self.request_targets[request_index];
         if !self.hosts[host_index].is_running {
             self.start_host(host_index, 0, Recovery::default())?;
         }
-        self.handle_request(0, request_index, &encode(chunk));
+        self.handle_request(0, request_index, request);
         while let Some(write) = self.take_write() {
             append_record(write.offset, &write.bytes)?;
             self.handle_synced(self.get_end_offset());
         }
         while let Some(output) = self.poll_output() {
             if let Output::Response { result, .. } = output {
-                return result.map(drop).map_err(io::Error::other);
+                return result
+                    .map(|response| response.to_vec())
+                    .map_err(io::Error::other);
             }
         }
-        Err(create_error("the import of a chunk has no response"))
+        Err(create_error(format!(
+            "`{}` has no response",
+            procedure.get_name()
+        )))
     }
 }

@@ -24,6 +24,7 @@ use crate::network::Waker;
 pub(crate) use corrupt_files::CorruptFileCleaner;
 pub(crate) use deferral::Deferral;
 pub(crate) use recovery::recover_node;
+pub(crate) use salvage::SALVAGE_TOKEN;
 use writer_thread::{Append, Job, JobResult, WriterThread};
 pub(crate) use writer_thread::{Completion, DirectoryStatus};
 

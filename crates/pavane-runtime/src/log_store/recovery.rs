@@ -7,7 +7,7 @@ use pavane_core::Node;
 use pavane_wal::{Directory, Options, Writer};
 
 use super::log_disk::LogDisk;
-use super::salvage::find_log_end;
+use super::salvage::{find_log_end, supply_salvaged_entries};
 use super::unhandled_damage;
 use crate::NodeError;
 use crate::config::DiskHistory;
@@ -70,6 +70,9 @@ pub(crate) fn recover_node(
         if !has_lost_data && !history.is_exported() {
             node.start_after_recovery(rand::random(), recovery)
                 .map_err(create_error)?;
+            if let Some(end) = recovery.lost_log_end {
+                supply_salvaged_entries(path, end, &mut node, create_node());
+            }
         }
         Ok((node, writer))
     };

@@ -327,6 +327,7 @@ impl Server {
             };
             match output {
                 Output::Message(message) => self.send_message(message),
+                Output::Response { token, .. } if token == crate::log_store::SALVAGE_TOKEN => {}
                 Output::Response { token, result } if token >= backup::FIRST_TOKEN => {
                     self.send_backup_response(token, result)
                 }

@@ -94,8 +94,17 @@ impl Replica {
         (adoption, pull): (Adoption, Pull),
         context: &mut Context,
     ) -> Option<AdoptionReply> {
+        if adoption.is_recovery
+            && let Some(chunk) = self.read_salvaged_chunk(&pull)
+        {
+            return Some((chunk, self.get_known_processes(), self.epoch));
+        }
         let is_eligible = adoption.is_recovery || self.is_voting();
-        if !is_eligible || *self.term > pull.term || self.get_last() < adoption.last {
+        if !self.is_witness
+            || !is_eligible
+            || *self.term > pull.term
+            || self.get_last() < adoption.last
+        {
             return None;
         }
         // After a loss, the longest log may hold only a part of the checkpoint that the candidate needs.

@@ -109,6 +109,12 @@ impl Replica {
         let (rebuild_base, (term, index), entries): BackupChunk = pavane::decode(chunk)
             .map_err(|error| create_refusal(format!("malformed chunk: {error}")))?;
         let previous = EntryId { term, index };
+        let entries =
+            Vec::from_iter((entries.into_iter()).map(|(term, payload)| Entry { term, payload }));
+        if self.lost_log_end.is_some() {
+            self.add_salvaged_entries(previous, entries);
+            return Ok(());
+        }
         if let Some(rebuild_base) = rebuild_base {
             self.reset_log(previous, TermEnds::default());
             self.rebuild_base.set(rebuild_base);
@@ -123,10 +129,7 @@ impl Replica {
                 "the chunk after entry {index} does not continue the log"
             )));
         }
-        let entries = entries
-            .into_iter()
-            .map(|(term, payload)| Entry { term, payload });
-        self.merge_entries(previous, entries.collect(), u64::MAX);
+        self.merge_entries(previous, entries, u64::MAX);
         self.term.set(self.get_last().term);
         self.store_backup_end();
         Ok(())

@@ -22,6 +22,7 @@ mod replacement;
 mod replication;
 mod restore;
 mod resumption;
+mod salvage;
 mod summary;
 mod witness;
 
@@ -37,3 +38,4 @@ pub use rejoin::VotingStatus;
 pub use repair::{Damage, EntryDiscarded, EntryQuery, EntryReport, RepairReply, RepairRequest};
 pub use restore::{OperatorRecord, Restore, RestoreStage};
 pub use resumption::{Resumption, VoterRecord};
+pub use salvage::SalvagedEntries;

@@ -112,6 +112,7 @@ impl Replica {
             has_rebuilding_voter: self.is_voting() && self.is_rebuilding(context),
             has_preferred_replica: is_preferred,
             witness_end,
+            salvaged_end: self.find_salvaged_end(proposal.request.ballot.last),
             start_times_ms: start_time.into_iter().collect(),
             operator_time_ms: self.get_effective_operator_time_ms(),
             has_restored_replica: is_restored,
@@ -134,6 +135,9 @@ impl Replica {
     ) -> bool {
         let Some(disks) = disks.filter(|disks| disks.allows_recovery(ballot, context)) else {
             self.deferral_count = 0;
+            if let Some(disks) = disks {
+                self.request_salvaged_entries(disks, context);
+            }
             return false;
         };
         // The admission ends the acceptance, which the discarding of a damaged entry needs.

@@ -74,6 +74,7 @@ impl Replica {
             self.acknowledged_end.set(None);
             self.has_lost_log.set(false);
             self.lost_log_end = None;
+            self.salvaged_entries = Default::default();
             self.is_disk_unverified = false;
             self.accepts_loss = false;
             self.store_operator_times();

@@ -29,6 +29,8 @@ pub struct ProtocolPackage {
     pub name: String,
     pub directory: PathBuf,
     pub workspace_root: PathBuf,
+    /// The directory of each package of the workspace.
+    pub member_directories: Vec<PathBuf>,
     pub target_directory: PathBuf,
     pub profile: String,
     /// Whether a build is one of `pavane mutants`. It prints nothing, and returns the errors of rustc as `CompileErrors`.
@@ -216,6 +218,9 @@ impl PackageArguments {
             name: package.name.to_string(),
             directory: get_directory(package).to_owned(),
             workspace_root: metadata.workspace_root.clone().into(),
+            member_directories: (metadata.packages.iter())
+                .map(|member| get_directory(member).to_owned())
+                .collect(),
             target_directory: metadata.target_directory.clone().into(),
             profile: self.profile.clone(),
             has_generated_mutants: false,

@@ -91,8 +91,11 @@ pub fn list_directories(root: &Path) -> Result<Vec<PathBuf>> {
 }
 
 /// Lists the statements and branches that none of `results` reaches, outside the directories `scenarios`
-/// and `pavane::host`.
-pub fn list_unreached_sites(results: &[JobResult]) -> Vec<&str> {
+/// and `pavane::host`, and in one of `source_paths`.
+pub fn list_unreached_sites<'a>(
+    results: &'a [JobResult],
+    source_paths: &[PathBuf],
+) -> Vec<&'a str> {
     let list_for_kind = |kind| {
         let collect_sites = |key| {
             let lists = results
@@ -105,7 +108,13 @@ pub fn list_unreached_sites(results: &[JobResult]) -> Vec<&str> {
     let sites = ["statement", "branch"].into_iter().flat_map(list_for_kind);
     let is_exempt =
         |site: &str| site.contains("/scenarios/") || site.starts_with("pavane/src/host.rs:");
-    sites.filter(|site| !is_exempt(site)).collect()
+    let is_own = |site: &str| {
+        let suffix = site.split_once(':').map_or(site, |parts| parts.0);
+        source_paths.iter().any(|path| path.ends_with(suffix))
+    };
+    sites
+        .filter(|site| is_own(site) && !is_exempt(site))
+        .collect()
 }
 
 /// Writes one test suite for each package. An incomplete result is an error.
@@ -133,5 +142,7 @@ pub fn write_junit(results: &[JobResult], path: &Path) -> Result<()> {
         suite.add_test_cases(results.iter().map(create_case));
         report.add_test_suite(suite);
     }
-    update_file(path, report.to_string()?).map(drop)
+    // XML has neither character, and the library removes only control characters.
+    let text = (report.to_string()?).replace(['\u{FFFE}', '\u{FFFF}'], "\u{FFFD}");
+    update_file(path, text).map(drop)
 }

@@ -13,7 +13,7 @@ use super::checker::{Checker, Verdict};
 use super::flags::Flags;
 use super::mutation_test::{Candidate, collect_candidates, run_candidate};
 use super::results::{JobId, JobResult, list_directories, list_unreached_sites, write_junit};
-use crate::files::{parse_toml, read_text, update_file};
+use crate::files::{list_source_files, parse_toml, read_text, update_file};
 use crate::output::{print_json, print_line};
 use crate::workspace::ProtocolPackage;
 
@@ -41,19 +41,24 @@ const NEUTRAL_FLAGS: [&str; 11] = [
 pub struct SuiteArguments {
     /// Runs each scenario or mutation in its own process, and stores its result in this directory. A later
     /// run skips what has passed with the same build and flags, and resumes unfinished searches
-    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["list", "conformance", "mutation", "coverage"])]
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["conformance", "mutation", "coverage"])]
     pub results: Option<PathBuf>,
     /// Runs nothing, and reports the results in that directory and below it. A missing one is incomplete
-    #[arg(long, requires = "results", conflicts_with = "partition")]
+    #[arg(long, requires = "results", conflicts_with_all = ["partition", "list"])]
     merge: bool,
     /// Writes the results to this file as JUnit XML
-    #[arg(long, value_name = "FILE", requires = "results")]
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "results",
+        conflicts_with = "list"
+    )]
     junit: Option<PathBuf>,
-    /// Fails unless the scenarios together reach every statement and branch
-    #[arg(long, requires = "results", conflicts_with_all = ["partition", "mutations"])]
+    /// Fails unless the scenarios together reach every statement and branch of the workspace
+    #[arg(long, requires = "results", conflicts_with_all = ["partition", "mutations", "list"])]
     require_coverage: bool,
     /// Records the long durations in each crate's durations.toml, by which --partition balances its shares
-    #[arg(long, requires = "results", conflicts_with = "partition")]
+    #[arg(long, requires = "results", conflicts_with_all = ["partition", "list"])]
     save_durations: bool,
 }
 
@@ -267,7 +272,22 @@ impl Job<'_> {
     }
 }
 
-/// Runs or merges the selected scenarios, or with `has_mutations` their mutations. `partition` is `I/N`.
+/// Prints the names of `jobs`, which belong to `package_count` packages, for `--list`.
+fn print_jobs(jobs: &[Job], flags: &Flags, package_count: usize) -> Result<()> {
+    if flags.has_flag("json") {
+        let convert_job = |job: &Job| json!({"name": job.id.name, "package": job.id.package});
+        return print_json(&json!({"scenarios": Vec::from_iter(jobs.iter().map(convert_job))}));
+    }
+    for jobs in jobs.chunk_by(|left, right| left.id.package == right.id.package) {
+        if package_count > 1 {
+            print_line(format_args!("== {}", jobs[0].id.package))?;
+        }
+        jobs.iter().try_for_each(|job| print_line(&job.id.name))?;
+    }
+    Ok(())
+}
+
+/// Lists, runs or merges the selected scenarios, or with `has_mutations` their mutations. `partition` is `I/N`.
 pub fn run_suite(
     packages: &[ProtocolPackage],
     mut flags: Flags,
@@ -285,11 +305,16 @@ pub fn run_suite(
         directory.display()
     );
     flags.remove_flag("partition");
+    let is_listing = flags.has_flag("list");
+    flags.remove_flag("list");
     let mut jobs = list_jobs(packages, &flags, has_mutations)?;
     if let Some((number, count)) = partition {
         let durations = Vec::from_iter(jobs.iter().map(|job| job.estimated_seconds));
         let mut numbers = assign_partitions(&durations, count).into_iter();
         jobs.retain(|_| numbers.next() == Some(number));
+    }
+    if is_listing {
+        return print_jobs(&jobs, &flags, packages.len()).map(|()| Verdict::Passed);
     }
     if !flags.has_flag("checkpoint") {
         flags.set_flag("checkpoint", directory.join("checkpoints").to_str());
@@ -334,7 +359,11 @@ pub fn run_suite(
             .try_for_each(|package| save_durations(package, &results))?;
     }
     let unreached = if arguments.require_coverage {
-        list_unreached_sites(&results)
+        let mut source_paths = Vec::new();
+        for directory in &packages[0].member_directories {
+            source_paths.extend(list_source_files(directory)?);
+        }
+        list_unreached_sites(&results, &source_paths)
     } else {
         Vec::new()
     };

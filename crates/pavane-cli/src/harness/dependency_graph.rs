@@ -41,6 +41,11 @@ impl PackageId {
         format!("--config=profile.{profile}.package.{}.{setting}", self.name)
     }
 
+    /// Returns the name that the symbols of its library have, unless its manifest sets another one.
+    pub fn format_crate_name(&self) -> String {
+        self.name.replace('-', "_")
+    }
+
     /// Returns whether cargo has built `artifact` from this package.
     pub fn has_artifact(&self, artifact: &cargo_metadata::Artifact) -> bool {
         let (id, Self { name, version, .. }) = (&artifact.package_id.repr, self);
@@ -81,14 +86,15 @@ impl DependencyGraph {
         Some(Self { root, dependencies })
     }
 
-    /// Lists `roots` and their dependencies at any depth.
+    /// Lists `roots` and their dependencies at any depth, among the packages that `is_included` accepts.
     pub fn list_reachable<'a>(
         &'a self,
         roots: impl IntoIterator<Item = &'a PackageId>,
+        is_included: impl Fn(&PackageId) -> bool,
     ) -> BTreeSet<PackageId> {
         let (mut reachable, mut pending) = (BTreeSet::new(), Vec::from_iter(roots));
         while let Some(package) = pending.pop() {
-            if reachable.insert(package.clone()) {
+            if is_included(package) && reachable.insert(package.clone()) {
                 pending.extend(&self.dependencies[package]);
             }
         }

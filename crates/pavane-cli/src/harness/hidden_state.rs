@@ -62,6 +62,8 @@ pub(super) struct Types {
     debug_implementers: BTreeSet<String>,
     /// The names of those with a hand-written encoding or decoding.
     codec_implementers: BTreeSet<String>,
+    /// The identifiers at the top level of each `choreography!`, in lower case and without underscores.
+    choreography_words: BTreeSet<String>,
 }
 
 impl Visit<'_> for Types {
@@ -75,6 +77,21 @@ impl Visit<'_> for Types {
             Item::Enum(item) => {
                 let fields = item.variants.iter().flat_map(|variant| &variant.fields);
                 (&item.ident, &item.attrs, fields.cloned().collect())
+            }
+            Item::Macro(item)
+                if (item.mac.path.segments.last())
+                    .is_some_and(|last| last.ident == "choreography") =>
+            {
+                let words = item
+                    .mac
+                    .tokens
+                    .clone()
+                    .into_iter()
+                    .map(|token| token.to_string());
+                let words =
+                    words.filter(|word| word.chars().all(|c| c.is_alphanumeric() || c == '_'));
+                return (self.choreography_words)
+                    .extend(words.map(|word| word.replace('_', "").to_lowercase()));
             }
             Item::Mod(module) if has_argument(&module.attrs, "cfg", "test") => return,
             _ => return visit::visit_item(self, item),
@@ -117,6 +134,17 @@ impl Types {
         Ok(types)
     }
 
+    /// Returns whether a `choreography!` of the crate may generate the type `name`: the `Request` of a
+    /// procedure, or the frame `PROCEDUREAtNAME`.
+    fn is_generated(&self, name: &str) -> bool {
+        let is_procedure = |(offset, _)| {
+            self.choreography_words
+                .contains(&name[..offset].to_lowercase())
+        };
+        name == "Request" && !self.choreography_words.is_empty()
+            || name.match_indices("At").any(is_procedure)
+    }
+
     /// Returns whether the source derives the decoding of every field of the type `name`.
     pub fn has_derived_encoding(&self, name: &str) -> bool {
         // An attribute of a library is often inside `cfg_attr`.
@@ -126,13 +154,20 @@ impl Types {
                 .filter_map(|attribute| attribute.meta.require_list().ok());
             lists.any(|list| list.path.is_ident(word) || list.tokens.to_string().contains(word))
         };
+        let is_derived = |definition: &Definition| {
+            (has_word(&definition.attributes, "BorshDeserialize")
+                || definition.attributes.iter().any(is_data_attribute))
+                && !(definition.fields.iter()).any(|field| has_word(&field.attrs, "borsh"))
+        };
+        let mut definitions = self
+            .definitions
+            .iter()
+            .filter(|definition| definition.name == name);
         !self.codec_implementers.contains(name)
-            && self.definitions.iter().any(|definition| {
-                definition.name == name
-                    && (has_word(&definition.attributes, "BorshDeserialize")
-                        || definition.attributes.iter().any(is_data_attribute))
-                    && !(definition.fields.iter()).any(|field| has_word(&field.attrs, "borsh"))
-            })
+            && match self.is_generated(name) {
+                true => definitions.all(is_derived),
+                false => definitions.any(is_derived),
+            }
     }
 
     /// Lists the types whose `Debug` text is hand-written, wholly or for a field at any depth.

@@ -1,5 +1,7 @@
 //! Runs the static checks of user code on what rustc emits for it.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result};
 
 use super::call_graph::CallGraph;
@@ -7,19 +9,18 @@ use super::dependency_graph::PackageId;
 use super::deque_layout::{check_deque_layout, may_read_deque_layout};
 use super::determinism::check_determinism;
 use super::hidden_state::{Types, check_hidden_state};
-use super::libraries::{Library, list_declared_libraries, list_uninspected_code};
+use super::libraries::{
+    Library, list_declared_libraries, list_reached_symbols, list_uninspected_code,
+};
 use super::manifest::{list_declared_names, load_manifest};
-use super::member_ids::{self, find_id_access};
+use super::member_ids::{self, find_id_access, find_library_id_access};
 use super::member_order::{check_member_order, has_interior_mutability};
 use super::table_order::{check_table_order, has_custom_table};
 use super::{Artifacts, CALL_GRAPH_UNIT_COUNT, Harness};
 use crate::files::read_text;
 
 impl Artifacts {
-    fn find_library(
-        &self,
-        id: &PackageId,
-    ) -> Result<&(cargo_metadata::Artifact, std::path::PathBuf)> {
+    fn find_library(&self, id: &PackageId) -> Result<&(cargo_metadata::Artifact, PathBuf)> {
         let mut libraries = self.libraries.iter();
         (libraries.find(|(artifact, _)| id.has_artifact(artifact)))
             .with_context(|| format!("cargo did not report the library of package `{}`", id.name))
@@ -35,6 +36,18 @@ impl Artifacts {
             read_text(&path.with_file_name(file_name))?,
         ))
     }
+}
+
+/// Lists the functions that the manifests in `directories` declare as symmetric.
+fn list_symmetric_functions<'a>(
+    directories: impl Iterator<Item = &'a PathBuf>,
+) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for directory in directories {
+        let manifest = load_manifest(directory)?;
+        names.extend(list_declared_names(&manifest, member_ids::METADATA_KEY)?);
+    }
+    Ok(names)
 }
 
 impl Harness<'_> {
@@ -65,31 +78,49 @@ impl Harness<'_> {
         Ok((graph, artifacts))
     }
 
-    /// Describes each library that the protocol reaches, and that is neither inspected nor declared.
-    pub(super) fn inspect_libraries(&self, profile_argument: &str) -> Result<Vec<String>> {
+    /// Describes each library that the protocol reaches, and that is neither inspected nor declared, and
+    /// one call of a library that rules out symmetry, if there is any.
+    pub(super) fn inspect_libraries(
+        &self,
+        profile_argument: &str,
+    ) -> Result<(Vec<String>, Option<String>)> {
         let crates = &self.user_crates;
         if crates.libraries.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
         let (graph, artifacts) = self.check_call_graph(profile_argument)?;
         let declared_names = list_declared_libraries(crates.list_directories())?;
-        let mut libraries = Vec::new();
-        for id in (crates.libraries.iter()).filter(|id| !declared_names.contains(&id.name)) {
+        let mut directories = Vec::from_iter(crates.list_directories().cloned());
+        let (mut libraries, mut crate_names) = (Vec::new(), Vec::new());
+        for id in &crates.libraries {
             let (artifact, _) = artifacts.find_library(id)?;
-            let directory = artifact.manifest_path.with_file_name("");
-            libraries.push(Library {
-                package_name: id.name.clone(),
-                crate_name: artifact.target.name.clone(),
-                types: Types::load_crate(directory.as_std_path())?,
-            });
+            let directory = artifact
+                .manifest_path
+                .with_file_name("")
+                .into_std_path_buf();
+            if !declared_names.contains(&id.name) {
+                libraries.push(Library {
+                    package_name: id.name.clone(),
+                    crate_name: artifact.target.name.clone(),
+                    types: Types::load_crate(&directory)?,
+                });
+            }
+            crate_names.push(artifact.target.name.clone());
+            directories.push(directory);
         }
         for directory in crates.list_directories() {
             check_hidden_state(directory, libraries.iter().map(|library| &library.types))?;
         }
-        Ok(list_uninspected_code(
+        let symbols = list_reached_symbols(
             &graph,
             &crates.list_crate_names(true),
-            &libraries,
+            &crates.pavane_dependencies,
+        );
+        let symmetric_functions = list_symmetric_functions(directories.iter())?;
+        let is_symmetric = |name: &str| symmetric_functions.iter().any(|other| other == name);
+        Ok((
+            list_uninspected_code(&graph, &symbols, &libraries),
+            find_library_id_access(&graph, &symbols, &crate_names, is_symmetric),
         ))
     }
 
@@ -101,11 +132,8 @@ impl Harness<'_> {
         profile_argument: &str,
     ) -> Result<Option<String>> {
         let (crates, mut needs_call_graph) = (&self.user_crates, false);
-        let (mut symmetric_functions, mut id_access) = (Vec::new(), None);
-        for directory in crates.list_directories() {
-            let manifest = load_manifest(directory)?;
-            symmetric_functions.extend(list_declared_names(&manifest, member_ids::METADATA_KEY)?);
-        }
+        let (symmetric_functions, mut id_access) =
+            (list_symmetric_functions(crates.list_directories())?, None);
         let is_symmetric = |name: &str| symmetric_functions.iter().any(|other| other == name);
         for id in crates.list_packages(true) {
             let (crate_name, mir) = artifacts.read_emitted_file(id, "mir")?;

@@ -106,7 +106,7 @@ fn find_callee_defect(name: &str) -> Option<&'static str> {
 }
 
 /// Returns the crate of the type or function of `symbol`, then that of its trait.
-fn list_owner_crates(symbol: &Symbol) -> impl Iterator<Item = &str> {
+pub(super) fn list_owner_crates(symbol: &Symbol) -> impl Iterator<Item = &str> {
     let qualified_type = split_type_arguments(&symbol.name).map(|(arguments, _)| arguments[0]);
     let trait_path = qualified_type.and_then(|text| Some(text.rsplit_once(" as ")?.1));
     [&*symbol.name]
@@ -155,18 +155,70 @@ fn list_roots(graph: &CallGraph, local_crates: &[String]) -> Vec<usize> {
     }
 }
 
-/// Describes one defect of each of `libraries` in the code that `local_crates` reach.
+/// Lists the symbols that `local_crates` reach, without those that a known library reaches only as its own
+/// dependency, as `serde_json` does `itoa`. Its generic code also calls the libraries of the user's types.
+pub(super) fn list_reached_symbols<'a>(
+    graph: &'a CallGraph,
+    local_crates: &[String],
+    pavane_dependencies: &BTreeMap<String, BTreeSet<String>>,
+) -> Vec<&'a Symbol> {
+    let is_known = |name: &str| is_known_library(name) || is_known_library(&name.replace('_', "-"));
+    let is_standard = |name: &&str| ["core", "alloc", "std"].contains(name);
+    // Each symbol, with the crate of Pavane whose own code calls it.
+    let roots = list_roots(graph, local_crates).into_iter();
+    let mut pending = Vec::from_iter(roots.map(|index| (index, None::<&str>)));
+    let (mut visited, mut indices) = (BTreeSet::new(), BTreeSet::new());
+    while let Some((index, caller)) = pending.pop() {
+        if !visited.insert((index, caller)) {
+            continue;
+        }
+        let symbol = &graph.symbols[index];
+        // The name of a primitive type or of a constant has no path.
+        let has_path = |name: &&str| {
+            name.chars().all(|c| c.is_alphanumeric() || c == '_') && symbol.name.contains("::")
+        };
+        let owners = Vec::from_iter(
+            list_owner_crates(symbol)
+                .filter(has_path)
+                .filter(|name| !is_standard(name)),
+        );
+        let is_dependency = |name: &&str| {
+            caller.is_some_and(|caller| {
+                *name == caller
+                    || pavane_dependencies
+                        .get(caller)
+                        .is_some_and(|names| names.contains(*name))
+            })
+        };
+        let owner = match owners[..] {
+            [] => caller,
+            [name, ..] if owners.iter().all(|name| is_known(name)) => Some(name),
+            [name, ..]
+                if owners
+                    .iter()
+                    .all(|name| is_dependency(name) && !is_known(name)) =>
+            {
+                Some(name)
+            }
+            _ => None,
+        };
+        indices.extend(owner.is_none().then_some(index));
+        pending.extend(symbol.references.iter().map(|&next| (next, owner)));
+    }
+    indices
+        .into_iter()
+        .map(|index| &graph.symbols[index])
+        .collect()
+}
+
+/// Describes one defect of each of `libraries` among `symbols`.
 pub(super) fn list_uninspected_code(
     graph: &CallGraph,
-    local_crates: &[String],
+    symbols: &[&Symbol],
     libraries: &[Library],
 ) -> Vec<String> {
     let mut descriptions = BTreeMap::new();
-    for index in graph
-        .find_reachable(list_roots(graph, local_crates), |_| false)
-        .into_keys()
-    {
-        let symbol = &graph.symbols[index];
+    for symbol in symbols {
         let find_library = |name| libraries.iter().find(|library| library.crate_name == name);
         if let Some(library) = list_owner_crates(symbol).find_map(find_library)
             && let Some(defect) = find_defect(graph, symbol, library)

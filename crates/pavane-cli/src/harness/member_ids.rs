@@ -1,7 +1,10 @@
-//! Finds the calls of local crates that read the id of a member without recording an exposure.
+//! Finds the calls of local crates and of libraries that read the id of a member without recording an exposure.
 //!
 //! These hidden methods serve the runtime and the checker. Only a sample of the steps would reveal that
 //! protocol code uses them to tell members apart, so the checker applies no symmetry to such a crate.
+
+use super::call_graph::{CallGraph, Symbol};
+use super::libraries::list_owner_crates;
 
 /// The key in `[package.metadata.pavane]` that lists the functions whose results depend on no id and no order.
 pub(super) const METADATA_KEY: &str = "symmetric-functions";
@@ -39,5 +42,27 @@ pub(super) fn find_id_access(
             .trim_end();
         let is_declared = path.split("::").any(&is_declared);
         (!is_declared).then(|| format!("`{path}` in crate `{crate_name}` calls `{method}`"))
+    })
+}
+
+/// Like [`find_id_access`], for the functions of the libraries `crate_names` among `symbols`.
+pub(super) fn find_library_id_access(
+    graph: &CallGraph,
+    symbols: &[&Symbol],
+    crate_names: &[String],
+    is_declared: impl Fn(&str) -> bool,
+) -> Option<String> {
+    symbols.iter().find_map(|symbol| {
+        let crate_name =
+            list_owner_crates(symbol).find(|name| crate_names.iter().any(|other| other == name))?;
+        let method = symbol.references.iter().find_map(|&index| {
+            let callee = graph.symbols[index].name.replace(">::", "::");
+            HIDDEN_METHODS
+                .iter()
+                .find(|method| has_use(&callee, method))
+        })?;
+        let path = &symbol.name;
+        (!path.split("::").any(&is_declared))
+            .then(|| format!("`{path}` in crate `{crate_name}` calls `{method}`"))
     })
 }

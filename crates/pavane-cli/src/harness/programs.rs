@@ -173,7 +173,7 @@ pub fn build_checker(
         cargo_arguments
             .push(id.format_setting(profile, &format!("codegen-units={INSPECTED_UNIT_COUNT}")));
     }
-    let uninspected_code = harness.inspect_libraries(&unwind_argument)?;
+    let (uninspected_code, library_id_access) = harness.inspect_libraries(&unwind_argument)?;
     let [local_crates, external_crates] =
         [true, false].map(|is_local| harness.user_crates.list_crate_names(is_local));
     let call = format!(
@@ -210,7 +210,8 @@ pub fn build_checker(
         );
         source_hash = Some(hash);
     }
-    if let Some(access) = harness.inspect_local_crates(&artifacts, &unwind_argument)? {
+    let id_access = harness.inspect_local_crates(&artifacts, &unwind_argument)?;
+    if let Some(access) = id_access.or(library_id_access) {
         artifacts = build_executable(&format!(
             "pavane::checker::instrumentation::report_id_access({access:?});\n    {call}"
         ))?;

@@ -1,6 +1,6 @@
 //! The crates that hold a protocol's code, and the settings that all their builds share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -22,25 +22,38 @@ pub struct UserCrates {
     /// What local packages depend on at any depth, except through Pavane or a known library. Pavane
     /// may depend on such a package too.
     pub(super) libraries: BTreeSet<PackageId>,
+    /// The direct dependencies of each crate that Pavane links, by crate name.
+    pub(super) pavane_dependencies: BTreeMap<String, BTreeSet<String>>,
 }
 
 impl Harness<'_> {
     pub(super) fn list_user_crates(&self) -> Result<UserCrates> {
         let graph = self.load_dependency_graph()?;
         let roots = &graph.dependencies[&graph.root];
-        let pavane_packages = graph.list_reachable(roots.iter().filter(|id| id.name == "pavane"));
-        let packages = &graph.list_reachable(roots) - &pavane_packages;
+        let pavane_packages =
+            graph.list_reachable(roots.iter().filter(|id| id.name == "pavane"), |_| true);
+        let packages = &graph.list_reachable(roots, |_| true) - &pavane_packages;
         let is_local = |id: &&PackageId| id.directory.is_some() && packages.contains(id);
         let is_library = |id: &&PackageId| {
             !(is_local(id) || pavane_packages.contains(id) && is_known_library(&id.name))
         };
         let dependencies =
             (packages.iter().filter(is_local)).flat_map(|id| &graph.dependencies[id]);
-        let mut libraries = graph.list_reachable(dependencies.filter(is_library));
-        libraries.retain(|id| is_library(&id));
+        let libraries = graph.list_reachable(dependencies, |id| is_library(&id));
+        let mut pavane_dependencies = BTreeMap::<_, BTreeSet<_>>::new();
+        for id in &pavane_packages {
+            let names = graph.dependencies[id]
+                .iter()
+                .map(PackageId::format_crate_name);
+            (pavane_dependencies
+                .entry(id.format_crate_name())
+                .or_default())
+            .extend(names);
+        }
         Ok(UserCrates {
             packages,
             libraries,
+            pavane_dependencies,
         })
     }
 }
@@ -98,7 +111,7 @@ impl UserCrates {
             Some(manifest.get("lib")?.get("name")?.as_str()?.to_owned())
         };
         self.list_packages(is_local)
-            .map(|id| find_library_name(id).unwrap_or_else(|| id.name.replace('-', "_")))
+            .map(|id| find_library_name(id).unwrap_or_else(|| id.format_crate_name()))
             .collect()
     }
 

@@ -6,6 +6,7 @@ mod check;
 mod checkpoints;
 mod cluster;
 mod examples;
+mod libraries;
 mod mutation_results;
 mod resumption;
 mod running_builds;

@@ -11,7 +11,7 @@ choreography! {
     node server { Server }
     on request add() at server: Server {
         server.{ *self.count += 1; }
-        assert server.(*self.count < 2, "a <limit> & more");
+        assert server.(*self.count < 2, "a <limit> & more\u{FFFE}");
     }
     on request clear() at server: Server { server.{ self.count.set(0); } }
 }
@@ -33,6 +33,8 @@ fn a_result_counts_only_for_its_code_and_flags() {
         assert_contains(&project.run_pavane(&arguments, exit_code).stdout, expected);
         fs::read_to_string(project.directory.join("junit.xml")).unwrap()
     };
+    let listing = project.run_pavane("check --list --results all/1 --partition 1/2", 0);
+    assert_eq!(listing.stdout, "add-2\n");
     run_check("all/1 --partition 1/2", 0, "1 passed (0 reused)");
     let junit = run_check("all --merge", 3, "add-1: INCOMPLETE: no stored result");
     assert_contains(&junit, r#"errors="2""#);
@@ -61,5 +63,5 @@ fn a_result_counts_only_for_its_code_and_flags() {
     run_check("all --merge", 3, "3 incomplete");
     let junit = run_check("all/2", 1, "0 passed (0 reused), 3 failed");
     assert_contains(&junit, r#"failures="3""#);
-    assert_contains(&junit, "a &lt;limit&gt; &amp; more");
+    assert_contains(&junit, "a &lt;limit&gt; &amp; more\u{FFFD}");
 }

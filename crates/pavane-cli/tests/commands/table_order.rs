@@ -47,7 +47,7 @@ impl Ids {
 pub fn is_full(ids: &Vec<u32>) -> bool { ids.len() == ids.capacity() }
 ";
 
-fn write_files(project: &Project, files: &[(&str, &str)]) {
+pub fn write_files(project: &Project, files: &[(&str, &str)]) {
     for (path, text) in files {
         let path = project.directory.join(path);
         fs::create_dir_all(path.parent().unwrap()).unwrap();

@@ -4,8 +4,11 @@
 //! that folds events. Clients are not nodes: a request is a message, and the step that answers it
 //! sends the client's next one. Every method is a pure function.
 
+mod frames;
+
 use std::time::Duration;
 
+pub use self::frames::{Content, ContentPart, FrameTimers, Keepalives, MessageAddress};
 use crate::violation::Violation;
 
 /// The number of budgets that can have a limit above zero. They come first in [`Layout::budgets`].
@@ -206,18 +209,26 @@ pub struct TimerInfo {
 impl TimerInfo {
     /// Is set in the key of a timer that is cancelled in each state without its action.
     pub const FRAME_BIT: u64 = 1 << 63;
+    /// Stands for a duration that the machine does not know. A search that meets it is incomplete.
+    pub const UNKNOWN_DURATION: Duration = Duration::from_nanos(u64::MAX - 1);
 }
 
-/// The key and the range of durations of each timer that a step arms.
-pub type ArmedTimers = Vec<(u64, [Duration; 2])>;
+/// The timers whose deadlines a step sets.
+#[derive(Clone, Debug, Default)]
+pub struct ArmedTimers {
+    /// The key and the range of durations of each that it starts.
+    pub started: Vec<(u64, [Duration; 2])>,
+    /// The key of each that gets the deadline of another one, and the key of that.
+    pub moved: Vec<[u64; 2]>,
+}
 
 /// A durable frame that the interruption of a `within` or `scope` would leave to the collector.
 #[derive(Clone, Debug)]
 pub struct InterruptibleFrame {
     /// The hash of its id.
     pub id: u64,
-    /// The hash of the id of its instance.
-    pub instance: u64,
+    /// The elements of [`NodeTimers::interruptions`] of which one explains it.
+    pub interruptions: Vec<u64>,
     /// Like an element of [`StateInfo::frames`].
     pub description: String,
 }
@@ -231,21 +242,14 @@ pub struct NodeTimers {
     pub frames: Vec<u64>,
     /// The further frames that must not remain, unless an interruption explains them.
     pub interruptible_frames: Vec<InterruptibleFrame>,
-    /// The hashes of the ids of the instances in which this node has interrupted a region.
-    pub interrupted_instances: Vec<u64>,
+    /// The hash of the instance and the region of each interruption at this node.
+    pub interruptions: Vec<u64>,
     /// Whether a frame is inside a loop, and so sends keepalives.
     pub has_loop: bool,
     /// Whether a request, or a frame that must end, waits without a deadline of its own or in a loop.
     pub has_unbounded_wait: bool,
-}
-
-/// The latest part of a run at one node.
-#[derive(Debug)]
-pub struct RecentSteps<'a> {
-    /// The current state.
-    pub state: &'a [u8],
-    /// Earlier states, each with the input that it took.
-    pub steps: Vec<(&'a [u8], NodeInput<'a>)>,
+    /// What decides when the node reclaims frames and messages.
+    pub reclamation: FrameTimers,
 }
 
 /// What the engines need to know about one state of one node.
@@ -472,6 +476,11 @@ pub trait Machine: Send + Sync {
         None
     }
 
+    /// Returns the protocol of the request at `request_index` of a client. The setup is the last client.
+    fn find_request_protocol(&self, _client_index: usize, _request_index: usize) -> Option<&str> {
+        None
+    }
+
     /// Returns the request that repeats `message`, if that records a refusal which is no progress.
     fn create_retry(&self, _message: &[u8]) -> Option<Vec<u8>> {
         None
@@ -504,10 +513,15 @@ pub trait Machine: Send + Sync {
         unreachable!("this machine has no join gathers")
     }
 
-    /// Lists the node and the index of each abandonment that keepalives postpone: those of the loops that
-    /// have taken one of the recent steps of `nodes`, or wait for a timeout.
-    fn list_postponed_actions(&self, _nodes: &[RecentSteps<'_>]) -> Vec<(usize, usize)> {
-        Vec::new()
+    /// Returns the frames that a keepalive for the frame with `key` keeps from being abandoned in `state`,
+    /// and how it is passed on. See [`FrameTimers::frame_keys`].
+    fn trace_keepalive(&self, _node: usize, _state: &[u8], _key: u64) -> (Vec<u64>, Keepalives) {
+        Default::default()
+    }
+
+    /// Returns the address of `message`, if a node drops it when it waits for too long.
+    fn find_address(&self, _message: &[u8]) -> Option<MessageAddress> {
+        None
     }
 
     /// Lists the actions of `state` that wait for a deadline.
@@ -536,7 +550,7 @@ pub trait Machine: Send + Sync {
         _next_state: &[u8],
         _placement: PlacementMask,
     ) -> ArmedTimers {
-        Vec::new()
+        ArmedTimers::default()
     }
 
     /// Returns those results of [`Machine::run_input`] that an idle node has under `placement`, each with
@@ -551,9 +565,12 @@ pub trait Machine: Send + Sync {
         None
     }
 
-    /// Hashes a state or a message without the ids of instances, which never repeat.
-    fn hash_content(&self, item: Item<'_>) -> u128 {
-        xxhash_rust::xxh3::xxh3_128(item.get_bytes())
+    /// Hashes a state or a message in parts, without the ids of instances, which never repeat.
+    fn split_content(&self, item: Item<'_>) -> Content {
+        Content {
+            shared: xxhash_rust::xxh3::xxh3_128(item.get_bytes()),
+            parts: Vec::new(),
+        }
     }
 
     /// Lists the values of [`NodeLayout::group`] whose nodes replicate a role.
@@ -584,6 +601,9 @@ pub trait Machine: Send + Sync {
     ) -> Option<String> {
         None
     }
+
+    /// Makes [`Machine::find_exceeded_limit`] return `description`, unless it has another one.
+    fn record_omission(&self, _description: String) {}
 
     /// Encodes what the machine has recorded about the inputs that user code has read.
     fn export_reads(&self) -> Vec<u8> {

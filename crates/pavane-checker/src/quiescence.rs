@@ -8,12 +8,14 @@
 mod clock;
 mod completion;
 mod descendants;
+mod reclamation;
 mod retries;
 mod run;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::run::Run;
+use crate::machine::Content;
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step, StepList};
 use crate::symmetry::omit_symmetry_samples;
 use crate::transitions::{MessageId, StateId, Transition, Transitions};
@@ -26,6 +28,8 @@ pub struct Continuation<'a> {
     pub steps: Vec<TakenStep<'a>>,
     /// The requests that clients repeat between those.
     pub retries: Vec<Retry>,
+    /// The messages that nodes have dropped, each with the number of steps before that.
+    pub reclaimed_messages: Vec<(usize, MessageId)>,
     /// The start and the end of the steps that can repeat for ever.
     pub cycle: Option<[usize; 2]>,
 }
@@ -60,8 +64,10 @@ impl TakenStep<'_> {
         };
         // A continuation arms a timer with one duration, and a search with that of each rank.
         let outcome = find_outcome(&|id| id == *state).or_else(|| {
-            let hash = transitions.hash_state_content(*state);
-            find_outcome(&|id| transitions.hash_state_content(id) == hash)
+            let hash_state =
+                |id| Content::hash_all([transitions.get_state_content(id)].into_iter());
+            let hash = hash_state(*state);
+            find_outcome(&|id| hash_state(id) == hash)
         });
         Some(Step {
             outcome: outcome? as u32,
@@ -108,7 +114,6 @@ pub fn run_continuation<'a>(
             let create_full_run = || {
                 let mut full_run = Run::new(transitions, state, placement);
                 full_run.enable_all_starts();
-                full_run.is_checked = false;
                 full_run.ignores_bounded_waits = run
                     .bounded_index
                     .is_none_or(|index| overtaking_index < index);
@@ -167,8 +172,19 @@ fn judge_run<'a>(
             (run, result) = (other_run, other_result);
         }
     }
+    // The machine has made the search incomplete, which can still find another violation.
+    if run.has_unknown_duration {
+        result = result.or_else(|violation| {
+            if violation.kind.is_wait() {
+                Ok(())
+            } else {
+                Err(violation)
+            }
+        });
+    }
     continuation.steps = std::mem::take(&mut run.steps);
     continuation.cycle = run.cycle;
+    continuation.reclaimed_messages = std::mem::take(&mut run.reclaimed_messages);
     continuation.retries = std::mem::take(&mut run.retries);
     result.map(|()| run)
 }

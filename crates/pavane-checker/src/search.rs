@@ -343,12 +343,25 @@ pub(crate) fn release_free_memory() {
 /// the graph of a node's states.
 pub(crate) const WORKER_STACK_BYTES: usize = 256 << 20;
 
+/// The payload of the unwinding after the system has refused a thread.
+pub(crate) struct ThreadError(pub String);
+
+/// Returns the thread or the pool that `result` holds, or unwinds with a [`ThreadError`].
+pub(crate) fn unwrap_thread<T>(result: Result<T, impl std::fmt::Display>) -> T {
+    result.unwrap_or_else(|error| {
+        let message = format!(
+            "cannot start a thread: {error}; lower `--threads`, or raise `ulimit -v` or `ulimit -u`"
+        );
+        std::panic::resume_unwind(Box::new(ThreadError(message)))
+    })
+}
+
 pub(crate) fn spawn_worker<'scope, R: Send + 'scope>(
     scope: &'scope std::thread::Scope<'scope, '_>,
     run: impl FnOnce() -> R + Send + 'scope,
 ) -> std::thread::ScopedJoinHandle<'scope, R> {
     let builder = std::thread::Builder::new().stack_size(WORKER_STACK_BYTES);
-    (builder.spawn_scoped(scope, run)).expect("the system can start a thread")
+    unwrap_thread(builder.spawn_scoped(scope, run))
 }
 
 /// Runs user code outside a search, where the caller's stack may be small.

@@ -105,16 +105,19 @@ pub struct Observations {
     pub started_timeouts: Vec<(crate::PartId, crate::FrameId, u8, Duration)>,
     /// The procedure's part, the key and the duration of each `Timer` that was set.
     pub started_timers: Vec<(crate::PartId, Vec<u8>, Duration)>,
-    /// The frames that have left a `within` or `scope` involuntarily.
-    pub interrupted_frames: Vec<crate::FrameId>,
+    /// The frame, the procedure and the index of each `within` or `scope` that was left involuntarily.
+    pub interruptions: Vec<(crate::FrameId, &'static ProcedureInfo, u32)>,
     /// The frames that have called `Context::watch_leader`.
     pub watching_frames: Vec<crate::FrameId>,
     /// Whether the step has called `Timer::create_timers`, whose reads do not count as its own.
     pub has_sampled_timers: bool,
     /// The procedure's part and the key of each `Timer` that has got the deadline of another one, by an
-    /// assignment or a swap. It is `None` without `Node::mark_timers`.
-    pub moved_timers: Option<Vec<(crate::PartId, Vec<u8>)>>,
+    /// assignment or a swap, and the part of that one if a procedure has it. It is `None` without `Node::mark_timers`.
+    pub moved_timers: Option<Vec<MovedTimer>>,
 }
+
+/// An element of [`Observations::moved_timers`].
+pub type MovedTimer = (crate::PartId, Vec<u8>, Option<crate::PartId>);
 
 /// The arena from which payloads are split, so that a small message allocates nothing.
 const ARENA_BYTES: usize = 16 << 10;

@@ -72,11 +72,11 @@ pub use deque::find_partition_point;
 pub use durable::{
     Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table, UndoMethod,
 };
-pub use environment::{Disk, Mode, NodeConfig, Observations};
+pub use environment::{Disk, Mode, MovedTimer, NodeConfig, Observations};
 pub use gather::{Join, JoinFunction, Joined, Max, Min, Replies, join_encoded};
 pub use host::{
-    Action, ActionKind, FrameStatus, Rejection, Resolution, SuspendedInstance, Suspension,
-    Suspensions,
+    Action, ActionKind, FrameContent, FrameStatus, KeepaliveEffect, MAX_KEEPALIVE_HOP_COUNT,
+    NodeContent, Rejection, Resolution, STATEMENT_SLOT, SuspendedInstance, Suspension, Suspensions,
 };
 pub use lineage::Lineage;
 pub use member::{Member, find_members, rename_members};
@@ -90,8 +90,8 @@ pub use port::{DroppedEvents, ReplicatedStateMachine};
 pub use prefetch::{prefetch_range, prefetch_value};
 pub use program::{
     Arrival, Frame, FrameDecoder, GatherStatus, HeaderExpression, PartInfo, PointInfo,
-    ProcedureInfo, Readiness, Senders, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
-    decode_frame, merge_timeout_flags,
+    ProcedureInfo, Readiness, RegionInfo, Senders, SiteInfo, SiteKind, TriggerInfo, TriggerKind,
+    Wait, Wake, decode_frame, merge_timeout_flags,
 };
 #[doc(hidden)]
 pub use propagation::{forward_error, take_error, take_value};
@@ -110,7 +110,7 @@ pub use schema::{
     MissingKeyDecoder, RoleSchema, Schema, SchemaHash, SchemaHasher, StorageConflict,
     StorageDescription, TypeProbe, convert_stored,
 };
-pub use settings::DEFAULT_MAILBOX_LIMIT;
+pub use settings::{DEFAULT_MAILBOX_LIMIT, LEADER_HOLD_TIMEOUT, ReclamationSettings};
 pub use shortage::{DiskSpace, Shortage, ShortageLevel, StorageReport};
 pub use signal::{Condition, Signal};
 #[doc(hidden)]

@@ -149,6 +149,12 @@ pub trait Frame: Debug + 'static {
 
     /// Appends the encoding that [`PartInfo::decode`] reads.
     fn encode(&self, output: &mut Vec<u8>);
+
+    /// Like [`Self::encode`], without what only addresses messages and never repeats: the addresses of
+    /// names, and the indices of loops, which it appends to `loop_indices`. The checker finds cycles by it.
+    fn encode_content(&self, output: &mut Vec<u8>, _loop_indices: &mut Vec<u64>) {
+        self.encode(output);
+    }
 }
 
 /// Builds a frame from bytes.
@@ -209,10 +215,8 @@ pub struct ProcedureInfo {
     pub spawned_procedures: &'static [&'static str],
     /// The role of each name.
     pub roles: &'static [RoleId],
-    /// The sites inside a `within` or `scope`, at which its interruption may leave other names waiting.
-    pub region_sites: &'static [u32],
-    /// The procedures that it calls there without a `key`, as `Protocol::procedure`.
-    pub region_callees: &'static [&'static str],
+    /// Its `within` and `scope` statements.
+    pub regions: &'static [RegionInfo],
     /// Whether it has a `return;`, by which a member of a group can end without telling other names.
     pub has_returns: bool,
     /// Whether it has no loop, and each name blocks at most in one receive without a guard or timeout.
@@ -221,6 +225,15 @@ pub struct ProcedureInfo {
     pub first_points: &'static [(u8, u16)],
     /// The statements and branches. [`Context::mark_site`] indexes this slice.
     pub sites: &'static [SiteInfo],
+}
+
+/// A `within` or `scope` statement.
+#[derive(Debug)]
+pub struct RegionInfo {
+    /// The sites inside it, at which its interruption may leave other names waiting.
+    pub sites: &'static [u32],
+    /// The procedures that it calls without a `key`, as `Protocol::procedure`.
+    pub callees: &'static [&'static str],
 }
 
 impl ProcedureInfo {

@@ -6,6 +6,27 @@ use std::time::Duration;
 /// The default of `Node.mailbox_limit`, the lowest limit on a number of messages or frames.
 pub const DEFAULT_MAILBOX_LIMIT: usize = 1 << 10;
 
+/// The longest time for which a message to a group waits for a leader.
+pub const LEADER_HOLD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The settings by which a production node reclaims volatile frames and messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReclamationSettings {
+    /// `Node.abandon_timeout`.
+    pub abandon_timeout: Duration,
+    /// A frame sends or passes on a keepalive only if its previous one, or its first step, is older than this.
+    pub keepalive_interval: Duration,
+    /// `Node.mailbox_limit`, which also bounds the later calls of one instance whose messages are kept.
+    pub mailbox_limit: usize,
+}
+
+impl Settings {
+    #[inline]
+    pub fn get_keepalive_interval(&self) -> Duration {
+        self.abandon_timeout / 8
+    }
+}
+
 macro_rules! define_settings {
     ($($(#[$documentation:meta])* $name:ident: $type:ty = $production:expr, $checked:expr;)*) => {
         #[derive(Clone, Copy, Debug)]

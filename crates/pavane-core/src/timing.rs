@@ -67,6 +67,8 @@ pub struct Fidelity {
     pub has_member_names: bool,
     /// Whether the state and the disk hold the duration of each timeout of a durable frame.
     pub has_durable_durations: bool,
+    /// Whether the state holds the groups that each frame awaits, for [`crate::Node::list_awaiting_frames`].
+    pub has_awaited_groups: bool,
 }
 
 /// A value with a small domain. The checker varies each independently of the others.

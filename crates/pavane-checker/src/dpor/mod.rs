@@ -173,9 +173,7 @@ fn run_threads<'a>(
         let _guard = CloseOnPanic(queue);
         let spawn_thread = |_| {
             let builder = std::thread::Builder::new().stack_size(stack_bytes);
-            builder
-                .spawn_scoped(scope, run_thread)
-                .expect("the system can start a thread")
+            crate::search::unwrap_thread(builder.spawn_scoped(scope, run_thread))
         };
         let threads = Vec::from_iter((0..options.thread_count).map(spawn_thread));
         let results = threads.into_iter().map(|thread| {

@@ -67,6 +67,8 @@ pub(super) struct Clock {
     pub now: Time,
     /// The number of steps and other changes of deadlines.
     event_count: usize,
+    /// The time of each of those. A skip moves the events that it repeats to their last repetition.
+    event_times: Vec<Time>,
     deadlines: HashMap<TimerId, Deadline, FixedState>,
     /// By the hash of the state's content.
     visits: HashMap<u128, Vec<Visit>, FixedState>,
@@ -82,6 +84,7 @@ impl Clock {
     /// Records an event at `node` that arms `timers`, and returns its index.
     pub fn arm_timers(&mut self, node: u32, timers: &[(u64, Duration)]) -> usize {
         self.event_count += 1;
+        self.event_times.push(self.now);
         for &(key, duration) in timers {
             let deadline = Deadline {
                 time: self.now + convert_duration(duration),
@@ -92,6 +95,24 @@ impl Clock {
             self.deadlines.insert((node, key), deadline);
         }
         self.event_count
+    }
+
+    /// Gives the first key of each of `moves` at `node` the deadline of the second, as part of the next event.
+    pub fn move_timers(&mut self, node: u32, moves: &[[u64; 2]]) {
+        let find_deadline =
+            |&[key, origin]: &[u64; 2]| (key, self.deadlines.get(&(node, origin)).copied());
+        for (key, deadline) in Vec::from_iter(moves.iter().map(find_deadline)) {
+            // A timer without a deadline has the duration with which the run began.
+            self.deadlines.remove(&(node, key));
+            let moved = deadline.map(|deadline| Deadline {
+                event_index: self.event_count + 1,
+                class: key,
+                enabled_index: None,
+                ..deadline
+            });
+            self.deadlines
+                .extend(moved.map(|moved| ((node, key), moved)));
+        }
     }
 
     /// Returns the deadline of `timer`, which the current state of `node` enables.
@@ -108,6 +129,23 @@ impl Clock {
         });
         (deadline.class, deadline.enabled_index) = (timer.class, Some(self.event_count));
         *deadline
+    }
+
+    /// Returns the time of the event that [`Self::arm_timers`] has given `event_index`.
+    pub fn get_event_time(&self, event_index: usize) -> Time {
+        self.event_times[event_index - 1]
+    }
+
+    /// Returns whether the timer `key` of `node` is armed and not yet due.
+    pub fn is_pending(&self, node: u32, key: u64) -> bool {
+        (self.deadlines.get(&(node, key))).is_some_and(|deadline| deadline.time > self.now)
+    }
+
+    /// Makes the next visit record the armed timer `key` of `node`, which has no action.
+    pub fn enable_timer(&mut self, node: u32, key: u64, class: u64) {
+        if let Some(deadline) = self.deadlines.get_mut(&(node, key)) {
+            (deadline.class, deadline.enabled_index) = (class, Some(self.event_count));
+        }
     }
 
     /// Forgets the visits, because something that they do not record has changed.
@@ -157,6 +195,7 @@ impl Clock {
                 .values_mut()
                 .filter(|deadline| deadline.event_index > event_count);
             armed.for_each(|deadline| deadline.time += time);
+            (self.event_times[event_count..].iter_mut()).for_each(|event| *event += time);
         }
         visits.push(visit);
         self.visits.insert(content_hash, visits);

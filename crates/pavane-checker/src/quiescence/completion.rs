@@ -2,7 +2,7 @@
 
 use super::descendants::Descendants;
 use super::run::{End, Goal, Run};
-use crate::machine::{Item, MessageKind, ViewPropertyKind};
+use crate::machine::{Item, MessageKind, Readiness, ViewPropertyKind};
 use crate::transitions::MessageId;
 use crate::violation::{Violation, ViolationKind};
 
@@ -63,6 +63,18 @@ fn find_unaccepted_request(run: &Run<'_>) -> Option<MessageId> {
     let is_request = |id: &_| transitions.get_message(*id).info.kind == MessageKind::Request;
     let requests = run.state.network.iter().copied().filter(is_request);
     requests.min_by_key(|&id| transitions.get_message(id).fingerprint)
+}
+
+/// Whether a node can accept a request now, as in the first state of a search.
+fn can_accept_request(run: &Run<'_>) -> bool {
+    let transitions = run.semantics.transitions;
+    run.state.network.iter().any(|&id| {
+        let info = &transitions.get_message(id).info;
+        let is_ready = |&node: &usize| {
+            transitions.classify_message(run.state.nodes[node], id) == Readiness::Ready
+        };
+        info.kind == MessageKind::Request && info.destinations.iter().any(is_ready)
+    })
 }
 
 struct Completion {
@@ -161,7 +173,7 @@ pub(super) fn complete_run(run: &mut Run<'_>, requires_goals: bool) -> Result<()
     let transitions = run.semantics.transitions;
     let mut goal = Completion::new(run, requires_goals);
     goal.observe_state(run)?;
-    if goal.missing.is_none() && list_frames(run).next().is_none() {
+    if goal.missing.is_none() && list_frames(run).next().is_none() && !can_accept_request(run) {
         return Ok(());
     }
     if run.has_all_starts() {

@@ -1,19 +1,20 @@
 //! A run without faults on a virtual clock. Messages and steps take no time, and timers fire in the
 //! order of their deadlines.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::clock::{Clock, Cycle, Deadline};
+use super::reclamation::{Period, RECLAMATION_ACTION};
 use super::{Retry, TakenStep, rank_step};
 use crate::machine::{
-    ALL_PLACEMENTS, ActionKind, Budget, BudgetMask, IDLE_CLUSTER, InterruptibleFrame,
-    PlacementMask, Readiness, TimerInfo, TimerKind,
+    ALL_PLACEMENTS, ActionKind, ArmedTimers, Budget, BudgetMask, Content, IDLE_CLUSTER,
+    InterruptibleFrame, PlacementMask, Readiness, TimerInfo, TimerKind,
 };
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
 use crate::symmetry::iterate_bits;
 use crate::system::RANKED_PLACEMENT;
-use crate::transitions::{Cause, StateId, Transition, Transitions};
+use crate::transitions::{Cause, MessageId, StateId, Transition, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
 /// The most steps toward one goal, and the further ones for each node.
@@ -30,6 +31,11 @@ const UNRECORDED_VISIT_COUNT: usize = 3;
 const JITTER_INTERVAL_COUNT: u32 = 4;
 /// The node index of the clients' timer.
 const CLIENT_NODE: u32 = u32::MAX;
+
+static NO_TIMERS: ArmedTimers = ArmedTimers {
+    started: Vec::new(),
+    moved: Vec::new(),
+};
 
 /// Why a run does not reach its goal.
 #[derive(Clone, Copy)]
@@ -76,6 +82,8 @@ pub(super) struct Run<'a> {
     placement: PlacementMask,
     /// Whether a step has other outcomes under the other placement.
     pub depends_on_placement: bool,
+    /// Whether a timer has had [`TimerInfo::UNKNOWN_DURATION`], so that a wait proves nothing.
+    pub has_unknown_duration: bool,
     /// Whether the procedures that the scenario does not call fair start too.
     has_all_starts: bool,
     /// Whether the goal might never be reached if timers were renewed for ever.
@@ -88,6 +96,8 @@ pub(super) struct Run<'a> {
     pub ignores_bounded_waits: bool,
     /// Whether invariants and monitors apply. Any other failure of a step always ends the run.
     pub is_checked: bool,
+    /// Whether a procedure with its own `limit_starts` has started although it is not fair.
+    has_limited_start: bool,
     /// The index of the first budget of `limit_starts` that a procedure which is not fair has exceeded.
     exceeded_budget: Option<usize>,
     /// Whether the run has ended with all responses, but without a progress goal.
@@ -99,7 +109,10 @@ pub(super) struct Run<'a> {
     /// The fields of a [`Continuation`](super::Continuation).
     pub cycle: Option<[usize; 2]>,
     pub retries: Vec<Retry>,
-    clock: Clock,
+    pub reclaimed_messages: Vec<(usize, MessageId)>,
+    pub clock: Clock,
+    /// The node, the kind and the subject of each period that may still last.
+    pub periods: BTreeSet<(u32, Period, u64)>,
     /// Whether a step could still be taken at once when time last passed.
     is_busy: bool,
     /// The number of steps up to the latest one that had an alternative.
@@ -128,19 +141,23 @@ impl<'a> Run<'a> {
             steps: Vec::new(),
             placement,
             depends_on_placement: false,
+            has_unknown_duration: false,
             has_all_starts: false,
             depends_on_expiry: true,
             overtaking_index: None,
             bounded_index: None,
             ignores_bounded_waits: false,
             is_checked: true,
+            has_limited_start: false,
             exceeded_budget: None,
             lacks_goal: false,
             retry_timer: None,
             start_count: 0,
             cycle: None,
             retries: Vec::new(),
+            reclaimed_messages: Vec::new(),
             clock: Clock::default(),
+            periods: BTreeSet::new(),
             is_busy: false,
             choice_index: 0,
         }
@@ -219,6 +236,7 @@ impl<'a> Run<'a> {
                 let next_class =
                     timer.map_or(0, |(node, timer, _)| timer.class.wrapping_add(node.into()));
                 let hash = self.hash_content().wrapping_add(next_class.into());
+                self.enable_periods();
                 cycle = self.clock.visit_state(hash, self.steps.len());
                 if cycle.is_some_and(|cycle| {
                     self.choice_index <= cycle.step_index
@@ -244,26 +262,17 @@ impl<'a> Run<'a> {
         Ok(Some(cycle.map_or(End::StepLimit(step_limit), End::Cycle)))
     }
 
-    /// Hashes the nodes and the distinct messages without the ids of instances, which never repeat.
+    /// Hashes the nodes and the messages without the ids of instances, which never repeat.
     pub fn hash_content(&self) -> u128 {
         let transitions = self.semantics.transitions;
-        let mut hashes = Vec::from_iter(
-            self.state
-                .network
-                .iter()
-                .map(|&id| transitions.hash_message_content(id)),
-        );
-        hashes.sort_unstable();
-        hashes.dedup();
-        let nodes = self
-            .state
-            .nodes
-            .iter()
-            .map(|&id| transitions.hash_state_content(id));
-        let nodes = nodes
-            .zip(0..)
-            .map(|(hash, node)| hash.wrapping_mul(2 * node + 1));
-        nodes.chain(hashes).fold(0, u128::wrapping_add)
+        let nodes = (self.state.nodes.iter().zip(0..)).map(|(&id, node)| {
+            let content = transitions.get_state_content(id);
+            (content, content.shared.wrapping_mul(2 * node))
+        });
+        let messages = (self.state.network.iter()).map(|&id| transitions.get_message_content(id));
+        // The factor tells nodes with equal states apart.
+        let positions = nodes.clone().map(|node| node.1).fold(0, u128::wrapping_add);
+        Content::hash_all(nodes.map(|node| node.0).chain(messages)).wrapping_add(positions)
     }
 
     /// Lists the node and the id of each frame that must not remain.
@@ -282,7 +291,7 @@ impl<'a> Run<'a> {
         ids
     }
 
-    /// Lists the frames that only an interruption would excuse, and whose instances have had none.
+    /// Lists the frames that only an interruption would excuse, and whose regions have had none.
     pub fn list_uninterrupted_frames(&self) -> impl Iterator<Item = (u32, &'a InterruptibleFrame)> {
         let transitions = self.semantics.transitions;
         let nodes = (self.state.nodes.iter())
@@ -292,7 +301,8 @@ impl<'a> Run<'a> {
             (timers.interruptible_frames.iter()).map(move |frame| (node, frame))
         });
         frames.filter(move |(_, frame)| {
-            (nodes.clone()).all(|timers| !timers.interrupted_instances.contains(&frame.instance))
+            let mut interruptions = nodes.clone().flat_map(|timers| &timers.interruptions);
+            !interruptions.any(|interruption| frame.interruptions.contains(interruption))
         })
     }
 
@@ -373,7 +383,11 @@ impl<'a> Run<'a> {
                     .map(|&timer| (node, timer)),
             );
         }
+        if !is_excluded {
+            timers.extend(self.list_reclamation_timers());
+        }
         for (_, timer) in &mut timers {
+            self.has_unknown_duration |= timer.duration == TimerInfo::UNKNOWN_DURATION;
             self.depends_on_placement |= timer.duration != timer.unranked_duration;
             if self.placement != RANKED_PLACEMENT {
                 timer.duration = timer.unranked_duration;
@@ -418,13 +432,14 @@ impl<'a> Run<'a> {
     /// Whether the nodes keep taking steps that no budget limits.
     pub fn is_endless(&self) -> bool {
         let transitions = self.semantics.transitions;
+        let layout = transitions.get_layout();
         let is_sleeping = |&id: &StateId| {
             let actions = &transitions.get_details(id).actions;
             (transitions.get_timers(id).timers.iter()).any(|timer| {
                 let action = &actions[timer.action];
-                // With a clock, a sleep is not mandatory.
+                // With a clock or with progress, a sleep is not mandatory.
                 action.kind == ActionKind::Internal
-                    || transitions.get_layout().has_clock
+                    || (layout.has_clock || layout.requires_progress)
                         && timer.kind == TimerKind::Sleep
                         && action.budgets == 0
             })
@@ -434,21 +449,6 @@ impl<'a> Run<'a> {
 
     pub fn has_loop(&self) -> bool {
         (self.state.nodes.iter()).any(|&id| self.semantics.transitions.get_timers(id).has_loop)
-    }
-
-    /// Returns whether a keepalive has reached the frame that `step` abandons, since the event `event_index`.
-    fn has_keepalive(&self, step: Step, event_index: usize) -> bool {
-        let recent = self
-            .steps
-            .iter()
-            .rev()
-            .take_while(|entry| entry.event_index > event_index);
-        let recent = HashSet::<_>::from_iter(recent.map(|taken| (taken.source, taken.step.input)));
-        (self
-            .semantics
-            .transitions
-            .list_postponed_steps(&self.state, recent))
-        .contains(&step)
     }
 
     fn fire_timer(
@@ -462,15 +462,15 @@ impl<'a> Run<'a> {
             self.retry_timer = None;
             return Ok(());
         }
-        let step = create_step(node, &timer);
+        let is_reclamation = timer.action == RECLAMATION_ACTION;
         // Only a loop sends keepalives.
         let may_have_keepalive = timer.kind == TimerKind::Abandonment && self.has_loop();
         let is_expiry = matches!(timer.kind, TimerKind::Timeout | TimerKind::Field);
-        if (is_expiry || may_have_keepalive) && self.depends_on_expiry {
-            let start = self.find_earliest_timer(true);
-            if start.is_some_and(|(_, _, start)| start.time <= self.clock.now) {
-                self.overtaking_index = Some(self.steps.len());
-            }
+        let is_overtaking = (is_expiry || may_have_keepalive || is_reclamation)
+            && self.depends_on_expiry
+            && (self.find_earliest_timer(true)).is_some_and(|start| start.2.time <= self.clock.now);
+        if is_overtaking {
+            self.overtaking_index = Some(self.steps.len());
         }
         let next_duration = if is_expiry {
             Duration::ZERO
@@ -478,10 +478,14 @@ impl<'a> Run<'a> {
             timer.duration
         };
         self.clock.arm_timers(node, &[(timer.key, next_duration)]);
-        if may_have_keepalive && self.has_keepalive(step, deadline.event_index) {
-            return Ok(());
+        if !is_reclamation {
+            return self.take_step(create_step(node, &timer));
         }
-        self.take_step(step)
+        // Only progress must do without the other starts. The run that has them decides about these messages.
+        if !is_overtaking || self.semantics.transitions.get_layout().requires_progress {
+            self.reclaim_messages(node, timer.key);
+        }
+        Ok(())
     }
 
     /// Returns a pseudorandom index below `count` for `step`.
@@ -509,10 +513,11 @@ impl<'a> Run<'a> {
         step: Step,
         source: StateId,
         cause: Cause,
-    ) -> (&'a Transition, &'a [(u64, [Duration; 2])]) {
+    ) -> (&'a Transition, &'a ArmedTimers) {
         let transitions = self.semantics.transitions;
         // The runs that decide progress are long, and few of their steps are those of the search.
-        let idle = match self.is_checked && !transitions.get_layout().requires_progress {
+        let is_short = self.is_checked && !self.has_all_starts && !self.has_limited_start;
+        let idle = match is_short && !transitions.get_layout().requires_progress {
             true => &[],
             false => transitions.list_idle_transitions(source, cause, self.placement),
         };
@@ -536,7 +541,7 @@ impl<'a> Run<'a> {
         outcomes.retain(|outcome| Some(rank_outcome(outcome)) == best_rank);
         let transition = outcomes[self.choose_index(step, outcomes.len())];
         match transition.violation.is_some() && transition.state == source {
-            true => (transition, &[]),
+            true => (transition, &NO_TIMERS),
             false => (
                 transition,
                 transitions.list_armed_timers(source, cause, transition.state, self.placement),
@@ -548,7 +553,7 @@ impl<'a> Run<'a> {
     fn spend_starts(&mut self, budgets: BudgetMask) {
         for index in iterate_bits(budgets) {
             let limit = self.semantics.transitions.get_layout().budgets[index].limit;
-            self.is_checked = false;
+            self.has_limited_start = true;
             match self.state.spent.get_mut(index) {
                 Some(count) if *count < limit => *count += 1,
                 _ => _ = self.exceeded_budget.get_or_insert(index),
@@ -566,6 +571,18 @@ impl<'a> Run<'a> {
             "a wait lasts for more than {limit} {name}, and a step then fails; raise that `limit_starts` to decide: {violation}"
         );
         Violation::new(ViolationKind::Undecided, message)
+    }
+
+    /// Returns the `violation` of a property, unless the scenario has excluded this run. The search is then
+    /// incomplete, and continues without the properties of this run, since it may still find a violation.
+    fn judge_property(&mut self, violation: &Violation) -> Result<(), Violation> {
+        let violation = self.judge_failure(violation);
+        if violation.kind != ViolationKind::Undecided {
+            return Err(violation);
+        }
+        (self.semantics.transitions.get_machine()).record_omission(violation.message);
+        self.is_checked = false;
+        Ok(())
     }
 
     fn take_step(&mut self, step: Step) -> Result<(), Violation> {
@@ -602,7 +619,9 @@ impl<'a> Run<'a> {
             budgets: 0,
             is_mandatory: false,
         };
+        self.clock.move_timers(step.node, &armed.moved);
         let has_jitter = armed
+            .started
             .iter()
             .any(|(_, [shortest, longest])| shortest < longest);
         let level = self.choose_index(
@@ -613,7 +632,7 @@ impl<'a> Run<'a> {
                 1
             },
         ) as u32;
-        let armed = Vec::from_iter(armed.iter().map(|&(key, [shortest, longest])| {
+        let armed = Vec::from_iter(armed.started.iter().map(|&(key, [shortest, longest])| {
             (
                 key,
                 shortest + (longest - shortest) / JITTER_INTERVAL_COUNT * level,
@@ -626,19 +645,32 @@ impl<'a> Run<'a> {
             transition,
             event_index,
         });
-        if let Some(violation) = find_failure(transition, self.is_checked) {
-            return Err(self.judge_failure(violation));
-        } else if self.is_checked {
-            return self
-                .semantics
-                .apply_step(&mut self.state, &enabled)
-                .map(drop);
+        match find_failure(transition, self.is_checked) {
+            Some(violation) if violation.kind == ViolationKind::Invariant => {
+                self.judge_property(violation)?
+            }
+            Some(violation) => return Err(self.judge_failure(violation)),
+            None => {}
         }
+        if self.is_checked {
+            if let Err(violation) = self.semantics.apply_step(&mut self.state, &enabled) {
+                self.judge_property(&violation)?;
+            }
+        } else {
+            self.apply_unchecked_step(&enabled, transition);
+        }
+        self.postpone_reclamations(&armed);
+        Ok(())
+    }
+
+    /// Applies `enabled`, whose effect is `transition`, without the invariants and monitors.
+    fn apply_unchecked_step(&mut self, enabled: &EnabledStep<'_>, transition: &Transition) {
+        let transitions = self.semantics.transitions;
         let is_dead = |nodes: &[_], message| self.semantics.is_dead(nodes, message);
         // A node invariant that fails ends the step before its messages are sent.
         if self
             .semantics
-            .apply_node_step(&mut self.state, &enabled, &mut 0, is_dead)
+            .apply_node_step(&mut self.state, enabled, &mut 0, is_dead)
             .is_err()
         {
             transition
@@ -653,6 +685,5 @@ impl<'a> Run<'a> {
                 self.state.observer = observed.observer;
             }
         }
-        Ok(())
     }
 }

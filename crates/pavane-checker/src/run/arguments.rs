@@ -107,7 +107,8 @@ pub struct CheckArguments {
     /// The number of random schedules [default: 1000]
     #[arg(long, value_name = "N")]
     pub schedules: Option<u64>,
-    /// Runs only every N-th of the selected scenarios, beginning with number I, from 1
+    /// Runs only every N-th of the selected scenarios, beginning with number I, from 1. With --results
+    /// the shares have similar durations instead, and --list then shows those
     #[arg(long, value_name = "I/N", value_parser = CheckArguments::parse_partition)]
     pub partition: Option<(usize, usize)>,
     /// Saves unfinished searches in this directory, and resumes them from it. The random and oracle engines save nothing
@@ -147,9 +148,12 @@ pub struct ReplayArguments {
 }
 
 impl CheckArguments {
+    /// Under `ulimit -v`, the stacks of the threads take at most a quarter of the remaining address space.
     pub(super) fn get_thread_count(&self) -> usize {
         let count_cores = || std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.map_or_else(count_cores, usize::from)
+        let stack_bytes = super::process::measure_memory().unmapped_bytes / 4;
+        let limit = (stack_bytes / crate::search::WORKER_STACK_BYTES).max(1);
+        (self.threads.map_or_else(count_cores, usize::from)).min(limit)
     }
 
     /// Returns these arguments with the part of the time limit that remains since `start`.

@@ -1,6 +1,7 @@
 //! The executable that `pavane check` and `pavane replay` build around a protocol crate.
 
 use std::io::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -34,7 +35,7 @@ pub fn run_main(package: &str, system: System, scenarios: Vec<Scenario>) -> Exit
     let checker = Checker::new(package, system, &scenarios);
     let command = Command::parse();
     let _guard = ExitGuard::new(EXIT_USAGE);
-    let result = match command {
+    let run_command = || match command {
         Command::Check(arguments) if arguments.list => list_scenarios(&checker, &arguments),
         Command::Check(arguments) if arguments.conformance => run_conformance(&checker, &arguments),
         Command::Check(arguments) => run_check(&checker, &arguments),
@@ -43,6 +44,12 @@ pub fn run_main(package: &str, system: System, scenarios: Vec<Scenario>) -> Exit
             .map(|violation| get_exit_code(violation.is_some(), false)),
         Command::Replay(arguments) => run_replay(&checker, &arguments),
     };
+    let result = catch_unwind(AssertUnwindSafe(run_command)).unwrap_or_else(|payload| {
+        match payload.downcast::<crate::search::ThreadError>() {
+            Ok(error) => Err(error.0),
+            Err(payload) => resume_unwind(payload),
+        }
+    });
     ExitCode::from(result.unwrap_or_else(|message| {
         eprintln!("error: {message}");
         EXIT_USAGE

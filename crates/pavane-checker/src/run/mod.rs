@@ -199,7 +199,7 @@ impl Checker {
         let protocol_fingerprint = format!("{:016x}", machine.compute_protocol_fingerprint());
         // The user may edit the files during the search.
         let sources = pages::load_sources(machine.list_sites().iter().map(|site| site.file));
-        let finding = self.search_setups(scenario, &machine, arguments);
+        let finding = self.search_leader_changes(scenario, &machine, arguments);
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
         report.contracts.clone_from(&scenario.contracts);
@@ -218,6 +218,7 @@ impl Checker {
                     seed: arguments.seed,
                     variant_index: finding.scenario.variant_index,
                     setup_choices: finding.scenario.setup_choices.clone(),
+                    has_leader_notices: finding.scenario.has_leader_notices,
                     allows_deadlock: finding.scenario.allows_deadlock,
                     collection_limit: finding.scenario.limits.collections,
                     model_version: trace::MODEL_VERSION,
@@ -278,6 +279,7 @@ impl Checker {
             // One scenario can need several searches, and each must find its own file.
             let suffixes = [
                 (engine == Engine::Decoupled, ".decoupled"),
+                (scenario.has_leader_notices, ".notices"),
                 (scenario.is_collector_probe, ".probe"),
                 (scenario.limits.collections > Some(0), ".sweep"),
                 (!reductions.symmetry, ".no-symmetry"),
@@ -338,6 +340,7 @@ impl Checker {
         (scenario.omits_durations, scenario.durations) = (!trace.has_durations, Arc::default());
         scenario.durations.import_ranges(&trace.durations);
         scenario.variant_index = trace.variant_index;
+        scenario.has_leader_notices = trace.has_leader_notices;
         scenario.setup_choices.clone_from(&trace.setup_choices);
         scenario.omits_retries = trace.model_version < 2;
         scenario.has_legacy_model = trace.model_version < 3;

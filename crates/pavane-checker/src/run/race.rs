@@ -102,7 +102,10 @@ impl Strategy<'_> {
                 };
                 let sender = sender.clone();
                 let run = std::panic::AssertUnwindSafe(move || strategy.run_engine(engine));
-                scope.spawn(move || _ = sender.send(std::panic::catch_unwind(run)));
+                let run_thread = move || _ = sender.send(std::panic::catch_unwind(run));
+                crate::search::unwrap_thread(
+                    std::thread::Builder::new().spawn_scoped(scope, run_thread),
+                );
             };
             let cancel_engines = || {
                 for strategy in [&stateful, &companion] {

@@ -1,4 +1,4 @@
-//! Searches from each state in which the setup of a scenario can end.
+//! Searches from each state in which the setup of a scenario can end, and with both models of a change of leader.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -71,7 +71,17 @@ fn list_setup_ends(
     Some(ends)
 }
 
-fn add_counts(report: &mut ScenarioReport, earlier: &ScenarioReport) {
+fn is_final(finding: &Finding) -> bool {
+    finding.has_violation() || finding.report.result == Verdict::Incomplete
+}
+
+/// Adds the report of an `earlier` search of the same scenario to `finding`.
+fn merge_reports(finding: &mut Finding, earlier: &ScenarioReport) {
+    // One search that exercises the properties is enough.
+    if earlier.result == Verdict::Passed && !is_final(finding) {
+        (finding.report.result, finding.report.violation) = (Verdict::Passed, None);
+    }
+    let report = &mut finding.report;
     report.state_count += earlier.state_count;
     report.transition_count += earlier.transition_count;
     report.depth = report.depth.max(earlier.depth);
@@ -90,8 +100,34 @@ fn add_counts(report: &mut ScenarioReport, earlier: &ScenarioReport) {
 }
 
 impl Checker {
+    /// Searches `scenario` with its budgets, and then with the notices of new leaders in place of the default
+    /// budget of timeouts. One search with both would have the product of their states.
+    pub(super) fn search_leader_changes(
+        &self,
+        scenario: &Scenario,
+        machine: &Arc<SystemMachine>,
+        arguments: &CheckArguments,
+    ) -> Finding {
+        let start = Instant::now();
+        let earlier = self.search_setups(scenario, machine, arguments);
+        let is_sample = earlier.report.engine == Engine::Random && !earlier.has_violation();
+        if !machine.needs_leader_notices() || is_final(&earlier) && !is_sample {
+            return earlier;
+        }
+        let scenario = Scenario {
+            has_leader_notices: true,
+            earlier_coverage: earlier.coverage,
+            ..scenario.clone()
+        };
+        let machine = (self.create_machine(&scenario, &arguments.volatile_field))
+            .expect("notices need no budget");
+        let mut finding = self.search_setups(&scenario, &machine, &arguments.deduct_time(start));
+        merge_reports(&mut finding, &earlier.report);
+        finding
+    }
+
     /// Returns the first violation or incomplete result after any end of the setup, or else a pass.
-    pub(super) fn search_setups(
+    fn search_setups(
         &self,
         scenario: &Scenario,
         setup_machine: &Arc<SystemMachine>,
@@ -131,18 +167,14 @@ impl Checker {
         let ends = ends.ok().flatten();
         let is_truncated = ends.is_none();
         let mut ends = ends.into_iter().flatten();
-        let mut finding = search_end(ends.next().unwrap_or_default(), Default::default());
-        let is_final = |finding: &Finding| {
-            finding.has_violation() || finding.report.result == Verdict::Incomplete
-        };
+        let mut finding = search_end(
+            ends.next().unwrap_or_default(),
+            scenario.earlier_coverage.clone(),
+        );
         while let Some(choices) = ends.next().filter(|_| !is_final(&finding)) {
             let earlier = finding.report;
             finding = search_end(choices, finding.coverage);
-            add_counts(&mut finding.report, &earlier);
-            // One end that exercises the properties is enough.
-            if earlier.result == Verdict::Passed && !is_final(&finding) {
-                (finding.report.result, finding.report.violation) = (Verdict::Passed, None);
-            }
+            merge_reports(&mut finding, &earlier);
         }
         if is_truncated && !is_final(&finding) {
             finding.report.set_incomplete(format!(

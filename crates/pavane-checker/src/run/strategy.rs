@@ -14,12 +14,13 @@ use super::{check_machine, diagnosis, vacuity};
 use crate::machine::Machine;
 use crate::scenario::{Coverage, Scenario};
 use crate::search::{Engine, Exploration, Progress, SearchOptions, run_on_worker};
+use crate::semantics::Semantics;
 use crate::system::SystemMachine;
 use crate::trace::{self, TraceStep};
 use crate::transitions::Transitions;
 use crate::violation::ViolationKind;
 
-/// The limit of the search for work of the collector, after decoupled search has won the race.
+/// The limit of the search for work of the collector, after decoupled search. The search with a sweep then decides.
 const PROBE_STATE_LIMIT: u64 = 1_000_000;
 
 const DEADLOCK_UNDECIDED: &str = "decoupled search found no safety violation, but cannot decide \
@@ -72,51 +73,53 @@ impl Checker {
         arguments: &CheckArguments,
     ) -> Finding {
         let start = Instant::now();
-        let finding = self.search_machine(scenario, &(machine.clone() as _), arguments, start);
+        let mut finding = self.search_machine(scenario, &(machine.clone() as _), arguments, start);
         let report = &finding.report;
         let has_ended = match &report.violation {
             Some(violation) => violation.kind == ViolationKind::Vacuous,
             None => report.result == Verdict::Passed || report.engine == Engine::Random,
         };
-        // The other engines cannot decide the probe, and the report prints the bound of 0.
-        let chosen_engine = arguments.engine.or(scenario.engine);
-        let decides_quiescence = !matches!(chosen_engine, Some(Engine::Decoupled | Engine::Random));
-        let has_probe_failed = || {
-            machine.create_collector_probe().is_some_and(|mut probe| {
-                if report.engine == Engine::Decoupled {
-                    probe.state_limit = Some(PROBE_STATE_LIMIT);
+        let can_collector_work = || {
+            let Some(mut probe) = machine.create_collector_probe(report.has_checked_quiescence)
+            else {
+                return false;
+            };
+            let mut arguments = arguments.clone();
+            if report.engine == Engine::Decoupled {
+                // That engine cannot decide the probe.
+                (probe.state_limit, probe.omits_durations) = (Some(PROBE_STATE_LIMIT), false);
+                arguments.engine = Some(Engine::Stateful);
+            }
+            let machine = self.create_machine(&probe, &arguments.volatile_field);
+            machine.ok().is_none_or(|machine| {
+                let report =
+                    (self.search_machine(&probe, &(machine as _), &arguments, start)).report;
+                match report.violation {
+                    Some(violation) => violation.kind != ViolationKind::Vacuous,
+                    None => report.result == Verdict::Incomplete,
                 }
-                let machine = self.create_machine(&probe, &arguments.volatile_field);
-                machine.is_ok_and(|machine| {
-                    let report = self
-                        .search_machine(&probe, &(machine as _), arguments, start)
-                        .report;
-                    match report.violation {
-                        Some(violation) => violation.kind != ViolationKind::Vacuous,
-                        // Any limit but the probe's own leaves the question open.
-                        None => {
-                            report.result == Verdict::Incomplete
-                                && probe
-                                    .state_limit
-                                    .is_none_or(|limit| report.state_count < limit)
-                        }
-                    }
-                })
             })
         };
+        // Random schedules never pass, so they need no proof.
         if !(has_ended
             && machine.can_add_collection()
-            && (run_on_worker(|| machine.sample_unreachable_initiators())
-                || decides_quiescence && has_probe_failed()))
+            && (machine.has_frame_limit()
+                || run_on_worker(|| machine.sample_unreachable_initiators())
+                || report.engine != Engine::Random && can_collector_work()))
         {
             return finding;
         }
         let scenario = scenario.clone().limit_collections(1);
-        let machine = self.create_machine(&scenario, &arguments.volatile_field);
-        // With 16 other budgets there is none left for it, and the report prints the bound of 0.
-        machine.map_or(finding, |machine| {
-            self.search_machine(&scenario, &(machine as _), arguments, start)
-        })
+        match self.create_machine(&scenario, &arguments.volatile_field) {
+            Ok(machine) => self.search_machine(&scenario, &(machine as _), arguments, start),
+            Err(cause) => {
+                finding.report.set_incomplete(format!(
+                    "the collector may have work, but a sweep needs a budget of its own ({cause}); \
+                     remove a budget, or exclude sweeps with `limit_collections(0)`"
+                ));
+                finding
+            }
+        }
     }
 
     fn search_machine(
@@ -254,6 +257,21 @@ fn explore_scenario(
         .store(true, Ordering::Relaxed);
     if let Ok(Ok(initial)) = transitions.run_guarded(0, |machine| machine.create_initial_state()) {
         transitions.record_sites(initial.sites.iter().copied());
+        // A search lets sleeps and intervals take no time, so its quiescent states may all follow them.
+        if exploration.counterexample.is_none()
+            && exploration.incomplete_reason.is_none()
+            && exploration.has_checked_quiescence
+            && let Ok(state) = Semantics::new(transitions).create_initial_state()
+        {
+            match crate::quiescence::check_state(transitions, &state) {
+                Ok(()) => {
+                    let machine = transitions.get_machine();
+                    exploration.incomplete_reason =
+                        machine.find_exceeded_limit(0, &mut [].into_iter());
+                }
+                Err(violation) => exploration.record_violation(violation, Vec::new),
+            }
+        }
         if exploration.counterexample.is_none()
             && exploration.incomplete_reason.is_none()
             && let Err(violation) = vacuity::check_vacuity(transitions, scenario, engine, &initial)

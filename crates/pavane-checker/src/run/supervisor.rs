@@ -80,7 +80,7 @@ impl Supervision {
             let mut poll_time = Instant::now();
             let builder = std::thread::Builder::new().stack_size(STACK_BYTES);
             let thread = builder.spawn(move || _ = sender.send(job(&transitions, job_progress)));
-            let thread = thread.expect("the system can start a thread");
+            let thread = crate::search::unwrap_thread(thread);
             let mut display = ProgressDisplay::new(self.progress_label.as_deref(), start);
             let mut stop_time = None;
             loop {

@@ -25,8 +25,9 @@ pub(super) fn check_vacuity(
     engine: Engine,
     initial: &InitialState,
 ) -> Result<(), Violation> {
-    let mut omissions = list_unaccepted_requests(transitions, scenario);
-    omissions.extend(list_refused_setup_requests(scenario, initial));
+    let requests = list_requests(transitions, scenario);
+    let mut omissions = list_unaccepted_requests(transitions, &requests);
+    omissions.extend(list_refused_setup_requests(&requests, initial));
     omissions.extend(list_unexercised_monitors(transitions, scenario, initial));
     omissions.extend(list_unexercised_invariants(
         transitions,
@@ -35,10 +36,11 @@ pub(super) fn check_vacuity(
         initial,
     ));
     omissions.retain(|(name, _)| {
-        !scenario
-            .unexercised_names
-            .iter()
-            .any(|allowed| allowed == name)
+        let mut requests = requests.iter().flatten();
+        let qualified_name = requests.find(|request| request.short_name == *name);
+        let qualified_name = qualified_name.map(|request| &request.qualified_name);
+        !(scenario.unexercised_names.iter())
+            .any(|allowed| allowed == name || Some(allowed) == qualified_name)
     });
     let Some((first_name, _)) = omissions.first() else {
         return Ok(());
@@ -49,17 +51,54 @@ pub(super) fn check_vacuity(
     Err(Violation::new(ViolationKind::Vacuous, message))
 }
 
+/// The names of a request.
+struct RequestNames {
+    /// `Protocol.procedure`.
+    qualified_name: String,
+    /// The same without the protocol, unless the scenario has a request of that name from another one.
+    short_name: String,
+}
+
+/// Lists the requests of each client, and then those of the setup.
+fn list_requests(transitions: &Transitions, scenario: &Scenario) -> Vec<Vec<RequestNames>> {
+    let setup = scenario.setup.iter().filter_map(|step| match step {
+        SetupStep::Request(request) => Some(request),
+        _ => None,
+    });
+    let clients = (scenario.clients.iter()).map(|client| Vec::from_iter(&client.requests));
+    let clients = clients.chain([setup.collect()]).enumerate();
+    let procedures = Vec::from_iter(clients.map(|(client_index, requests)| {
+        Vec::from_iter(requests.iter().enumerate().map(|(index, request)| {
+            let protocol = (transitions.get_machine()).find_request_protocol(client_index, index);
+            (protocol.unwrap_or_default(), request.name)
+        }))
+    }));
+    let create_names = |&(protocol, name): &(&str, &str)| {
+        let mut others = procedures.iter().flatten();
+        let qualified_name = format!("{protocol}.{name}");
+        RequestNames {
+            short_name: match others.any(|other| other.1 == name && other.0 != protocol) {
+                true => qualified_name.clone(),
+                false => name.to_owned(),
+            },
+            qualified_name,
+        }
+    };
+    (procedures.iter())
+        .map(|client| client.iter().map(create_names).collect())
+        .collect()
+}
+
 fn list_unaccepted_requests<'a>(
     transitions: &Transitions,
-    scenario: &'a Scenario,
+    requests: &'a [Vec<RequestNames>],
 ) -> Vec<Omission<'a>> {
     let sites = transitions.list_reached_sites();
-    let clients = scenario.clients.iter().zip(0..);
-    let omissions = clients.filter_map(|(client, client_index)| {
-        let mut requests = client.requests.iter().zip(0..);
-        let (request, index) = requests
+    let clients = requests[..requests.len() - 1].iter().zip(0..);
+    let omissions = clients.filter_map(|(requests, client_index)| {
+        let (request, index) = (requests.iter().zip(0..))
             .find(|&(_, index)| !sites.contains(&compute_request_site((client_index, index))))?;
-        let name = request.name;
+        let name = request.short_name.as_str();
         Some((
             name,
             format!("no execution accepts request {index} (`{name}`) of client {client_index}"),
@@ -69,14 +108,11 @@ fn list_unaccepted_requests<'a>(
 }
 
 fn list_refused_setup_requests<'a>(
-    scenario: &'a Scenario,
+    requests: &'a [Vec<RequestNames>],
     initial: &InitialState,
 ) -> Vec<Omission<'a>> {
-    let names = scenario.setup.iter().filter_map(|step| match step {
-        SetupStep::Request(request) => Some(request.name),
-        _ => None,
-    });
-    let refused = names
+    let names = requests.last().into_iter().flatten();
+    let refused = (names.map(|request| request.short_name.as_str()))
         .zip(0..)
         .filter(|&(_, index)| initial.sites.contains(&compute_setup_refusal_site(index)));
     refused

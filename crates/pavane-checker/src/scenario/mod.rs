@@ -218,6 +218,8 @@ pub struct Scenario {
     pub(crate) variant_index: u16,
     /// The outcome that a machine takes at each step of the setup that has several.
     pub(crate) setup_choices: Vec<usize>,
+    /// Whether a new leader sends notices, in place of the default budget of timeouts.
+    pub(crate) has_leader_notices: bool,
     /// What the searches from other ends of the setup have reached.
     pub(crate) earlier_coverage: Coverage,
     /// Whether the states hold no durations, because the engine runs no continuation, or a trace has none.
@@ -525,6 +527,13 @@ impl Scenario {
     /// accepts a request of the procedure `name`.
     pub fn allow_unexercised(mut self, name: &str) -> Self {
         self.unexercised_names.push(name.to_owned());
+        self
+    }
+
+    /// Returns the scenario of the second search that follows if a leader can change, for tests of the engines.
+    #[doc(hidden)]
+    pub fn enable_leader_notices(mut self) -> Self {
+        self.has_leader_notices = true;
         self
     }
 

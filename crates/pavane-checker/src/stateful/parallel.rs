@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crate::search::WORKER_STACK_BYTES;
+use crate::search::{WORKER_STACK_BYTES, unwrap_thread};
 
 /// A counter with cache lines of its own, so that updates do not evict the fields around it.
 #[derive(Default)]
@@ -30,7 +30,7 @@ pub(super) fn run_in_pool<R: Send>(thread_count: usize, search: impl FnOnce() ->
     }
     let builder = rayon_core::ThreadPoolBuilder::new().num_threads(thread_count);
     let pool = builder.stack_size(WORKER_STACK_BYTES).build();
-    pool.expect("the system can start threads").install(search)
+    unwrap_thread(pool).install(search)
 }
 
 /// Runs `run` on each of `inputs`, in parallel if the caller is in a pool.

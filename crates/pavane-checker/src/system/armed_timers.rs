@@ -10,15 +10,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{Node, Timing, TimingReads, encode};
+use pavane_core::{Node, Observations, Timing, TimingReads, encode};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::SystemMachine;
-use super::durations::{TimerKey, convert_to_nanoseconds, list_started_timers};
+use super::durations::{TimerKey, convert_to_nanoseconds, list_moved_timers, list_started_timers};
 use super::encoding::StateHeader;
 use super::outcomes::hash_effect;
 use super::timing::enumerate_outcomes;
-use crate::machine::Outcome;
+use crate::machine::{Outcome, TimerInfo};
 
 /// Maps the encoding of a [`TimerKey`] to nanoseconds: for each rank and then for none, or once for all.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -30,8 +30,17 @@ fn select_rank(values: &[u64], rank: Option<u32>) -> u64 {
 }
 
 impl ArmedDurations {
-    /// Adds the timers that the step of `node` has armed, and removes those that it has fired or cancelled.
+    /// Adds the timers that the step of `node` has armed or moved, and removes those that it has fired or cancelled.
     pub fn record_step(&mut self, node: &mut Node) {
+        let unknown = [convert_to_nanoseconds(TimerInfo::UNKNOWN_DURATION)];
+        let moved = list_moved_timers(node.get_observations()).map(|(key, origin)| {
+            let values = origin.and_then(|origin| self.find_values(&encode(&origin)));
+            (encode(&key), values.unwrap_or(&unknown).to_vec())
+        });
+        for (key, values) in Vec::from_iter(moved) {
+            self.0.retain(|entry| entry.0 != key);
+            self.0.push((key, values));
+        }
         for (_, key, duration) in list_started_timers(node.get_observations()) {
             if !matches!(key, TimerKey::Timeout(frame, _) if frame.is_durable()) {
                 let key = encode(&key);
@@ -128,6 +137,21 @@ impl EqualRuns {
 }
 
 impl SystemMachine {
+    /// Makes the search incomplete if a step has armed a timer with [`TimerInfo::UNKNOWN_DURATION`].
+    pub(super) fn record_unknown_durations(&self, observations: &Observations) {
+        let mut moved = observations.moved_timers.iter().flatten();
+        if let Some((id, ..)) = moved.find(|(_, _, origin)| origin.is_none()) {
+            self.applied_bounds.record_omission(|| {
+                let part = self.list_parts().find(|part| part.id == *id);
+                let name = part.map_or("", |part| part.procedure.name);
+                format!(
+                    "the timer of `{name}` gets the deadline of a field that no `on timer` procedure has, \
+                     whose duration the checker does not know; arm it with `set`, or call `allow_deadlock()`"
+                )
+            });
+        }
+    }
+
     /// Like [`enumerate_outcomes`] for a step of node `index`, but timings that change only durations add no outcome.
     pub(super) fn enumerate_timed_outcomes(
         &self,

@@ -44,18 +44,25 @@ impl SystemMachine {
         self.scenario.limits.collections.is_none() && self.plan.collection_budgets != 0
     }
 
+    /// Returns whether the collection of any frame can make room for another one.
+    pub(crate) fn has_frame_limit(&self) -> bool {
+        super::faults::has_node_parameter(&self.scenario, "frame_limit")
+    }
+
     /// Returns a scenario that passes only if no execution leaves the collector an initiator to end.
     /// Returns `None` if a pass of this scenario shows that already, since such a frame is leaked.
-    pub(crate) fn create_collector_probe(&self) -> Option<Scenario> {
+    pub(crate) fn create_collector_probe(&self, has_checked_leaks: bool) -> Option<Scenario> {
         let mut rules = self.plan.procedures.values();
         let has_exempt_initiator = rules.any(|rule| rule.can_be_durable && rule.may_wait);
         let has_exempt_frame =
             has_exempt_initiator || self.has_exempt_permit.load(Ordering::Relaxed);
-        (has_exempt_frame || !self.plan.layout.checks_quiescence).then(|| Scenario {
-            is_collector_probe: true,
-            allows_deadlock: false,
-            ..self.scenario.clone()
-        })
+        (has_exempt_frame || !(has_checked_leaks && self.plan.layout.checks_quiescence)).then(
+            || Scenario {
+                is_collector_probe: true,
+                allows_deadlock: false,
+                ..self.scenario.clone()
+            },
+        )
     }
 
     /// Returns whether a random schedule ends with an initiator that only the collector can end.

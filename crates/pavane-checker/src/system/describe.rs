@@ -134,6 +134,12 @@ impl SystemMachine {
                 Envelope::HostCall { call, .. } => {
                     format!("the result of the host call `{}`", call.name)
                 }
+                Envelope::LeaderChange { group, .. } => {
+                    format!(
+                        "the notice that {} has a new leader",
+                        self.describe_member(group)
+                    )
+                }
                 Envelope::Restore { node, .. } => {
                     format!("an old disk of {}", self.describe_member(node))
                 }
@@ -196,7 +202,7 @@ impl SystemMachine {
         )
     }
 
-    /// Lists the sites of the procedures of every node kind, also of one that the scenario lacks.
+    /// Lists the sites of the procedures of every node kind, also of one that the scenario lacks, but not of an omitted log.
     pub(super) fn collect_sites(&self) -> Vec<Site> {
         let hosted = self.system.kinds.iter().flat_map(|kind| kind.roles);
         let roles = hosted.flat_map(|hosted| hosted.info.list_roles());
@@ -206,8 +212,12 @@ impl SystemMachine {
             .filter(|procedure| procedure.roles.iter().any(|role| roles.contains(role)))
             .map(|&procedure| (procedure, &[][..]));
         let parts = (self.plan.parts.values()).map(|part| (part.procedure, part.points));
+        let omitted_roles = self.plan.list_omitted_roles();
+        let is_running = |(procedure, _): &(&ProcedureInfo, _)| {
+            !(procedure.roles.iter()).any(|role| omitted_roles.contains(role))
+        };
         let mut sites = BTreeMap::new();
-        for (procedure, points) in procedures.chain(parts) {
+        for (procedure, points) in procedures.chain(parts).filter(is_running) {
             let mut add_site = |id, kind, index: u32| {
                 let Some(site) = procedure.sites.get(index as usize) else {
                     return;

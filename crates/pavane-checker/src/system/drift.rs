@@ -82,7 +82,7 @@ impl SystemMachine {
                 change.started.insert(key, range);
             }
         }
-        for (part, key) in observations.moved_timers.iter().flatten() {
+        for (part, key, _) in observations.moved_timers.iter().flatten() {
             let key = TimerKey::Field(*part, key).compute_hash(0);
             change.removed.insert(key);
             change.started.remove(&key);

@@ -83,6 +83,11 @@ pub(super) fn convert_to_nanoseconds(duration: Duration) -> u64 {
     duration.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
+/// Hashes the id of an instance and that of a region.
+fn hash_interruption(interruption: (FrameId, u64)) -> u64 {
+    xxh3_64(&encode(&interruption))
+}
+
 fn compute_site(part: PartId, timeout_slot: Option<u8>) -> u64 {
     part.0.wrapping_add(timeout_slot.map_or(256, u64::from))
 }
@@ -108,6 +113,16 @@ pub(super) fn list_started_timers(
     timeouts.chain(fields)
 }
 
+/// Lists the key of each `Timer` to which a step has moved another one, and the key of that if it has any.
+pub(super) fn list_moved_timers(
+    observations: &Observations,
+) -> impl Iterator<Item = (TimerKey<'_>, Option<TimerKey<'_>>)> {
+    (observations.moved_timers.iter().flatten()).map(|(part, key, origin)| {
+        let origin = origin.map(|origin| TimerKey::Field(origin, key));
+        (TimerKey::Field(*part, key), origin)
+    })
+}
+
 /// Returns the longest period or interval of the procedure that `start` starts, without slow disks.
 fn measure_period(node: &mut Node, start: &Action) -> Duration {
     let mut period = None;
@@ -124,7 +139,7 @@ fn measure_period(node: &mut Node, start: &Action) -> Duration {
 }
 
 /// Lists the states of the current process of a node and of those that it has replaced.
-fn list_processes(state: &[u8]) -> Vec<Vec<u8>> {
+pub(super) fn list_processes(state: &[u8]) -> Vec<Vec<u8>> {
     [
         vec![state.to_vec()],
         StateHeader::split_state(state).0.old_processes,
@@ -181,7 +196,10 @@ impl SystemMachine {
             ActionKind::StartOnTimer => (TimerKind::Periodic, measure_period(node, action)),
             ActionKind::StartOnCondition => (TimerKind::Condition, measure_period(node, action)),
             ActionKind::Retransmit => (TimerKind::Retransmission, node.get_retransmit_interval()),
-            ActionKind::Abandon => (TimerKind::Abandonment, node.get_abandon_timeout()),
+            ActionKind::Abandon => (
+                TimerKind::Abandonment,
+                node.get_reclamation_settings().abandon_timeout,
+            ),
             _ => return None,
         };
         Some((
@@ -197,17 +215,15 @@ impl SystemMachine {
     pub(super) fn inspect_timers(&self, index: usize, state: &[u8]) -> NodeTimers {
         let (mut result, mut action_offset) = (NodeTimers::default(), 0);
         for (process_index, process) in list_processes(state).iter().enumerate() {
-            let instances = StateHeader::split_state(process)
-                .0
-                .history
-                .interrupted_instances;
-            (result.interrupted_instances).extend(instances.into_iter().map(get_gather_key));
+            let history = StateHeader::split_state(process).0.history;
+            (result.interruptions).extend(history.interruptions.into_iter().map(hash_interruption));
             if super::failures::has_failed(process) {
                 continue;
             } else if process_index == 1 {
                 action_offset = self.inspect_leaders(index, state).actions.len();
             }
             self.read_node(index, process, |header, node| {
+                self.add_frame_timers(node, &mut result.reclamation);
                 let mut contents = BTreeMap::new();
                 for status in node.list_frames() {
                     result.has_loop |= status.frame.is_some_and(|frame| frame.is_in_loop());
@@ -215,12 +231,12 @@ impl SystemMachine {
                         self.must_end(index, &status)
                             .then(|| get_gather_key(status.id)),
                     );
-                    if self.plan.layout.tracks_interruptions
-                        && self.plan.needs_interruption(&status)
-                    {
+                    let regions = self.plan.list_excusing_regions(&status);
+                    if self.plan.layout.tracks_interruptions && !regions.is_empty() {
+                        let hash_region = |id| hash_interruption((get_instance_id(status.id), id));
                         result.interruptible_frames.push(InterruptibleFrame {
                             id: get_gather_key(status.id),
-                            instance: get_gather_key(get_instance_id(status.id)),
+                            interruptions: regions.into_iter().map(hash_region).collect(),
                             description: describe_frame(&status),
                         });
                     }
@@ -269,7 +285,7 @@ impl SystemMachine {
         self.modify_node(index, state, |header, node| {
             node.set_choices(choices);
             node.set_timing(timing);
-            let mut armed = StepTimers::new();
+            let mut armed = StepTimers::default();
             let result = self.finish_step(index, header, node, |step, node| {
                 node.set_tracing(true);
                 step.run_input(node, input);
@@ -311,15 +327,18 @@ impl SystemMachine {
                 )
             };
             let combine_timers = |shortest: &StepTimers, longest: &StepTimers| {
-                let get_longest = |key| longest.get(key).map_or(Duration::ZERO, |entry| entry.0);
-                Vec::from_iter(
-                    shortest
-                        .iter()
-                        .map(|(key, entry)| (*key, [entry.0, entry.0.max(get_longest(key))])),
-                )
+                let get_longest =
+                    |key| (longest.started.get(key)).map_or(Duration::ZERO, |entry| entry.0);
+                let started = (shortest.started.iter())
+                    .map(|(key, entry)| (*key, [entry.0, entry.0.max(get_longest(key))]));
+                ArmedTimers {
+                    started: started.collect(),
+                    moved: shortest.moved.clone(),
+                }
             };
             let ((outcome, option_counts, reads, _), armed) = run_step(false);
-            let may_draw = reads.has_sample || armed.values().any(|&(_, is_constant)| !is_constant);
+            let may_draw =
+                reads.has_sample || armed.started.values().any(|&(_, is_constant)| !is_constant);
             match may_draw.then(|| run_step(true)) {
                 Some(((other, ..), longest)) if differ_only_in_durations(&other, &outcome) => {
                     results.push((outcome, combine_timers(&armed, &longest)))
@@ -353,7 +372,7 @@ impl SystemMachine {
             if let Some((old_index, action)) = self.find_old_action(index, state, action) {
                 (process_index, input) = (old_index + 1, NodeInput::Action(action));
             } else if self.find_deposed_action(index, state, action).is_some() {
-                return Vec::new();
+                return ArmedTimers::default();
             }
         }
         let (source, target) = (&sources[process_index], &targets[process_index]);
@@ -361,7 +380,7 @@ impl SystemMachine {
             && super::failover::find_deposed_leader(source).is_some()
             && self.classify_envelope(index, source, bytes) != crate::machine::Readiness::Ready
         {
-            return Vec::new();
+            return ArmedTimers::default();
         }
         let run_step = |choices: &[usize], timing| {
             let ((outcome, option_counts, reads, _), armed) =
@@ -372,6 +391,7 @@ impl SystemMachine {
             (is_match.then_some(armed), option_counts, reads)
         };
         let (mut ranges, mut matching_sample) = (BTreeMap::<_, [Duration; 2]>::new(), None);
+        let mut moved = None;
         enumerate_outcomes(|choices, timing| {
             if matching_sample.is_some_and(|sample| sample != timing.sample) {
                 return (None, Vec::new(), TimingReads::default());
@@ -388,12 +408,17 @@ impl SystemMachine {
                 )
                 .0
             });
-            for (key, (duration, is_constant)) in armed.into_iter().flatten() {
+            moved = moved
+                .take()
+                .or(armed.as_ref().map(|armed| armed.moved.clone()));
+            for (key, (duration, is_constant)) in armed.into_iter().flat_map(|armed| armed.started)
+            {
                 if ranges
                     .get(&key)
                     .is_none_or(|&[shortest, _]| duration < shortest)
                 {
-                    let other = (!is_constant).then(|| Some(longest.as_ref()?.get(&key)?.0));
+                    let other =
+                        (!is_constant).then(|| Some(longest.as_ref()?.started.get(&key)?.0));
                     ranges.insert(
                         key,
                         [duration, duration.max(other.flatten().unwrap_or_default())],
@@ -402,7 +427,10 @@ impl SystemMachine {
             }
             (None, option_counts, reads)
         });
-        ranges.into_iter().collect()
+        ArmedTimers {
+            started: ranges.into_iter().collect(),
+            moved: moved.unwrap_or_default(),
+        }
     }
 }
 
@@ -416,19 +444,31 @@ fn differ_only_in_durations(left: &Outcome, right: &Outcome) -> bool {
     }
 }
 
-/// Maps the key of each timer that a step has armed to its duration, and whether that is a constant.
-type StepTimers = BTreeMap<u64, (Duration, bool)>;
+/// The [`ArmedTimers`] of one run of a step.
+#[derive(Default)]
+struct StepTimers {
+    /// Maps each key to its duration, and whether that is a constant.
+    started: BTreeMap<u64, (Duration, bool)>,
+    moved: Vec<[u64; 2]>,
+}
 
 fn collect_armed_timers(node: &Node, process_index: usize) -> StepTimers {
-    let (timeout, observations) = (node.get_abandon_timeout(), node.get_observations());
+    let (timeout, observations) = (
+        node.get_reclamation_settings().abandon_timeout,
+        node.get_observations(),
+    );
     let timers =
         list_started_timers(observations).map(|(_, key, duration)| (key, (duration, false)));
     let abandonments = (observations.activities.iter())
         .map(|activity| (TimerKey::Abandonment(activity.name.frame), (timeout, true)));
-    timers
-        .chain(abandonments)
-        .map(|(key, value)| (key.compute_hash(process_index), value))
-        .collect()
+    let hash_key = |key: TimerKey<'_>| key.compute_hash(process_index);
+    let started = timers.chain(abandonments);
+    StepTimers {
+        started: started.map(|(key, value)| (hash_key(key), value)).collect(),
+        moved: (list_moved_timers(observations))
+            .filter_map(|(key, origin)| Some([key, origin?].map(hash_key)))
+            .collect(),
+    }
 }
 
 /// See [`NodeTimers::has_unbounded_wait`]. `node` has `actions` and `request_count` unanswered requests.

@@ -123,6 +123,11 @@ pub(super) enum Envelope {
         restart_count: Option<u32>,
         call: HostCallEvent,
     },
+    /// Tells `node` that `group` has a new leader.
+    LeaderChange {
+        node: Member,
+        group: Member,
+    },
 }
 
 impl Envelope {
@@ -188,6 +193,7 @@ impl SystemMachine {
             has_entries: is_variant || self.scenario.has_archived_entries,
             has_member_names: is_variant,
             has_durable_durations: self.plan.has_durations,
+            has_awaited_groups: !self.plan.group_clients.is_empty(),
         });
         node
     }
@@ -341,6 +347,7 @@ impl SystemMachine {
             | Envelope::LateRequest(_)
             | Envelope::RepeatedRequest(_)
             | Envelope::HostCall { .. }
+            | Envelope::LeaderChange { .. }
             | Envelope::RefusedRequest(_) => {}
             Envelope::Restore { node, disk } => {
                 let index = node.get_node_index().expect("a disk belongs to a node");

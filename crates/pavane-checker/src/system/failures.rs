@@ -67,6 +67,7 @@ impl SystemMachine {
     pub(super) fn fail_node(&self, node: &mut Node, header: StateHeader) -> StateHeader {
         let (mut old_processes, mut history) = (header.old_processes, header.history);
         history.watching_frames.clear();
+        history.expired_frames.clear();
         if !old_processes.is_empty() && node.take_choice(2) == 0 {
             old_processes.clear();
         }

@@ -8,7 +8,7 @@ use crate::scenario::{Disk, Scenario};
 /// Two losses defeat a message with one retry, and a multicast to two members.
 const DEFAULT_LOSS_LIMIT: usize = 2;
 
-fn has_node_parameter(scenario: &Scenario, name: &str) -> bool {
+pub(super) fn has_node_parameter(scenario: &Scenario, name: &str) -> bool {
     let mut keys = scenario.parameters.0.keys();
     keys.any(|key| key.strip_prefix("Node.").unwrap_or(key) == name)
 }
@@ -153,7 +153,8 @@ impl Plan {
     }
 
     /// A change of leader expires the timeouts of the frames that wait for its group. Unless the
-    /// scenario limits them, the procedures of such a group's role and the frames that watch a leader share one timeout.
+    /// scenario limits them, the procedures of such a group's role and the frames that watch a leader share
+    /// one timeout at any time. A second search has the notices of new leaders instead, which expire them all.
     fn resolve_early_timeouts(
         &mut self,
         scenario: &Scenario,
@@ -187,7 +188,16 @@ impl Plan {
                 );
             }
         }
-        if limits.timeouts.is_none() && can_change_leader {
+        self.has_leader_retransmissions =
+            limits.duplicates.is_none() && self.has_replicated_channels();
+        let clients =
+            Vec::from_iter((0..self.groups.len()).map(|group| self.list_group_clients(group)));
+        self.needs_leader_notices = can_change_leader
+            && (limits.timeouts.is_none() || self.has_leader_retransmissions)
+            && clients.iter().any(|nodes| !nodes.is_empty());
+        if scenario.has_leader_notices {
+            self.group_clients = clients;
+        } else if limits.timeouts.is_none() && can_change_leader {
             let mask = budgets.add_budget("timeouts at a change of leader", 1)?;
             self.leader_change_budgets = mask;
             for (_, rule) in self

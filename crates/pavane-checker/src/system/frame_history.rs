@@ -1,18 +1,22 @@
 //! What the checker remembers of the earlier steps of frames, because a checked node does not.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{FrameId, Node, encode};
+use pavane_core::{FrameId, Node, STATEMENT_SLOT, encode};
 
 use super::channels::get_instance_id;
+use super::describe::get_site_id;
 use super::plan::Plan;
 
-/// Both lists are sorted by their encodings.
+/// The lists are sorted by their encodings.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct FrameHistory {
-    /// The durable instances in which this node has interrupted a `within` or `scope`. Only they may leave frames.
-    pub interrupted_instances: Vec<FrameId>,
+    /// The durable instance and the id of each `within` or `scope` that this node has interrupted. Only
+    /// those may leave frames.
+    pub interruptions: Vec<(FrameId, u64)>,
     /// The frames whose armed timeout a change of leader would expire, because of `Context::watch_leader`.
     pub watching_frames: Vec<FrameId>,
+    /// The frames whose armed timeout in [`STATEMENT_SLOT`] the notice of a new leader has expired.
+    pub expired_frames: Vec<FrameId>,
 }
 
 impl FrameHistory {
@@ -20,24 +24,32 @@ impl FrameHistory {
     pub fn record_step(&mut self, plan: &Plan, node: &Node) {
         let observations = node.get_observations();
         if plan.layout.tracks_interruptions {
-            let frames = observations.interrupted_frames.iter();
-            let frames = frames.filter(|frame| frame.is_durable());
-            (self.interrupted_instances).extend(frames.map(|&frame| get_instance_id(frame)));
+            for &(frame, procedure, index) in &observations.interruptions {
+                let interruption = (get_instance_id(frame), get_site_id(procedure, index));
+                (self.interruptions).extend(frame.is_durable().then_some(interruption));
+            }
         }
+        let started = observations.started_timeouts.iter();
+        let is_restarted = |frame: &FrameId| started.clone().any(|timeout| timeout.1 == *frame);
         if plan.leader_change_budgets != 0 {
-            let started = observations.started_timeouts.iter();
-            let is_restarted = |frame: &FrameId| started.clone().any(|timeout| timeout.1 == *frame);
             self.watching_frames.retain(|frame| !is_restarted(frame));
             self.watching_frames.extend(&observations.watching_frames);
             (self.watching_frames)
                 .retain(|&frame| node.list_armed_timeouts().any(|timeout| timeout.0 == frame));
         }
+        self.expired_frames.retain(|frame| {
+            let mut timeouts = node.list_armed_timeouts();
+            !is_restarted(frame)
+                && timeouts.any(|timeout| (timeout.0, timeout.1) == (*frame, STATEMENT_SLOT))
+        });
         self.sort_frames();
     }
 
     /// Restores the canonical order, also after a renaming of members.
     pub fn sort_frames(&mut self) {
-        for frames in [&mut self.interrupted_instances, &mut self.watching_frames] {
+        self.interruptions.sort_by_cached_key(encode);
+        self.interruptions.dedup();
+        for frames in [&mut self.watching_frames, &mut self.expired_frames] {
             frames.sort_by_cached_key(encode);
             frames.dedup();
         }

@@ -138,7 +138,10 @@ impl SystemMachine {
         };
         let is_watching =
             (action.frame).is_some_and(|frame| header.history.watching_frames.contains(&frame));
+        let is_expired = action.get_timeout_slot() == Some(pavane_core::STATEMENT_SLOT)
+            && (action.frame).is_some_and(|frame| header.history.expired_frames.contains(&frame));
         let info = match (action.kind, start_budgets) {
+            (Core::Timeout, _) if is_expired => create(ActionKind::Timeout, 0),
             (Core::StartOnCondition | Core::StartOnTimer, Some(budgets)) => create(
                 ActionKind::Start {
                     is_fair: rule.is_fair,
@@ -151,6 +154,12 @@ impl SystemMachine {
             (Core::Timeout, _) => create(ActionKind::Timeout, rule.timeout_budgets),
             // An earlier timer can block it, so a state with a sleep must count as quiescent.
             (Core::Sleep, _) if self.plan.layout.has_clock => create(ActionKind::Timeout, 0),
+            // Only a continuation shows what expires while it lasts.
+            (Core::Sleep, _)
+                if self.plan.layout.requires_progress && !self.scenario.has_legacy_model =>
+            {
+                create(ActionKind::Timeout, 0)
+            }
             (Core::Abandon, _) => create(ActionKind::Abandon, self.plan.abandon_budgets),
             _ => create(ActionKind::Internal, 0),
         };

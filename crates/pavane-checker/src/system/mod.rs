@@ -16,6 +16,7 @@ mod gathers;
 mod host_calls;
 mod inspection;
 mod join_laws;
+mod leader_changes;
 mod old_disks;
 mod omitted_roles;
 mod outcomes;
@@ -230,8 +231,8 @@ impl SystemMachine {
     ) -> NodeView<'a> {
         let (membership, group) = (&self.plan.membership, self.plan.layout.nodes[index].group);
         let kind = membership.list_groups()[group].kind;
-        let is_unreplicated = kind.is_replicated() && !membership.is_replication_enabled();
-        let term = is_unreplicated.then_some(u64::from(header.restart_count) + 1);
+        let term =
+            (self.find_term(index, header, node)).filter(|_| !membership.is_replication_enabled());
         let is_replaced = header.process_kind == ProcessKind::Replaced;
         NodeView::new(node, index, group, kind.name, term, is_replaced)
     }
@@ -261,10 +262,7 @@ impl Machine for SystemMachine {
             destinations,
             ..MessageInfo::default()
         };
-        let list_nodes = |member: pavane_core::Member| match member.get_group_index() {
-            Some(group) => self.plan.get_group_nodes(group).collect(),
-            None => Vec::from_iter(member.get_node_index()),
-        };
+        let list_nodes = |member| self.plan.list_member_nodes(member);
         let list_targets = |request: &_| {
             let nodes = self
                 .plan
@@ -324,7 +322,9 @@ impl Machine for SystemMachine {
             Envelope::LateRequest(request) | Envelope::RefusedRequest(request) => {
                 create(MessageKind::LateRequest, list_targets(&request))
             }
-            Envelope::HostCall { node, .. } => create(MessageKind::Uncounted, list_nodes(node)),
+            Envelope::HostCall { node, .. } | Envelope::LeaderChange { node, .. } => {
+                create(MessageKind::Uncounted, list_nodes(node))
+            }
             Envelope::Restore { node, .. } => create(MessageKind::Restore, list_nodes(node)),
         }
     }
@@ -431,6 +431,11 @@ impl Machine for SystemMachine {
         }
     }
 
+    fn find_request_protocol(&self, client_index: usize, request_index: usize) -> Option<&str> {
+        let request = self.clients.get(client_index)?.get(request_index)?;
+        Some(self.plan.find_request_procedure(request).ok()?.0)
+    }
+
     fn create_retry(&self, bytes: &[u8]) -> Option<Vec<u8>> {
         match Envelope::decode_message(bytes) {
             Envelope::RefusedRequest(request) => Some(encode(&Envelope::RepeatedRequest(request))),
@@ -479,8 +484,12 @@ impl Machine for SystemMachine {
         Envelope::encode_remote(left)
     }
 
-    fn list_postponed_actions(&self, nodes: &[RecentSteps<'_>]) -> Vec<(usize, usize)> {
-        self.select_postponed_actions(nodes)
+    fn trace_keepalive(&self, node: usize, state: &[u8], key: u64) -> (Vec<u64>, Keepalives) {
+        self.follow_keepalive(node, state, key)
+    }
+
+    fn find_address(&self, message: &[u8]) -> Option<MessageAddress> {
+        self.inspect_address(message)
     }
 
     fn list_timers(&self, node: usize, state: &[u8]) -> NodeTimers {
@@ -508,8 +517,8 @@ impl Machine for SystemMachine {
         self.run_idle_step(node, state, input, placement)
     }
 
-    fn hash_content(&self, item: Item<'_>) -> u128 {
-        xxh3_128(&self.encode_content(item))
+    fn split_content(&self, item: Item<'_>) -> Content {
+        self.collect_content(item)
     }
 
     fn list_replicated_groups(&self) -> Vec<usize> {
@@ -558,6 +567,10 @@ impl Machine for SystemMachine {
             let peak_in_flight = peak_in_flight.max(traffic.peak_in_flight);
             self.find_mailbox_excess(peak_in_flight, &mut traffic.chain_messages(messages))
         })
+    }
+
+    fn record_omission(&self, description: String) {
+        self.applied_bounds.record_omission(|| description);
     }
 
     fn export_reads(&self) -> Vec<u8> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pavane_core::{NodeKind, PartInfo, RoleProgram};
+use pavane_core::{NodeKind, PartInfo, RoleId, RoleProgram};
 
 use super::plan::{Plan, get_procedure_key};
 use crate::scenario::Scenario;
@@ -86,6 +86,29 @@ impl Plan {
             }
         }
         Ok(())
+    }
+
+    /// Lists the roles that no node runs, because the scenario omits them.
+    pub(super) fn list_omitted_roles(&self) -> Vec<RoleId> {
+        let (mut omitted, mut running) = (Vec::new(), Vec::new());
+        for (kind, _) in &self.groups {
+            let has_omissions = !self.membership.is_replication_enabled()
+                && !list_omitted_programs(kind).is_empty();
+            for program in kind.programs.iter() {
+                let ids = program
+                    .role
+                    .info
+                    .list_roles()
+                    .into_iter()
+                    .map(|role| role.id);
+                match has_omissions && !program.role.is_replicated {
+                    true => omitted.extend(ids),
+                    false => running.extend(ids),
+                }
+            }
+        }
+        omitted.retain(|role| !running.contains(role));
+        omitted
     }
 
     /// Lists what a pass assumes about the omitted roles.

@@ -1,12 +1,13 @@
 //! Resolves the names of a scenario against the code, and numbers its nodes and budgets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pavane_core::{
     Family, FrameStatus, Membership, NodeKind, PartId, PartInfo, RequestInfo, System, TriggerKind,
 };
 
+use super::describe::get_site_id;
 use super::repetition::Repetition;
 use crate::machine::{Budget, BudgetMask, COUNTED_BUDGET_LIMIT, Layout, NodeLayout, ViewProperty};
 use crate::scenario::{Disk, EncodedRequest, Scenario, SetupStep, Target};
@@ -29,8 +30,8 @@ pub(super) struct ProcedureRule {
     pub is_fair: bool,
     pub may_wait: bool,
     pub may_refuse: bool,
-    /// Whether a `within` or `scope` can call it, so that an interruption can leave its names waiting.
-    pub is_interruptible: bool,
+    /// The id of each `within` or `scope` that can call it, and whose interruption can leave its names waiting.
+    pub calling_regions: BTreeSet<u64>,
     /// Whether it is declared durable, or is so by a `key` or through a caller.
     pub can_be_durable: bool,
 }
@@ -72,6 +73,12 @@ pub(super) struct Plan {
     pub abandon_budgets: BudgetMask,
     /// The default budget of the timeouts that a change of leader expires, if the scenario has it.
     pub leader_change_budgets: BudgetMask,
+    /// Whether the notices of new leaders can have effects that the default budgets lack.
+    pub needs_leader_notices: bool,
+    /// For each group, the nodes that its new leader notifies. It is empty in a search without notices.
+    pub group_clients: Vec<Vec<usize>>,
+    /// Whether such a notice retransmits the durable messages to its group, without a budget.
+    pub has_leader_retransmissions: bool,
     pub collection_budgets: BudgetMask,
     /// `None` if the network delivers each durable message once, so that nodes need no channels.
     pub duplicate_budgets: Option<BudgetMask>,
@@ -183,6 +190,9 @@ impl Plan {
             continuation_budgets: 0,
             abandon_budgets: 0,
             leader_change_budgets: 0,
+            needs_leader_notices: false,
+            group_clients: Vec::new(),
+            has_leader_retransmissions: false,
             collection_budgets: 0,
             has_losses: false,
             duplicate_budgets: None,
@@ -235,7 +245,7 @@ impl Plan {
             && plan.parts.values().any(|part| {
                 let rule = &plan.procedures[&get_procedure_key(part)];
                 rule.can_be_durable
-                    && (rule.is_interruptible || !part.procedure.region_sites.is_empty())
+                    && !(rule.calling_regions.is_empty() && part.procedure.regions.is_empty())
             });
         plan.has_durations = plan.layout.checks_quiescence && !scenario.omits_durations;
         plan.has_process_views = !scenario.has_legacy_model
@@ -293,6 +303,14 @@ impl Plan {
         self.membership.list_groups()[group].nodes.clone()
     }
 
+    /// Lists the nodes of which one takes a message for `member`.
+    pub fn list_member_nodes(&self, member: pavane_core::Member) -> Vec<usize> {
+        match member.get_group_index() {
+            Some(group) => self.get_group_nodes(group).collect(),
+            None => Vec::from_iter(member.get_node_index()),
+        }
+    }
+
     /// Returns the procedure that serves `request` at the nodes of its target.
     pub fn find_request_procedure(&self, request: &EncodedRequest) -> Result<ProcedureKey, String> {
         let node = self.list_target_nodes(&request.target)?[0];
@@ -327,17 +345,22 @@ impl Plan {
         let procedures = BTreeMap::from_iter(
             (self.parts.values()).map(|part| (part.procedure.format_name(), *part)),
         );
-        let callees = procedures
-            .values()
-            .flat_map(|part| part.procedure.region_callees);
-        let mut names = Vec::from_iter(callees.copied());
-        while let Some(name) = names.pop() {
+        let mut calls = Vec::new();
+        for part in procedures.values() {
+            for (region, index) in part.procedure.regions.iter().zip(0..) {
+                let id = get_site_id(part.procedure, index);
+                calls.extend(region.callees.iter().map(|&name| (name, id)));
+            }
+        }
+        while let Some((name, id)) = calls.pop() {
             if let Some(part) = procedures.get(name)
                 && let Some(rule) = self.procedures.get_mut(&get_procedure_key(part))
-                && !std::mem::replace(&mut rule.is_interruptible, true)
+                && rule.calling_regions.insert(id)
             {
                 let callees = part.procedure.callees.iter();
-                names.extend(callees.filter_map(|&(name, is_keyed)| (!is_keyed).then_some(name)));
+                calls.extend(
+                    callees.filter_map(|&(name, is_keyed)| (!is_keyed).then_some((name, id))),
+                );
             }
         }
     }
@@ -347,20 +370,29 @@ impl Plan {
         let is_garbage = status.is_passive && status.frame.is_none();
         !self.procedures[&get_procedure_key(status.part)].may_wait
             && !is_garbage
-            && !self.needs_interruption(status)
+            && self.list_excusing_regions(status).is_empty()
     }
 
-    /// Whether `status` is a leak unless its instance has been interrupted. The node collects every passive
+    /// Lists the regions whose interruption would explain that `status` remains. The node collects every passive
     /// frame, but one that no interruption explains is a durable instance that did not finish.
-    pub fn needs_interruption(&self, status: &FrameStatus<'_>) -> bool {
-        let rule = &self.procedures[&get_procedure_key(status.part)];
-        let region_sites = status.part.procedure.region_sites;
-        let is_interruptible = (status.frame)
-            .is_some_and(|frame| rule.is_interruptible || region_sites.contains(&frame.get_site()));
-        is_interruptible
-            && status.is_passive
-            && !rule.may_wait
-            && !status.id.is_root(status.part.id)
+    pub fn list_excusing_regions(&self, status: &FrameStatus<'_>) -> Vec<u64> {
+        let (rule, procedure) = (
+            &self.procedures[&get_procedure_key(status.part)],
+            status.part.procedure,
+        );
+        let can_remain = status.is_passive && !rule.may_wait && !status.id.is_root(status.part.id);
+        let Some(site) = status
+            .frame
+            .filter(|_| can_remain)
+            .map(|frame| frame.get_site())
+        else {
+            return Vec::new();
+        };
+        let regions = procedure.regions.iter().zip(0..);
+        let own = regions.filter(|(region, _)| region.sites.contains(&site));
+        own.map(|(_, index)| get_site_id(procedure, index))
+            .chain(rule.calling_regions.iter().copied())
+            .collect()
     }
 
     fn validate_names(&self, scenario: &Scenario) -> Result<(), String> {

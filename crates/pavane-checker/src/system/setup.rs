@@ -14,7 +14,7 @@ use super::plan::{ProcedureKey, get_procedure_key};
 use super::steps::NodeAction;
 use super::timing::RANKED_PLACEMENT;
 use crate::machine::{InitialState, Machine, NodeInput, Outcome, Readiness, ViewPropertyKind};
-use crate::scenario::{Occurrence, SetupStep};
+use crate::scenario::{Goal, Occurrence, SetupStep};
 use crate::violation::{Violation, ViolationKind};
 
 /// The most steps, for each node, before the setup counts as endless.
@@ -260,6 +260,13 @@ impl SetupRun<'_> {
             (outcome.events).retain(|event| !matches!(decode(event), Ok(Occurrence::Timers(_))));
         }
         outcome.violation.map(in_setup).map_or(Ok(()), Err)?;
+        // The setup has no faults, so its elections expire no timeout of the search.
+        (outcome.messages).retain(|message| {
+            !matches!(
+                Envelope::decode_message(message),
+                Envelope::LeaderChange { .. }
+            )
+        });
         (self.machine).record_setup_disk(node, &outcome.state, &mut self.disks[node]);
         self.state.nodes[node] = outcome.state;
         self.active_nodes.insert(node);
@@ -290,7 +297,7 @@ impl SetupRun<'_> {
         self.check_nodes(node..node + 1)
     }
 
-    /// Checks the conditions, the gauges and the invariants that are not deferred, after a change of `nodes`.
+    /// Checks the conditions, the gauges, the goals and the invariants that are not deferred, after a change of `nodes`.
     fn check_nodes(&mut self, nodes: Range<usize>) -> Result<(), Violation> {
         let machine = self.machine;
         let (scenario, layout) = (&machine.scenario, &machine.plan.layout);
@@ -313,12 +320,17 @@ impl SetupRun<'_> {
                 for (property, check) in scenario.view_checks.iter().enumerate() {
                     let is_invariant =
                         check.kind.is_pairwise() || check.kind == ViewPropertyKind::Global;
-                    let view =
-                        (is_invariant && is_active(&check.name)).then(|| (check.get_view)(&node));
+                    let is_goal = matches!(check.kind, ViewPropertyKind::Goal(_));
+                    let view = (is_goal || is_invariant && is_active(&check.name))
+                        .then(|| (check.get_view)(&node));
                     if let Some(view) = view.filter(|view| *view != self.views[property][index]) {
                         self.views[property][index] = view;
                         changes.push((property, index));
                     }
+                }
+                for (goal_index, (_, goal)) in scenario.goals.iter().enumerate() {
+                    let is_reached = matches!(goal, Goal::Node(holds) if holds(&node));
+                    self.state.goals |= u64::from(is_reached) << goal_index;
                 }
                 let mut invariants = scenario.node_invariants.iter();
                 let failed =
@@ -341,7 +353,9 @@ impl SetupRun<'_> {
                     (check.holds)(&views)
                 }
             };
-            if !holds {
+            if let ViewPropertyKind::Goal(goal_index) = check.kind {
+                self.state.goals |= u64::from(holds) << goal_index;
+            } else if !holds {
                 return Err(create_violation(&check.name));
             }
         }

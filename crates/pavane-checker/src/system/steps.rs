@@ -243,16 +243,22 @@ impl SystemMachine {
             transmission: Transmission::First,
         };
         node.set_tracing(self.is_tracing);
-        if self.plan.layout.has_clock {
+        if self.plan.layout.has_clock || self.plan.has_durations {
             node.mark_timers();
         }
+        let previous_term = self.find_term(index, &step.header, node);
         let result = catch_panic(|| {
             input(&mut step, node);
             step.handle_outputs(node);
+            if step.header.leadership != Leadership::Failed {
+                let terms = [previous_term, self.find_term(index, &step.header, node)];
+                (step.outcome.messages).extend(self.list_leader_notices(index, terms));
+            }
             if self.plan.has_durations && !step.is_deposed() {
                 step.header.durations.record_step(node);
+                self.record_unknown_durations(node.get_observations());
             }
-            if !step.is_deposed() {
+            if !step.is_deposed() || !step.header.history.expired_frames.is_empty() {
                 step.header.history.record_step(&self.plan, node);
             }
             step.outcome.state = step.header.encode_state(node);
@@ -338,6 +344,14 @@ impl SystemMachine {
                 ..
             } if count != restart_count => Readiness::Never,
             Envelope::HostCall { .. } => Readiness::Ready,
+            Envelope::LeaderChange { group, .. } => self.read_node(index, state, |header, node| {
+                match self.list_expiring_frames(&header, node, group).is_empty()
+                    && self.list_retransmissions(node, group).is_empty()
+                {
+                    true => Readiness::Later,
+                    false => Readiness::Ready,
+                }
+            }),
             Envelope::RefusedRequest(_) => Readiness::Later,
             Envelope::Restore { .. } if is_replaced => Readiness::Never,
             Envelope::Restore { .. } => {
@@ -506,6 +520,14 @@ impl StepBuilder<'_> {
             Envelope::HostCall { call, .. } => {
                 let note = self.machine.complete_host_call(node, &call);
                 self.outcome.notes.push(note);
+            }
+            Envelope::LeaderChange { group, .. } => {
+                let frames = (self.machine).list_expiring_frames(&self.header, node, group);
+                self.header.history.expired_frames.extend(frames);
+                self.transmission = Transmission::Repeated;
+                for message in self.machine.list_retransmissions(node, group) {
+                    self.handle_output(Output::Message(message));
+                }
             }
             Envelope::RefusedRequest(_) => unreachable!("a refused request is never ready"),
             Envelope::Restore { disk, .. } => self.restart_node(node, Disk::Old, Some(&disk)),

@@ -1,23 +1,25 @@
-//! What the continuation needs to know about a long run: which abandonments are due, and what repeats.
+//! What the continuation needs to know about a long run: what a node reclaims, and what repeats.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
+use pavane_core::{Delivery, FrameId, FrameStatus, KeepaliveEffect, Message, Node, encode};
+use xxhash_rust::xxh3::xxh3_128;
 
-use pavane_core::{ActionKind, FrameId, FrameStatus, Name, encode};
+use super::channels::get_instance_id;
+use super::durations::TimerKey;
+use super::encoding::{Envelope, StateHeader};
+use super::failover::Leadership;
+use super::{SystemMachine, get_gather_key};
+use crate::machine::{Content, ContentPart, FrameTimers, Item, Keepalives, MessageAddress};
 
-use super::SystemMachine;
-use super::encoding::Envelope;
-use super::steps::NodeAction;
-use crate::machine::{Item, RecentSteps};
-
-/// Removes the id of the instance of `frame` from the names that `bytes` encodes.
-fn remove_instance_id(mut bytes: &[u8], frame: FrameId) -> Vec<u8> {
-    let (id, mut output) = (
+/// Removes the addresses in the instance of `frame` from the names that `bytes` encodes.
+fn remove_addresses(mut bytes: &[u8], frame: FrameId) -> Vec<u8> {
+    let (instance, mut output) = (
         encode(&(frame.origin, frame.nonce, frame.counter)),
         Vec::new(),
     );
     while let Some((&first, rest)) = bytes.split_first() {
-        bytes = bytes.strip_prefix(&id[..]).unwrap_or_else(|| {
+        let suffix = bytes.strip_prefix(&instance[..]);
+        let suffix = suffix.and_then(|suffix| suffix.get(size_of_val(&frame.path)..));
+        bytes = suffix.unwrap_or_else(|| {
             output.push(first);
             rest
         });
@@ -27,111 +29,133 @@ fn remove_instance_id(mut bytes: &[u8], frame: FrameId) -> Vec<u8> {
 
 /// Encodes a frame without the id of its instance and the indices of its loops, which only address messages.
 pub(super) fn encode_frame_content(status: &FrameStatus<'_>) -> Vec<u8> {
-    let text = format!("{:?}", status.frame);
-    let is_loop_index = |word: &str| word.starts_with("loop_") && word.ends_with("_index:");
-    let words = text.split(' ').zip([""].into_iter().chain(text.split(' ')));
-    let words = words.filter(|(_, previous)| !is_loop_index(previous));
-    encode(&(status.part.id, Vec::from_iter(words.map(|pair| pair.0))))
+    let mut bytes = encode(&status.part.id);
+    if let Some(frame) = status.frame {
+        frame.encode_content(&mut bytes, &mut Vec::new());
+    }
+    bytes
+}
+
+fn create_part(frame: FrameId, bytes: &[u8], loop_indices: Vec<u64>) -> ContentPart {
+    ContentPart {
+        address: [get_instance_id(frame), frame].map(get_gather_key),
+        hash: xxh3_128(bytes),
+        loop_indices,
+    }
+}
+
+/// `location` identifies the list that holds `message`.
+fn create_message_part(location: &[u8], Message { header, payload }: &Message) -> ContentPart {
+    let is_answer = matches!(
+        header.delivery,
+        Delivery::Acknowledgement(_) | Delivery::Deferral(_)
+    );
+    let receive = (header.sender, header.receiver, header.part, header.point);
+    let payload = remove_addresses(payload, header.frame);
+    let bytes = encode(&(location, receive, is_answer, payload));
+    create_part(header.frame, &bytes, header.iteration.to_vec())
+}
+
+fn compute_frame_key(frame: FrameId) -> u64 {
+    TimerKey::Abandonment(frame).compute_hash(0)
 }
 
 impl SystemMachine {
-    /// Lists the frames that have acted in the recent steps of a node.
-    fn list_active_frames(&self, index: usize, recent: &RecentSteps<'_>) -> BTreeSet<FrameId> {
-        let frames = RefCell::new(BTreeSet::new());
-        for &(state, input) in &recent.steps {
-            self.list_outcomes(index, state, input, |step, node| {
-                node.set_tracing(true);
-                step.run_input(node, input);
-                let activities = node.get_observations().activities.iter();
-                frames
-                    .borrow_mut()
-                    .extend(activities.map(|activity| activity.name.frame));
-            });
-        }
-        frames.into_inner()
-    }
-
-    /// Adds to `frames` the frames that keepalives for `receivers` reach.
-    fn follow_keepalives(
-        &self,
-        nodes: &[RecentSteps<'_>],
-        mut receivers: Vec<Name>,
-        frames: &mut [BTreeSet<FrameId>],
-    ) {
-        let mut visited = BTreeSet::new();
-        while let Some(Name { member, frame }) = receivers.pop() {
-            let group_nodes = member
-                .get_group_index()
-                .map(|group| self.plan.get_group_nodes(group));
-            for index in group_nodes
-                .into_iter()
-                .flatten()
-                .chain(member.get_node_index())
-            {
-                if !super::failures::has_failed(nodes[index].state)
-                    && visited.insert((index, frame))
-                {
-                    frames[index].extend(self.read_node(index, nodes[index].state, |_, node| {
-                        node.trace_keepalive(frame, &mut receivers)
-                    }));
-                }
-            }
+    fn convert_keepalives(&self, effect: KeepaliveEffect) -> Keepalives {
+        let receivers = effect.receivers.iter().flat_map(|name| {
+            let nodes = self.plan.list_member_nodes(name.member).into_iter();
+            nodes.map(|node| (node as u32, compute_frame_key(name.frame)))
+        });
+        let instances = effect.calling_instances.iter().copied();
+        Keepalives {
+            receivers: receivers.collect(),
+            calling_instances: instances.map(compute_frame_key).collect(),
         }
     }
 
-    /// See [`Machine::list_postponed_actions`](crate::machine::Machine::list_postponed_actions).
-    pub(super) fn select_postponed_actions(
+    /// Adds the frames of `node`, which is one process of a node, to `timers`.
+    pub(super) fn add_frame_timers(&self, node: &Node, timers: &mut FrameTimers) {
+        let frames = node.list_frames().filter(|status| status.frame.is_some());
+        (timers.frame_keys).extend(frames.map(|status| compute_frame_key(status.id)));
+        let loops = (node.list_loop_keepalives())
+            .map(|(frame, effect)| (compute_frame_key(frame), self.convert_keepalives(effect)));
+        (timers.loops).extend(loops.filter(|(_, keepalives)| !keepalives.is_empty()));
+        timers.is_leader |= node.get_leadership().is_some();
+        timers.settings = node.get_reclamation_settings();
+    }
+
+    /// See [`Machine::trace_keepalive`](crate::machine::Machine::trace_keepalive).
+    pub(super) fn follow_keepalive(
         &self,
-        nodes: &[RecentSteps<'_>],
-    ) -> Vec<(usize, usize)> {
-        let (mut frames, mut actions, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
-        for (index, recent) in nodes.iter().enumerate() {
-            let active_frames = self.list_active_frames(index, recent);
-            self.read_node(index, recent.state, |header, node| {
-                let own_actions = self.list_actions(index, &header, node);
-                let timed_frames = own_actions.iter().filter_map(|action| match action {
-                    NodeAction::Core(action) if action.get_timeout_slot().is_some() => action.frame,
-                    _ => None,
-                });
-                for frame in timed_frames.chain(active_frames.iter().copied()) {
-                    receivers.extend(node.list_keepalive_receivers(frame));
-                }
-                actions.push(own_actions);
-            });
-            frames.push(active_frames);
+        index: usize,
+        state: &[u8],
+        key: u64,
+    ) -> (Vec<u64>, Keepalives) {
+        let processes = super::durations::list_processes(state);
+        let mut processes = processes.iter().enumerate();
+        let traced = processes.find_map(|(process_index, process)| {
+            let (frames, effect) = self.read_node(index, process, |header, node| {
+                let mut frames = node.list_frames().map(|status| status.id);
+                let frame = frames.find(|&frame| compute_frame_key(frame) == key)?;
+                (node.trace_keepalive(frame)).filter(|_| header.leadership != Leadership::Failed)
+            })?;
+            let compute_key = |frame| TimerKey::Abandonment(frame).compute_hash(process_index);
+            let keys = frames.into_iter().map(compute_key).collect();
+            Some((keys, self.convert_keepalives(effect)))
+        });
+        traced.unwrap_or_default()
+    }
+
+    /// See [`Machine::find_address`](crate::machine::Machine::find_address).
+    pub(super) fn inspect_address(&self, bytes: &[u8]) -> Option<MessageAddress> {
+        let message = Envelope::decode_message(bytes).into_message()?;
+        let (header, (part, _)) = (&message.header, self.find_point(&message)?);
+        let is_durable = header.frame.is_durable();
+        // Without channels, one message stands for its retransmissions too.
+        let is_reliable = is_durable && header.delivery == Delivery::Once;
+        (!is_reliable && !self.scenario.has_legacy_model).then(|| MessageAddress {
+            frame_key: compute_frame_key(header.frame),
+            calling_instance: (part.create.is_none())
+                .then(|| compute_frame_key(get_instance_id(header.frame))),
+            needs_leader: header.receiver.get_group_index().is_some(),
+            is_durable,
+        })
+    }
+
+    /// Adds `state` of node `index`, with its other processes, to `content`. `path` identifies the process.
+    fn add_process_content(&self, index: usize, state: &[u8], path: &[u8], content: &mut Content) {
+        let header = StateHeader::split_state(state).0;
+        let node = self.read_node(index, state, |_, node| node.split_content());
+        let has_failed = header.leadership == Leadership::Failed;
+        let shared = encode(&(path, &header.pending_requests, has_failed, node.shared));
+        content.shared = content.shared.wrapping_add(xxh3_128(&shared));
+        for frame in node.frames {
+            let bytes = encode(&(path, frame.bytes));
+            (content.parts).push(create_part(frame.id, &bytes, frame.loop_indices));
         }
-        self.follow_keepalives(nodes, receivers, &mut frames);
-        let pairs = (0..nodes.len())
-            .flat_map(|index| (0..actions[index].len()).map(move |action| (index, action)));
-        let is_postponed = |&(index, action): &(usize, usize)| {
-            matches!(&actions[index][action], NodeAction::Core(action) if action.kind == ActionKind::Abandon
-                && action.frame.is_some_and(|frame| frames[index].contains(&frame)))
+        for (list, message) in &node.messages {
+            (content.parts).push(create_message_part(&encode(&(path, list)), message));
+        }
+        let deposed = super::failover::find_deposed_leader(state).map(|deposed| deposed.state);
+        for (number, process) in header.old_processes.iter().chain(&deposed).enumerate() {
+            self.add_process_content(index, process, &encode(&(path, number)), content);
+        }
+    }
+
+    /// See [`Machine::split_content`](crate::machine::Machine::split_content).
+    pub(super) fn collect_content(&self, item: Item<'_>) -> Content {
+        let mut content = Content::default();
+        let message = match item {
+            Item::Message(bytes) => Envelope::decode_message(bytes).into_message(),
+            _ => None,
         };
-        pairs.filter(is_postponed).collect()
-    }
-
-    /// Encodes the fields and frames of a state, or the address and payload of a message, without ids of frames.
-    pub(super) fn encode_content(&self, item: Item<'_>) -> Vec<u8> {
-        match item {
-            Item::State(index, state) => self.read_node(index, state, |_, node| {
-                let mut frames = Vec::from_iter(
-                    node.list_frames()
-                        .map(|status| encode_frame_content(&status)),
-                );
-                frames.sort_unstable();
-                let mut fields = node.describe_state();
-                fields.retain(|(name, _)| !name.contains('@'));
-                encode(&(index, frames, fields))
-            }),
-            Item::Message(bytes) => match Envelope::decode_message(bytes).into_message() {
-                Some(message) => {
-                    let header = &message.header;
-                    let payload = remove_instance_id(&message.payload, header.frame);
-                    encode(&(header.receiver, header.part, header.point, payload))
-                }
-                None => bytes.to_vec(),
-            },
-            _ => item.get_bytes().to_vec(),
+        match (item, message) {
+            (Item::State(index, state), _) => {
+                self.add_process_content(index, state, &encode(&index), &mut content);
+            }
+            (_, Some(message)) => content.parts.push(create_message_part(&[], &message)),
+            _ => content.shared = xxh3_128(item.get_bytes()),
         }
+        content
     }
 }

@@ -45,6 +45,9 @@ pub struct Trace {
     /// The outcome of each step of the setup that has several. Further steps take their first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub setup_choices: Vec<usize>,
+    /// Whether new leaders sent notices in that search.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_leader_notices: bool,
     /// Whether that search had no check of deadlocks, and so no budget of losses.
     #[serde(default)]
     pub allows_deadlock: bool,

@@ -134,6 +134,7 @@ fn run_steps(
     let quiescence::Continuation {
         steps: mut continuation,
         retries,
+        reclaimed_messages,
         cycle,
     } = continuation;
     let mut step_limit = CONTINUATION_STEP_LIMIT;
@@ -155,6 +156,7 @@ fn run_steps(
             retry.apply_to(&mut state);
             recorder.add_message(retry.request, (steps.len() + index).checked_sub(1));
         }
+        (state.network).retain(|&message| !reclaimed_messages.contains(&(index, message)));
         let Some(enabled) = semantics.find_step(&state, step) else {
             break;
         };

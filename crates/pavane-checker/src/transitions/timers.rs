@@ -6,76 +6,59 @@ use pavane_core::exposure::track_exposure;
 
 use super::{Cause, Memo, MessageId, StateId, Transition, Transitions};
 use crate::machine::{
-    ActionKind, ArmedTimers, Item, NodeTimers, PlacementMask, RecentSteps, TimerInfo, TimerKind,
+    ActionKind, ArmedTimers, Content, Item, Keepalives, MessageAddress, NodeTimers, PlacementMask,
+    TimerInfo, TimerKind,
 };
-use crate::semantics::{GlobalState, Input, Step};
 
 /// A state, an input, the state after it, and a placement.
 type StepKey = (StateId, Cause, StateId, PlacementMask);
 
 pub(super) struct TimerTables {
-    message_hashes: Memo<MessageId, u128>,
+    message_contents: Memo<MessageId, Content>,
+    addresses: Memo<MessageId, Option<MessageAddress>>,
+    keepalives: Memo<(StateId, u64), (Vec<u64>, Keepalives)>,
     timers: Memo<StateId, NodeTimers>,
     armed_timers: Memo<StepKey, ArmedTimers>,
     idle_transitions: Memo<(StateId, Cause, PlacementMask), Vec<(Transition, ArmedTimers)>>,
-    content_hashes: Memo<StateId, u128>,
+    state_contents: Memo<StateId, Content>,
 }
 
 impl TimerTables {
     pub fn new() -> Self {
         Self {
-            message_hashes: Memo::new(0),
+            message_contents: Memo::new(0),
+            addresses: Memo::new(0),
+            keepalives: Memo::new(0),
             timers: Memo::new(0),
             armed_timers: Memo::new(0),
             idle_transitions: Memo::new(0),
-            content_hashes: Memo::new(0),
+            state_contents: Memo::new(0),
         }
     }
 }
 
 impl Transitions {
-    /// See [`Machine::list_postponed_actions`](crate::machine::Machine::list_postponed_actions).
-    pub(crate) fn list_postponed_steps(
-        &self,
-        state: &GlobalState,
-        recent: impl IntoIterator<Item = (StateId, Input)>,
-    ) -> Vec<Step> {
-        let records = state.nodes.iter().map(|&id| self.get_state(id));
-        let key = records.clone().fold(0, |key: u128, record| {
-            key.rotate_left(1) ^ !record.fingerprint
-        });
-        let mut nodes = Vec::from_iter(records.map(|record| RecentSteps {
-            state: &record.bytes,
-            steps: Vec::new(),
-        }));
-        for (id, input) in recent {
-            let source = self.get_state(id);
-            let step = input
-                .get_cause()
-                .map(|cause| (&*source.bytes, self.convert_cause(cause)));
-            nodes[source.node].steps.extend(step);
-        }
-        // The call only repeats steps that have not failed.
-        let actions = self.run_guarded(key, |machine| machine.list_postponed_actions(&nodes));
-        let create_step = |(node, index)| Step {
-            node: node as u32,
-            input: Input::Action(index as u32),
-            outcome: 0,
-        };
-        actions.into_iter().flatten().map(create_step).collect()
+    /// See [`Machine::trace_keepalive`](crate::machine::Machine::trace_keepalive).
+    pub(crate) fn trace_keepalive(&self, state: StateId, key: u64) -> &(Vec<u64>, Keepalives) {
+        let record = self.get_state(state);
+        let trace_keepalive = || (self.machine).trace_keepalive(record.node, &record.bytes, key);
+        let table = &self.timer_tables.keepalives;
+        table.get_or_insert(&(state, key), trace_keepalive).1
     }
 
-    /// See [`Machine::hash_content`](crate::machine::Machine::hash_content).
-    pub(crate) fn hash_message_content(&self, message: MessageId) -> u128 {
-        let hash_content = || {
-            self.machine
-                .hash_content(Item::Message(&self.get_message(message).bytes))
-        };
-        *self
-            .timer_tables
-            .message_hashes
-            .get_or_insert(&message, hash_content)
-            .1
+    /// See [`Machine::find_address`](crate::machine::Machine::find_address).
+    pub(crate) fn find_address(&self, message: MessageId) -> Option<MessageAddress> {
+        let find_address = || (self.machine).find_address(&self.get_message(message).bytes);
+        let table = &self.timer_tables.addresses;
+        *table.get_or_insert(&message, find_address).1
+    }
+
+    /// See [`Machine::split_content`](crate::machine::Machine::split_content).
+    pub(crate) fn get_message_content(&self, message: MessageId) -> &Content {
+        let item = Item::Message(&self.get_message(message).bytes);
+        let split_content = || self.machine.split_content(item);
+        let table = &self.timer_tables.message_contents;
+        table.get_or_insert(&message, split_content).1
     }
 
     /// Returns the timers of `state`, without those that may never fire.
@@ -170,7 +153,7 @@ impl Transitions {
         cause: Cause,
         next_state: StateId,
         placement: PlacementMask,
-    ) -> &[(u64, [Duration; 2])] {
+    ) -> &ArmedTimers {
         let list_timers = || {
             let (source, target) = (self.get_state(state), self.get_state(next_state));
             let input = self.convert_cause(cause);
@@ -192,17 +175,12 @@ impl Transitions {
             .1
     }
 
-    /// See [`Machine::hash_content`](crate::machine::Machine::hash_content).
-    pub(crate) fn hash_state_content(&self, state: StateId) -> u128 {
+    /// See [`Machine::split_content`](crate::machine::Machine::split_content).
+    pub(crate) fn get_state_content(&self, state: StateId) -> &Content {
         let record = self.get_state(state);
-        let hash_content = || {
-            self.machine
-                .hash_content(Item::State(record.node, &record.bytes))
-        };
-        *self
-            .timer_tables
-            .content_hashes
-            .get_or_insert(&state, hash_content)
-            .1
+        let split_content =
+            || (self.machine).split_content(Item::State(record.node, &record.bytes));
+        let table = &self.timer_tables.state_contents;
+        table.get_or_insert(&state, split_content).1
     }
 }

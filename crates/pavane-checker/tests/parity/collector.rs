@@ -10,13 +10,15 @@ use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
 
 use crate::assert_all_engines_fail;
-use crate::support::{assert_engines_agree, assert_passes, check_with, create_arguments};
+use crate::support::{
+    assert_engines_agree, assert_fails, assert_passes, check_with, create_arguments,
+};
 
 choreography! {
     protocol Collected;
 
     role Front { durable open_count: Cell<u8> }
-    role Back { parameter is_refusing: bool = false }
+    role Back { parameter is_refusing: bool = false, start_count: u8 }
 
     node front { Front }
     node back { Back }
@@ -28,6 +30,14 @@ choreography! {
         front.(()) -> back._: ();
         back.((!self.is_refusing).then_some(()))? -> front._: ();
         front.{ *self.open_count -= 1; }
+    }
+
+    /// The frame of the back remains, and is no initiator.
+    durable on request occupy() at front: Front {
+        let back: Back = front.(context.get_single_member::<Back>());
+        front.(()) -> back._: ();
+        back.{ self.start_count += 1; }
+        front.(None)? -> back._: ();
     }
 
     /// Like `submit`, but only one of 2^20 random schedules withholds the reply.
@@ -84,6 +94,74 @@ fn a_collection_that_random_schedules_miss_is_explored() {
     let (report, _) = check_with(describe_system(), create_rare_collection(), |_| {});
     let kind = report.violation.as_ref().map(|violation| violation.kind);
     assert_eq!(kind, Some(ViolationKind::Panic), "{report}");
+}
+
+#[test]
+fn decoupled_search_explores_a_collection_that_random_schedules_miss() {
+    let scenario = create_rare_collection().set_engine(Engine::Decoupled);
+    assert_fails(describe_system(), scenario, ViolationKind::Panic);
+}
+
+#[test]
+fn a_collected_frame_makes_room_under_the_limit_of_frames() {
+    let scenario = Scenario::new("frames")
+        .add_nodes(nodes::front(), 1)
+        .add_nodes(nodes::back(), 1)
+        .set_parameter("Node.frame_limit", 1)
+        .add_request("front", occupy::Request {})
+        .add_request("front", occupy::Request {})
+        .allow_deadlock()
+        .add_node_invariant("the back starts once", |node| {
+            (node.get_role::<Back>()).is_none_or(|back| back.start_count <= 1)
+        });
+    assert_passes(describe_system(), scenario.clone().limit_collections(0));
+    assert_fails(describe_system(), scenario, ViolationKind::Invariant);
+}
+
+mod budgets {
+    use pavane::checker::prelude::*;
+    use pavane::prelude::*;
+
+    choreography! {
+        protocol Budgets;
+
+        role Server {}
+        node server { Server }
+
+        durable on request hang() at server: Server {
+            let peer: Server = server.(context.get_single_member::<Server>());
+            peer.(None)? -> server._: ();
+        }
+
+        on request run_0() at server: Server {}
+        on request run_1() at server: Server {}
+        on request run_2() at server: Server {}
+        on request run_3() at server: Server {}
+        on request run_4() at server: Server {}
+        on request run_5() at server: Server {}
+        on request run_6() at server: Server {}
+        on request run_7() at server: Server {}
+        on request run_8() at server: Server {}
+        on request run_9() at server: Server {}
+        on request run_10() at server: Server {}
+        on request run_11() at server: Server {}
+        on request run_12() at server: Server {}
+        on request run_13() at server: Server {}
+        on request run_14() at server: Server {}
+    }
+
+    #[test]
+    fn a_scenario_without_a_budget_left_for_the_collector_is_incomplete() {
+        let scenario = Scenario::new("budgets")
+            .add_nodes(nodes::server(), 1)
+            .add_request("server", hang::Request {})
+            .allow_deadlock();
+        // The abandonments have the sixteenth.
+        let scenario = (0..15).fold(scenario, |scenario, index| {
+            scenario.limit_timeouts_in(&format!("run_{index}"), 1)
+        });
+        crate::assert_incomplete(describe_system(), scenario, "the collector may have work");
+    }
 }
 
 #[test]

@@ -54,6 +54,12 @@ choreography! {
         wait server.(self.has_expired);
     }
 
+    /// It ends after one renewal.
+    on request await_early_expiry() at server: Server {
+        server.{ self.expiry.set(3 * SECOND / 2, context); }
+        wait server.(self.has_expired);
+    }
+
     on timer expire at server: Server from self.expiry {
         server.{ self.has_expired = true; }
     }
@@ -124,6 +130,31 @@ fn a_procedure_that_is_not_fair_must_not_fail_during_a_wait() {
     assert_fails(describe_system(), scenario.clone(), ViolationKind::Panic);
     let limited = scenario.limit_starts("renew", 2);
     assert_incomplete(describe_system(), limited, "the third renewal fails");
+}
+
+#[test]
+fn an_invariant_applies_after_a_start_that_is_not_fair() {
+    let create_scenario = |limit| {
+        create_server(await_early_expiry::Request {})
+            .require_progress(&["expire"])
+            .add_node_invariant("few renewals", move |node| {
+                (node.get_role::<Server>()).is_none_or(|server| server.renewal_count <= limit)
+            })
+    };
+    assert_fails(
+        describe_system(),
+        create_scenario(0),
+        ViolationKind::Invariant,
+    );
+    assert_incomplete(
+        describe_system(),
+        create_scenario(1).limit_starts("renew", 1),
+        "few renewals",
+    );
+    assert_passes(
+        describe_system(),
+        create_scenario(2).limit_starts("renew", 1),
+    );
 }
 
 #[test]

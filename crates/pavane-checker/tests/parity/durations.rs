@@ -13,7 +13,7 @@ const LOADING_DURATION: Duration = Duration::from_secs(5);
 choreography! {
     protocol Durations;
 
-    role Server[] { loading: Timer, is_ready: bool, expiries: Timers<u32> }
+    role Server[] { loading: Timer, is_ready: bool, expiries: Timers<u32>, spare: Timer, unused: Timer }
     role Starter { loading: Timer, is_ready: bool, has_started: bool }
 
     node server { Server }
@@ -50,6 +50,24 @@ choreography! {
     durable on request fetch_durably(seconds: u32) at server: Server {
         server.{ self.loading.set(LOADING_DURATION, context); }
         wait server.(self.is_ready) timeout (seconds * SECOND) else { wait server.(false); }
+    }
+
+    on timer drop_spare at server: Server from self.spare {}
+
+    /// The loading takes `seconds` in all, and its timer is in another field for the first `pause` seconds.
+    on request fetch_after_move(seconds: u32, pause: u32) at server: Server {
+        server.{ self.spare.set(seconds * SECOND, context); }
+        wait server.(false) timeout (pause * SECOND) else {}
+        server.{ self.loading = std::mem::take(&mut self.spare); self.is_ready = false; }
+        wait server.(self.is_ready) timeout (10 * SECOND) else { wait server.(false); }
+    }
+
+    /// The search itself moves the timer, which replaces one of another duration.
+    on request fetch_after_swap(seconds: u32, is_unused: bool) at server: Server {
+        server.{ self.spare.set(seconds * SECOND, context); self.unused = self.spare.clone(); }
+        yield server;
+        server.{ self.loading = std::mem::take(if is_unused { &mut self.unused } else { &mut self.spare }); }
+        wait server.(self.is_ready) timeout (3 * SECOND) else { wait server.(false); }
     }
 
     on start restart_loading at server: Server {
@@ -121,6 +139,29 @@ fn a_longer_timeout_does_not_hide_the_deadlock_after_a_shorter_one() {
     };
     assert_passes(describe_system(), create_scenario(6));
     assert_request_hangs(create_scenario(1));
+}
+
+#[test]
+fn a_timer_keeps_its_duration_in_another_field() {
+    let create_scenario = |seconds, is_unused| {
+        create_servers(1).add_request("server", fetch_after_swap::Request { seconds, is_unused })
+    };
+    assert_passes(describe_system(), create_scenario(2, false));
+    assert_request_hangs(create_scenario(4, false));
+    crate::assert_incomplete(
+        describe_system(),
+        create_scenario(2, true),
+        "`finish_loading` gets the deadline",
+    );
+}
+
+#[test]
+fn a_timer_keeps_its_deadline_if_a_continuation_moves_it() {
+    let create_scenario = |seconds| {
+        create_servers(1).add_request("server", fetch_after_move::Request { seconds, pause: 20 })
+    };
+    assert_passes(describe_system(), create_scenario(25));
+    assert_request_hangs(create_scenario(35));
 }
 
 #[test]

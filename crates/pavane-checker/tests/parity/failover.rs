@@ -163,9 +163,7 @@ fn a_leader_change_expires_a_wait_that_watches_the_leader() {
     );
 }
 
-/// The default budget is one timeout, however many frames await the leader.
 #[test]
-#[should_panic(expected = "passed")]
 fn a_leader_change_expires_every_timeout_that_awaits_it() {
     let scenario = forbid_timeouts(ping_twice::Request {}).allow_deadlock();
     assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Invariant);

@@ -59,6 +59,31 @@ choreography! {
         }
     }
 
+    durable on request withhold_in_second_region() at source: Source {
+        within source.(TIMEOUT) { wait source.(self.is_ready); }
+        within source.(TIMEOUT) { call withhold_message() at source; }
+    }
+
+    durable on request withhold_in_inner_region() at source: Source {
+        within source.(2 * TIMEOUT) {
+            within source.(TIMEOUT) { wait source.(self.is_ready); }
+            let sink: Sink = source.(context.get_single_member::<Sink>());
+            source.(()) -> sink._: ();
+            source.(None)? -> sink._: ();
+        }
+    }
+
+    durable on request withhold_in_second_iteration() at source: Source {
+        let mut index: u8 = source.(0);
+        while source.(index < 2) {
+            source.{ index += 1; }
+            within source.(TIMEOUT) {
+                wait source.(index == 2);
+                call withhold_message() at source;
+            }
+        }
+    }
+
     durable on request withhold_after_region() at source: Source {
         within source.(TIMEOUT) { wait source.(self.is_ready); }
         let sink: Sink = source.(context.get_single_member::<Sink>());
@@ -102,4 +127,22 @@ fn an_interruption_may_leave_the_names_of_its_region_and_callees() {
         describe_system(),
         create_scenario(interrupt_transfer::Request {}),
     );
+}
+
+#[test]
+fn an_interruption_does_not_hide_the_leak_of_another_region() {
+    for scenario in [
+        create_scenario(withhold_in_second_region::Request {}),
+        create_scenario(withhold_in_inner_region::Request {}),
+    ] {
+        assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
+    }
+}
+
+/// An interruption is recorded by its instance and its statement, without the iteration.
+#[test]
+#[should_panic(expected = "passed")]
+fn an_interruption_does_not_hide_the_leak_of_another_iteration() {
+    let scenario = create_scenario(withhold_in_second_iteration::Request {});
+    assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
 }

@@ -1,116 +1,70 @@
-//! Verdicts of a continuation that differ from what a cluster does. KNOWN_ISSUES.md lists them.
+//! Wrong or missing verdicts that the known issues list.
 
 use pavane::checker::prelude::*;
+use pavane::checker::run::Verdict;
 use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
 
-use crate::support::{assert_fails, assert_passes};
+use crate::support::{assert_fails, check_with};
 
-const DELAY: Duration = Duration::from_millis(100);
-/// Longer than `abandon_timeout`.
-const LONG_DELAY: Duration = Duration::from_secs(35);
+const SECOND: Duration = Duration::from_secs(1);
 
 choreography! {
-    protocol Waits;
+    protocol OpenBugs;
 
-    role Producer { is_ready: bool }
-    role Worker { has_token: bool }
+    role Server { round_count: u64 }
 
-    node producer { Producer }
-    node worker { Worker }
+    node server { Server }
 
-    on request submit_equal_jobs() at producer: Producer {
-        let worker: Worker = producer.(context.get_single_member::<Worker>());
-        let mut jobs: Vec<u8> = producer.(vec![7; 10]);
-        while let Some(job) = producer.(jobs.pop()) {
-            producer.(job) -> worker._: u8;
-            wait worker.(self.has_token);
-            worker.{ self.has_token = false; }
-        }
-        worker.(()) -> producer._: () timeout (100 * DELAY) else {
-            refuse producer.(Refusal::new(RefusalKind::Unknown, "no answer"));
-        }
+    /// One of the choices fails if two durations of one step differ.
+    on request compare_draws() at server: Server {
+        let choice: usize = server.(context.choose(2_000));
+        yield server;
+        assert server.(choice != 1_234 || draw_delay(context) == draw_delay(context));
     }
 
-    on timer refill at worker: Worker every (DELAY) when (!self.has_token) {
-        worker.{ self.has_token = true; }
+    on request wait_for_ever() at server: Server {
+        wait server.(false);
     }
 
-    on request poll_ten_times() at producer: Producer {
-        let mut loop_index: u32 = producer.(0);
-        while producer.(loop_index < 10) {
-            wait producer.(self.is_ready) timeout (DELAY) else {}
-            producer.{ loop_index += 1; }
-        }
+    on timer start_round at server: Server every (Duration::from_millis(1)) {
+        server.{ self.round_count += 1; }
     }
+}
 
-    /// A node abandons the producer, because a blocked iteration sends no keepalive.
-    on request await_sleeping_loop() at producer: Producer {
-        let worker: Worker = producer.(context.get_single_member::<Worker>());
-        let mut index: u32 = worker.(0);
-        while worker.(index < 2) {
-            sleep worker.(LONG_DELAY);
-            worker.{ index += 1; }
-        }
-        worker.(()) -> producer._: ();
-    }
-
-    /// A node reclaims the message before the worker enters the call.
-    on request send_early() at producer: Producer {
-        let worker: Worker = producer.(context.get_single_member::<Worker>());
-        producer.(()) -> worker._: ();
-        sleep worker.(LONG_DELAY);
-        call transfer() at producer with worker;
-        worker.(()) -> producer._: () timeout (2 * LONG_DELAY) else {
-            refuse producer.(Refusal::new(RefusalKind::Unknown, "no answer"));
-        }
-    }
-
-    procedure transfer() at producer: Producer with worker: Worker {
-        producer.(()) -> worker._: ();
-    }
+fn draw_delay(context: &mut Context) -> Duration {
+    context.draw_duration(SECOND, 2 * SECOND)
 }
 
 fn create_scenario(request: impl pavane::Call) -> Scenario {
-    Scenario::new("waits")
-        .add_nodes(nodes::producer(), 1)
-        .add_nodes(nodes::worker(), 1)
-        .add_request("producer", request)
-        .limit_abandonments(0)
-        .require_progress_with_all_procedures()
+    Scenario::new("open-bugs")
+        .add_nodes(nodes::server(), 1)
+        .add_request("server", request)
 }
 
 #[test]
-#[should_panic(expected = "VIOLATION")]
-fn a_queue_of_equal_messages_that_drains_is_no_cycle() {
-    assert_passes(
+fn a_required_variant_finds_what_the_samples_miss() {
+    let scenario = create_scenario(compare_draws::Request {}).require_variants(1);
+    assert_fails(describe_system(), scenario, ViolationKind::Panic);
+}
+
+/// The variant exceeds its budget of transitions, so it gets one random schedule.
+#[test]
+#[should_panic(expected = "sampled: durations")]
+fn a_sampled_variant_is_no_pass() {
+    let (report, _) = check_with(
         describe_system(),
-        create_scenario(submit_equal_jobs::Request {}),
+        create_scenario(compare_draws::Request {}),
+        |_| {},
     );
+    assert_ne!(report.result, Verdict::Passed, "{report}");
 }
 
+/// The step limit of the continuation precedes the progress deadline, and no state repeats.
 #[test]
-#[should_panic(expected = "VIOLATION")]
-fn a_cycle_does_not_depend_on_the_names_of_variables() {
-    assert_passes(
-        describe_system(),
-        create_scenario(poll_ten_times::Request {}),
-    );
-}
-
-#[test]
-#[should_panic(expected = "passed")]
-fn a_sleeping_loop_sends_no_keepalive() {
-    let scenario = create_scenario(await_sleeping_loop::Request {});
+#[should_panic(expected = "INCOMPLETE")]
+fn endless_rounds_without_progress_are_a_violation() {
+    let scenario =
+        create_scenario(wait_for_ever::Request {}).require_progress_with_all_procedures();
     assert_fails(describe_system(), scenario, ViolationKind::Progress);
-}
-
-#[test]
-#[should_panic(expected = "passed")]
-fn a_message_that_precedes_its_frame_for_long_is_reclaimed() {
-    assert_fails(
-        describe_system(),
-        create_scenario(send_early::Request {}),
-        ViolationKind::Progress,
-    );
 }

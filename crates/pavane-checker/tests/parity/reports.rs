@@ -144,6 +144,20 @@ fn the_start_and_the_setup_reach_goals() {
 }
 
 #[test]
+fn a_state_of_the_setup_reaches_goals() {
+    let get_count = |node: &NodeView| Some(node.get_role::<Front>()?.notice_count);
+    let scenario = create_scenario()
+        .add_setup(Setup::request("front", submit::Request {}))
+        .expect_node("a node lacks the notice", move |node| {
+            get_count(node) == Some(0)
+        })
+        .expect_views("the views lack the notice", get_count, |counts| {
+            counts == [0]
+        });
+    assert_passes(describe_system(), scenario);
+}
+
+#[test]
 fn every_engine_gives_a_step_a_large_stack() {
     let scenario = create_scenario()
         .add_request("worker", fill_stack::Request {})

@@ -92,3 +92,23 @@ fn a_workload_cannot_use_the_request_of_another_protocol() {
         assert!(SystemMachine::new(&describe_system(), &scenario, &[]).is_err());
     }
 }
+
+#[test]
+fn an_unexercised_request_is_not_excused_by_its_namesake() {
+    let create_client = || Client::new().send("bank", write::Request { value: 1 });
+    let scenario = create_scenario()
+        .add_client(create_client().send_after::<write::Request, get::Request>("bank", |_| None))
+        .add_client(
+            create_client()
+                .send_after::<write::Request, library::get::Request>("registry", |_| None),
+        );
+    for name in ["get", "Banking.get"] {
+        let scenario = scenario.clone().allow_unexercised(name);
+        assert_fails(describe_system(), scenario, ViolationKind::Vacuous);
+    }
+    let scenario = scenario.allow_unexercised("Banking.get");
+    assert_passes(
+        describe_system(),
+        scenario.allow_unexercised("Configuration.get"),
+    );
+}

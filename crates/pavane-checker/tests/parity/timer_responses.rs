@@ -66,7 +66,6 @@ fn the_timer_steps_that_answer_a_request_are_checked() {
 #[test]
 fn linearizability_without_any_result_is_unexercised() {
     for scenario in [
-        create_scenario(0).limit_starts("flush_batch", 0),
         create_scenario(0).allow_deadlock(),
         create_scenario(0).set_engine(Engine::Decoupled),
         create_scenario(0).set_parameter("is_closed", true),
@@ -74,6 +73,9 @@ fn linearizability_without_any_result_is_unexercised() {
         let scenario = require_counter(scenario);
         assert_fails(describe_system(), scenario, ViolationKind::Vacuous);
     }
+    // The continuation exceeds the limit, and finds the wrong result.
+    let scenario = require_counter(create_scenario(0)).limit_starts("flush_batch", 0);
+    crate::assert_incomplete(describe_system(), scenario, "no sequential order");
     let scenario = require_counter(create_scenario(1)).limit_starts("flush_batch", 1);
     assert_passes(describe_system(), scenario.set_engine(Engine::Decoupled));
 }

@@ -114,6 +114,7 @@ impl Harness<'_> {
         let symbols = list_reached_symbols(
             &graph,
             &crates.list_crate_names(true),
+            &crate_names,
             &crates.pavane_dependencies,
         );
         let symmetric_functions = list_symmetric_functions(directories.iter())?;

@@ -160,9 +160,17 @@ fn list_roots(graph: &CallGraph, local_crates: &[String]) -> Vec<usize> {
 pub(super) fn list_reached_symbols<'a>(
     graph: &'a CallGraph,
     local_crates: &[String],
+    library_crates: &[String],
     pavane_dependencies: &BTreeMap<String, BTreeSet<String>>,
 ) -> Vec<&'a Symbol> {
-    let is_known = |name: &str| is_known_library(name) || is_known_library(&name.replace('_', "-"));
+    // A crate of the user can have the name of a known library.
+    let is_known = |name: &str| {
+        (is_known_library(name) || is_known_library(&name.replace('_', "-")))
+            && !local_crates
+                .iter()
+                .chain(library_crates)
+                .any(|other| other == name)
+    };
     let is_standard = |name: &&str| ["core", "alloc", "std"].contains(name);
     // Each symbol, with the crate of Pavane whose own code calls it.
     let roots = list_roots(graph, local_crates).into_iter();

@@ -172,7 +172,7 @@ mod tests {
     use super::*;
     use crate::harness::call_graph::compile_crate;
     use crate::harness::deque_layout::{check_deque_layout, may_read_deque_layout};
-    use crate::harness::libraries::{Library, list_uninspected_code};
+    use crate::harness::libraries::{Library, list_reached_symbols, list_uninspected_code};
 
     const PRELUDE: &str = "use std::collections::{HashMap, HashSet};
         type Hasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
@@ -349,9 +349,10 @@ mod tests {
             ("borsh::sum_ids(&[1])", None),
             ("borsh::get_first([1])", None),
         ] {
-            let text =
-                list_uninspected_code(&build_graph(statement), &["local".to_owned()], &libraries)
-                    .concat();
+            let graph = build_graph(statement);
+            let [local, library] = ["local", "borsh"].map(|name| [name.to_owned()]);
+            let symbols = list_reached_symbols(&graph, &local, &library, &Default::default());
+            let text = list_uninspected_code(&graph, &symbols, &libraries).concat();
             assert!(
                 expected.map_or(text.is_empty(), |cause| text.contains(cause)),
                 "{statement}: {text}"

@@ -3,7 +3,7 @@
 use super::naming::{PartEmitter, create_ident};
 use super::procedure::HeaderMethod;
 use crate::program::{ActionKind, MessageId, MessageKind, Procedure, RegionKind};
-use crate::project::{Local, State};
+use crate::project::{Fact, Local, State};
 use proc_macro2::{Literal, TokenStream};
 use quote::ToTokens;
 use std::collections::HashSet;
@@ -131,6 +131,15 @@ impl PartEmitter<'_> {
                 #(pavane_core::encode_into(#fields, output);)*
             })
         });
+        let contents = states.iter().zip(&tags).map(|(&state, tag)| {
+            let pattern = self.emit_state(state);
+            let fields =
+                (self.part.vertices[state].live.iter()).map(|&local| self.emit_content(local));
+            code!(#pattern => {
+                pavane_core::encode_into::<#tag_type>(&#tag, output);
+                #(#fields)*
+            })
+        });
         let decodings = states.iter().zip(&tags).map(|(&state, tag)| {
             let path = self.emit_variant_path(state);
             let fields = self.emit_fields(state, |local| {
@@ -144,6 +153,10 @@ impl PartEmitter<'_> {
             fn encode(&self, output: &mut ::std::vec::Vec<u8>) {
                 match self { #(#encodings)* Self::Done => {} }
             }
+
+            fn encode_content(&self, output: &mut ::std::vec::Vec<u8>, _loop_indices: &mut ::std::vec::Vec<u64>) {
+                match self { #(#contents)* Self::Done => {} }
+            }
         };
         let decode = code! {
             impl pavane_core::borsh::BorshDeserialize for #frame_type {
@@ -156,6 +169,19 @@ impl PartEmitter<'_> {
             }
         };
         (encode, decode)
+    }
+
+    /// Returns the statement of `Frame::encode_content` for `local`.
+    fn emit_content(&self, local: Local) -> TokenStream {
+        let ident = self.get_ident(local);
+        match local {
+            Local::Fact(Fact::Iteration(_)) => code!(_loop_indices.push(*#ident);),
+            Local::Fact(Fact::Name(name)) if self.procedure.is_group_for(name, self.part.name) => {
+                code!(pavane_core::encode_into(&#ident.members, output);)
+            }
+            Local::Fact(_) => code!(pavane_core::encode_into(&#ident.member, output);),
+            _ => code!(pavane_core::encode_into(#ident, output);),
+        }
     }
 
     fn emit_condition_method(&self) -> Option<HeaderMethod> {

@@ -6,7 +6,9 @@ use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
 use crate::local_code::{Usage, resolve_as_items};
-use crate::program::{Action, ActionKind, Call, ExternalCallees, NameId, Procedure, Statement};
+use crate::program::{
+    Action, ActionKind, Call, ExternalCallees, NameId, Procedure, RegionId, Statement,
+};
 use crate::project::{
     Fact, Local, Projection, can_hold_removed_timeout, describe_conflict, describe_first_timeout,
     list_results,
@@ -25,21 +27,44 @@ const DEFAULT_REQUEST_LIMIT: usize = 65_536;
 fn collect_region_actions<'a>(
     procedure: &'a Procedure,
     statements: &[Statement],
-    is_in_region: bool,
-    actions: &mut Vec<&'a Action>,
+    enclosing_regions: &[RegionId],
+    actions: &mut [Vec<&'a Action>],
 ) {
     for statement in statements {
         let action = statement.get_action().map(|id| &procedure[id]);
-        actions.extend(action.filter(|_| is_in_region));
+        for region in enclosing_regions {
+            actions[region.0].extend(action);
+        }
         let mut blocks = statement.list_blocks();
         if let Some(ActionKind::Par(bodies)) = action.map(|action| &action.kind) {
             blocks.extend(bodies.iter().map(|&body| &procedure[body].statements[..]));
         }
         for (index, block) in blocks.into_iter().enumerate() {
-            let is_body = index == 0 && matches!(statement, Statement::Region { .. });
-            collect_region_actions(procedure, block, is_in_region || is_body, actions);
+            let mut regions = enclosing_regions.to_vec();
+            if let (0, Statement::Region { action, .. }) = (index, statement)
+                && let ActionKind::Enter(region) = procedure[*action].kind
+            {
+                regions.push(region);
+            }
+            collect_region_actions(procedure, block, &regions, actions);
         }
     }
+}
+
+/// Returns the `RegionInfo` of a region with `actions`.
+fn emit_region(actions: &[&Action]) -> TokenStream {
+    let sites = BTreeSet::from_iter(
+        (actions.iter())
+            .flat_map(|action| action.merged_sites.iter().chain([&action.site]))
+            .map(|site| site.0 as u32),
+    );
+    let callees = actions.iter().filter_map(|action| match &action.kind {
+        ActionKind::Call(Call {
+            path, key: None, ..
+        }) => Some(code!(@path => #path::QUALIFIED_NAME)),
+        _ => None,
+    });
+    code!(pavane_core::RegionInfo { sites: &[#(#sites),*], callees: &[#(#callees),*] })
 }
 
 fn emit_result_type(header: &ast::Procedure) -> TokenStream {
@@ -279,26 +304,14 @@ impl<'a> ProcedureEmitter<'a> {
             procedure.has_returns,
             procedure.names.iter().map(|name| &name.role),
         );
-        let mut region_actions = Vec::new();
+        let mut region_actions = vec![Vec::new(); procedure.regions.len()];
         collect_region_actions(
             procedure,
             &procedure[Procedure::ROOT_BODY].statements,
-            false,
+            &[],
             &mut region_actions,
         );
-        let region_sites = BTreeSet::from_iter(
-            (region_actions.iter())
-                .flat_map(|action| action.merged_sites.iter().chain([&action.site]))
-                .map(|site| site.0 as u32),
-        );
-        let region_callees = region_actions
-            .iter()
-            .filter_map(|action| match &action.kind {
-                ActionKind::Call(Call {
-                    path, key: None, ..
-                }) => Some(code!(@path => #path::QUALIFIED_NAME)),
-                _ => None,
-            });
+        let regions = region_actions.iter().map(|actions| emit_region(actions));
         let is_recurring = matches!(
             procedure.header.trigger,
             Trigger::Condition { .. } | Trigger::Periodic { .. } | Trigger::Timer { .. }
@@ -357,8 +370,7 @@ impl<'a> ProcedureEmitter<'a> {
                 callees: &[#(#callees),*],
                 spawned_procedures: &[#(#spawned),*],
                 roles: &[#(<#roles as pavane_core::Role>::INFO.id),*],
-                region_sites: &[#(#region_sites),*],
-                region_callees: &[#(#region_callees),*],
+                regions: &[#(#regions),*],
                 has_returns: #has_returns,
                 has_only_plain_receives: #has_only_plain_receives,
                 first_points: &[#(#first_points),*],

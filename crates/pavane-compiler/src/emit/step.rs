@@ -345,8 +345,9 @@ impl PartEmitter<'_> {
                 step.prologue = code!(#cleanups #publication return ::core::result::Result::Ok(pavane_core::Wait::Done););
             }
             &Wake::Interrupted(region) => {
+                let index = region.0 as u32;
                 step.prologue
-                    .extend(code!(#cancellation #context.note_interruption();));
+                    .extend(code!(#cancellation #context.note_interruption(#index);));
                 self.fill_interruption(state, region, step);
             }
         }

@@ -212,10 +212,11 @@ impl Context<'_> {
             .push(Effect::CallKeyed { part, frame, key });
     }
 
-    /// States that the step has left a `within` or `scope` involuntarily.
-    pub fn note_interruption(&mut self) {
+    /// States that the step has left the `within` or `scope` at `region_index` involuntarily.
+    pub fn note_interruption(&mut self, region_index: u32) {
         if self.environment.is_checked() {
-            (self.environment.observations.interrupted_frames).push(self.frame);
+            let interruption = (self.frame, self.part.procedure, region_index);
+            (self.environment.observations.interruptions).push(interruption);
         }
         if self.services.step_lineage.is_some() {
             self.services.effects.push(Effect::Interruption);

@@ -4,7 +4,7 @@ use super::{RoleExecutor, StepContext};
 use crate::{
     Condition, Frame, FrameId, PartId, PartInfo, Readiness, SiteInfo, TriggerKind, Wait, Wake,
 };
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 /// The seconds of the deadlines that [`RoleExecutor::mark_timers`] sets. No duration of a program has them.
 const TIMER_MARK_SECONDS: u64 = u64::MAX - 0x7061_7661;
@@ -283,12 +283,18 @@ impl RoleExecutor {
                 let mut keys = source.list_keys_after(environment.now);
                 if let Some(moved_timers) = &mut environment.observations.moved_timers {
                     let is_mark = |deadline: &Duration| deadline.as_secs() == TIMER_MARK_SECONDS;
-                    keys.retain(|(_, deadline)| {
-                        !is_mark(deadline) || deadline.subsec_nanos() == index
-                    });
-                    let mut moved_keys = source.list_keys(usize::MAX);
-                    moved_keys.retain(|key| keys.iter().all(|(other, _)| other != key));
-                    moved_timers.extend(moved_keys.into_iter().map(|key| (trigger.part.id, key)));
+                    let deadlines = BTreeMap::from_iter(keys.iter().cloned());
+                    for key in source.list_keys(usize::MAX) {
+                        let origin = match deadlines.get(&key) {
+                            None => None,
+                            Some(mark) if is_mark(mark) && mark.subsec_nanos() != index => {
+                                let origin = self.triggers.get(mark.subsec_nanos() as usize);
+                                origin.map(|origin| origin.part.id)
+                            }
+                            Some(_) => continue,
+                        };
+                        moved_timers.push((trigger.part.id, key, origin));
+                    }
                     keys.retain(|(_, deadline)| !is_mark(deadline));
                 }
                 let timers = keys

@@ -1,7 +1,10 @@
 //! The replicated roles whose change of leader ends the timeout that a frame waits under.
 
-use crate::{Context, Header, Member, MemberSet, Wait};
+use crate::environment::Environment;
+use crate::{Context, Header, Member, MemberSet, Wait, encode_into};
+use borsh::BorshDeserialize;
 use smallvec::SmallVec;
+use std::io;
 
 /// What one step, or the steps of a frame since it last sent to a group, await.
 #[derive(Default)]
@@ -43,7 +46,36 @@ impl Context<'_> {
     }
 }
 
+/// Returns whether `member` is a node that stands for a whole group, as in a scenario without the log.
+#[cold]
+fn omits_log(member: Member, environment: &Environment) -> bool {
+    let membership = &environment.config.membership;
+    let is_replicated = |node| {
+        let group = &membership.list_groups()[membership.get_group_index(node)];
+        group.kind.is_replicated()
+    };
+    !membership.is_replication_enabled() && member.get_node_index().is_some_and(is_replicated)
+}
+
 impl AwaitedGroups {
+    /// Appends the canonical encoding, for the checker.
+    pub fn encode_state(&self, output: &mut Vec<u8>) {
+        let mut groups = self.groups.to_vec();
+        groups.sort_unstable_by_key(|(group, part)| (group.to_bits(), *part));
+        groups.dedup();
+        let sender = self.sender.filter(|_| !groups.is_empty());
+        encode_into(&(groups, sender), output);
+    }
+
+    pub fn decode_state(input: &mut &[u8]) -> io::Result<Self> {
+        let (groups, sender) = <(Vec<_>, _)>::deserialize(input)?;
+        Ok(Self {
+            groups: groups.into(),
+            sender,
+            change_count: 0,
+        })
+    }
+
     #[inline]
     pub fn clear(&mut self) {
         self.groups.clear();
@@ -52,8 +84,10 @@ impl AwaitedGroups {
 
     /// Records a message, which a change of its receiver's leader may lose.
     #[inline]
-    pub fn add_message(&mut self, header: &Header) {
-        if header.receiver.get_group_index().is_some() {
+    pub fn add_message(&mut self, header: &Header, environment: &Environment) {
+        if header.receiver.get_group_index().is_some()
+            || environment.fidelity.has_awaited_groups && omits_log(header.receiver, environment)
+        {
             self.groups
                 .push((header.receiver, Some(header.part.0 as u8)));
         }

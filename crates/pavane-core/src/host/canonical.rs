@@ -1,5 +1,6 @@
 //! The canonical encoding of a whole role, and its description, for the checker.
 
+use super::awaited_groups::AwaitedGroups;
 use super::state::SavedEntry;
 use super::{RoleExecutor, StepContext};
 use crate::environment::Environment;
@@ -125,7 +126,11 @@ impl RoleExecutor {
             output,
         );
         for &slot in &slots {
-            encode_into(&self.entries.slots[slot].permits, output);
+            let entry = &self.entries.slots[slot];
+            encode_into(&entry.permits, output);
+            if environment.fidelity.has_awaited_groups {
+                entry.awaited_groups.encode_state(output);
+            }
         }
         if environment.has_channels() {
             encode_into(&(&services.channels.windows, &self.collector), output);
@@ -196,6 +201,9 @@ impl RoleExecutor {
             let permits = BorshDeserialize::deserialize(input)?;
             self.services.credits.restore_permits(&permits);
             self.entries.slots[slot].permits = permits;
+            if step_context.environment.fidelity.has_awaited_groups {
+                self.entries.slots[slot].awaited_groups = AwaitedGroups::decode_state(input)?;
+            }
         }
         for &(slot, _) in &restored {
             self.watch_condition(step_context, slot);

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{hash::BuildHasher, time::Duration};
 
 /// The slot of the timeout of the statement that a frame is blocked at. Regions use the others.
-pub(super) const STATEMENT_SLOT: u8 = 0;
+pub const STATEMENT_SLOT: u8 = 0;
 
 #[derive(Clone, Copy)]
 pub(super) struct Timeout {

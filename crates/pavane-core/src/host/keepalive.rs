@@ -8,11 +8,17 @@ use super::{RoleExecutor, StepContext};
 use crate::{Delivery, FrameId, Header, Iteration, Message, Name, Output, PartId};
 use std::{collections::BTreeSet, time::Duration};
 
-/// A frame sends keepalives at most this often per `abandon_timeout`.
-const KEEPALIVES_PER_TIMEOUT: u32 = 8;
-
 /// The number of names that pass one keepalive on. Names that wait for each other must not do so for ever.
-const MAX_HOP_COUNT: u64 = 16;
+pub const MAX_HOP_COUNT: u64 = 16;
+
+/// What a production node does when the keepalives of one frame are due.
+#[derive(Debug, Default)]
+pub struct KeepaliveEffect {
+    /// The names that get one.
+    pub receivers: Vec<Name>,
+    /// The instances, by an address with the path 0, for whose later calls the node keeps messages.
+    pub calling_instances: Vec<FrameId>,
+}
 
 impl RoleExecutor {
     /// Must follow each step after which the frame at `slot` blocks.
@@ -29,7 +35,7 @@ impl RoleExecutor {
     #[inline]
     fn is_keepalive_due(&self, slot: usize, now: Duration) -> bool {
         now.saturating_sub(self.entries.slots[slot].keepalive_time)
-            > self.settings.abandon_timeout / KEEPALIVES_PER_TIMEOUT
+            > self.settings.get_keepalive_interval()
     }
 
     #[cold]
@@ -128,59 +134,39 @@ impl RoleExecutor {
         Vec::from_iter(handles.filter_map(|handle| self.entries.resolve_handle(handle)))
     }
 
-    fn list_addressed_names(
+    /// Returns the effect of the keepalives of the frames at `slots`, of which `iterating_slot` is in a running loop.
+    fn describe_keepalives(
         &self,
-        slots: impl Iterator<Item = usize>,
+        slots: &[usize],
         iterating_slot: Option<usize>,
-    ) -> Vec<Name> {
-        let frames =
-            slots.filter_map(|slot| Some((slot, self.entries.slots[slot].frame.as_ref()?)));
-        frames
-            .flat_map(|(slot, frame)| frame.list_skipped_names(Some(slot) == iterating_slot))
-            .map(|(_, name)| name)
-            .collect()
+    ) -> KeepaliveEffect {
+        let frames = (slots.iter())
+            .filter_map(|&slot| Some((slot, self.entries.slots[slot].frame.as_ref()?)));
+        let names =
+            frames.flat_map(|(slot, frame)| frame.list_skipped_names(Some(slot) == iterating_slot));
+        KeepaliveEffect {
+            receivers: names.map(|(_, name)| name).collect(),
+            calling_instances: self.list_calling_instances(slots, iterating_slot),
+        }
     }
 
-    /// See [`Node::list_keepalive_receivers`](crate::Node::list_keepalive_receivers).
-    pub fn list_keepalive_receivers(&self, frame: FrameId) -> Vec<Name> {
-        let is_in_loop = |&slot: &usize| {
-            self.entries.slots[slot]
-                .frame
-                .as_ref()
-                .is_some_and(|frame| frame.is_in_loop())
-        };
-        // `find_slot` omits a frame that receives nothing.
-        let entries = self
-            .entries
-            .slots
-            .iter()
-            .filter(|(_, entry)| entry.id == frame);
-        let mut callers = entries.flat_map(|(slot, _)| self.list_callers(slot));
-        let innermost_loop = callers.find(is_in_loop);
-        let slots = innermost_loop
-            .iter()
-            .flat_map(|&slot| self.list_waiting_callers(slot));
-        self.list_addressed_names(slots, innermost_loop)
+    /// See [`Node::list_loop_keepalives`](crate::Node::list_loop_keepalives).
+    pub fn list_loop_keepalives(&self) -> impl Iterator<Item = (FrameId, KeepaliveEffect)> {
+        let entries = self.entries.slots.iter();
+        entries
+            .filter(|(_, entry)| entry.frame.as_ref().is_some_and(|frame| frame.is_in_loop()))
+            .map(|(slot, entry)| {
+                let callers = self.list_waiting_callers(slot);
+                (entry.id, self.describe_keepalives(&callers, Some(slot)))
+            })
     }
 
     /// See [`Node::trace_keepalive`](crate::Node::trace_keepalive).
-    pub fn trace_keepalive(&self, frame: FrameId, receivers: &mut Vec<Name>) -> Vec<FrameId> {
-        let Some(slot) = self.entries.find_keepalive_slot(frame) else {
-            return Vec::new();
-        };
-        let slots = self.list_kept_slots(slot);
-        receivers.extend(
-            self.list_addressed_names(
-                slots
-                    .iter()
-                    .copied()
-                    .chain(self.list_waiting_callers(slot).split_off(1)),
-                None,
-            ),
-        );
-        slots
-            .iter()
-            .map(|&slot| self.entries.slots[slot].id)
-            .collect()
+    pub fn trace_keepalive(&self, frame: FrameId) -> Option<(Vec<FrameId>, KeepaliveEffect)> {
+        let slot = self.entries.find_keepalive_slot(frame)?;
+        let mut slots = self.list_kept_slots(slot);
+        let kept_frames = Vec::from_iter(slots.iter().map(|&slot| self.entries.slots[slot].id));
+        slots.extend(self.list_waiting_callers(slot).split_off(1));
+        Some((kept_frames, self.describe_keepalives(&slots, None)))
     }
 }

@@ -23,6 +23,23 @@ pub(super) struct LaterCalls {
 }
 
 impl RoleExecutor {
+    /// Lists the instances of the frames at `slots` that make calls after a running loop.
+    pub(super) fn list_calling_instances(
+        &self,
+        slots: &[usize],
+        iterating_slot: Option<usize>,
+    ) -> Vec<FrameId> {
+        let find_instance = |&slot: &usize| {
+            let entry = &self.entries.slots[slot];
+            let frame = entry.frame.as_ref().filter(|_| !entry.id.is_durable())?;
+            (frame.has_later_calls(Some(slot) == iterating_slot)).then_some(FrameId {
+                path: 0,
+                ..entry.id
+            })
+        };
+        slots.iter().filter_map(find_instance).collect()
+    }
+
     /// Records that the frames at `slots` await the end of a running loop, which is that of `iterating_slot` if it is local.
     pub(super) fn note_running_loop(
         &mut self,
@@ -30,6 +47,7 @@ impl RoleExecutor {
         iterating_slot: Option<usize>,
         now: Duration,
     ) {
+        let instances = self.list_calling_instances(slots, iterating_slot);
         let (calls, deadline) = (
             &mut self.later_calls,
             now.saturating_add(self.settings.abandon_timeout),
@@ -41,20 +59,8 @@ impl RoleExecutor {
                 instance.deadline > now
             });
         }
-        for &slot in slots {
-            let entry = &self.entries.slots[slot];
-            if !entry.id.is_durable()
-                && entry
-                    .frame
-                    .as_ref()
-                    .is_some_and(|frame| frame.has_later_calls(Some(slot) == iterating_slot))
-            {
-                let instance = calls.instances.entry(FrameId {
-                    path: 0,
-                    ..entry.id
-                });
-                instance.or_default().deadline = deadline;
-            }
+        for instance in instances {
+            calls.instances.entry(instance).or_default().deadline = deadline;
         }
     }
 

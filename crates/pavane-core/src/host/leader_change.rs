@@ -2,7 +2,7 @@
 
 use super::RoleExecutor;
 use super::entry::{Entry, STATEMENT_SLOT};
-use crate::{Header, Member, ProcedureInfo, Wait};
+use crate::{FrameId, Header, Member, PartInfo, ProcedureInfo, Wait};
 use std::time::Duration;
 
 /// The slots that one round examines.
@@ -60,6 +60,24 @@ impl RoleExecutor {
             slots: 0..self.entries.slots.get_slot_count(),
         });
         self.advance_leader_changes(now);
+    }
+
+    /// See [`Node::list_awaiting_frames`](crate::Node::list_awaiting_frames).
+    pub fn list_awaiting_frames(
+        &self,
+        group: Member,
+    ) -> impl Iterator<Item = (FrameId, &'static PartInfo)> {
+        let change = LeaderChange {
+            group,
+            number: u32::MAX,
+            requests: Vec::new(),
+            slots: 0..0,
+        };
+        let entries = self.entries.slots.iter().map(|(_, entry)| entry);
+        entries
+            .filter(|entry| (entry.timeouts.iter()).any(|timeout| timeout.slot == STATEMENT_SLOT))
+            .filter(move |entry| change.affects_entry(entry))
+            .map(|entry| (entry.id, entry.part))
     }
 
     /// Examines the next frames for the pending changes of leader. Returns when to call again.

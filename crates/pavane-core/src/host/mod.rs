@@ -6,6 +6,7 @@ mod canonical;
 mod channels;
 mod children;
 mod collector;
+mod content;
 mod deadlines;
 mod delivery;
 mod entry;
@@ -35,7 +36,10 @@ mod waiters;
 
 pub use actions::{Action, ActionKind, FrameStatus};
 pub(crate) use collector::read_receiving_role;
+pub use content::{FrameContent, NodeContent};
 pub use delivery::Rejection;
+pub use entry::STATEMENT_SLOT;
+pub use keepalive::{KeepaliveEffect, MAX_HOP_COUNT as MAX_KEEPALIVE_HOP_COUNT};
 pub(crate) use services::{Effect, Services};
 pub use suspension::{Resolution, SuspendedInstance, Suspension, Suspensions};
 pub(crate) use verification::verify_decoded;

@@ -182,7 +182,8 @@ impl Services {
 
     #[inline]
     pub fn send_message(&mut self, mut message: Message, environment: &Environment) {
-        self.awaited_groups.add_message(&message.header);
+        self.awaited_groups
+            .add_message(&message.header, environment);
         if message.header.frame.is_durable()
             && message.header.part != PartId::NONE
             && environment.has_channels()

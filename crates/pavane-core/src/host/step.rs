@@ -314,6 +314,8 @@ impl RoleExecutor {
         self.services.begin_step(entry.token);
         if let Wake::Message { point, sender, .. } = wake
             && entry.part.points[usize::from(point)].is_gather
+            // The checker's reductions need a stored reply to commute with a change of leader.
+            && !step_context.environment.is_checked()
         {
             entry.awaited_groups.remove_reply(sender);
         }

@@ -6,8 +6,9 @@
 use super::Node;
 use crate::context::EntryReads;
 use crate::{
-    Action, Fidelity, FrameId, HintValues, Message, Name, Observations, PartId, Readiness,
-    Rejection, Timing, TimingReads, encode_into,
+    Action, Fidelity, FrameId, HintValues, KeepaliveEffect, Member, Message, NodeContent,
+    Observations, PartId, PartInfo, Readiness, ReclamationSettings, Rejection, Timing, TimingReads,
+    encode_into,
 };
 use borsh::BorshDeserialize;
 use std::{io, time::Duration};
@@ -31,6 +32,16 @@ impl Node {
         })
     }
 
+    /// Lists the frames whose timeout in [`crate::STATEMENT_SLOT`] a new leader of `group` would expire,
+    /// as [`Node::handle_leader_change`] does. It needs [`Fidelity::has_awaited_groups`].
+    pub fn list_awaiting_frames(
+        &self,
+        group: Member,
+    ) -> impl Iterator<Item = (FrameId, &'static PartInfo)> {
+        let hosts = self.list_hosts().take(self.count_active_hosts());
+        hosts.flat_map(move |host| host.list_awaiting_frames(group))
+    }
+
     /// Lists the starts of a sweep of the collector. Only a node with channels can run them.
     pub fn list_collections(&self) -> impl Iterator<Item = Action> {
         let hosts = self
@@ -40,19 +51,16 @@ impl Node {
         hosts.filter_map(|(host_index, host)| host.find_collection(host_index))
     }
 
-    /// Lists the names that get keepalives on a production node while `frame` keeps taking steps.
-    pub fn list_keepalive_receivers(&self, frame: FrameId) -> Vec<Name> {
+    /// Lists the frames that are blocked in a loop, each with what a production node does after its step.
+    pub fn list_loop_keepalives(&self) -> impl Iterator<Item = (FrameId, KeepaliveEffect)> {
         self.list_hosts()
-            .flat_map(|host| host.list_keepalive_receivers(frame))
-            .collect()
+            .flat_map(|host| host.list_loop_keepalives())
     }
 
-    /// Lists the frames that a keepalive for `frame` keeps from being abandoned, and appends the names
-    /// to which it is passed on to `receivers`.
-    pub fn trace_keepalive(&self, frame: FrameId, receivers: &mut Vec<Name>) -> Vec<FrameId> {
+    /// Returns the frames that a keepalive for `frame` keeps from being abandoned, and how it is passed on.
+    pub fn trace_keepalive(&self, frame: FrameId) -> Option<(Vec<FrameId>, KeepaliveEffect)> {
         self.list_hosts()
-            .flat_map(|host| host.trace_keepalive(frame, receivers))
-            .collect()
+            .find_map(|host| host.trace_keepalive(frame))
     }
 
     /// Returns the `retransmit_interval` that the node has on a cluster.
@@ -61,10 +69,15 @@ impl Node {
         crate::settings::Settings::new(parameters, crate::Mode::Production).retransmit_interval
     }
 
-    /// Returns the `abandon_timeout` that the node has on a cluster.
-    pub fn get_abandon_timeout(&self) -> Duration {
+    /// Returns the settings that the node has on a cluster.
+    pub fn get_reclamation_settings(&self) -> ReclamationSettings {
         let parameters = &self.environment.config.parameters;
-        crate::settings::Settings::new(parameters, crate::Mode::Production).abandon_timeout
+        let settings = crate::settings::Settings::new(parameters, crate::Mode::Production);
+        ReclamationSettings {
+            abandon_timeout: settings.abandon_timeout,
+            keepalive_interval: settings.get_keepalive_interval(),
+            mailbox_limit: settings.mailbox_limit,
+        }
     }
 
     /// Returns the period or interval of the periodic or condition procedure that `action` starts.
@@ -281,6 +294,24 @@ impl Node {
             host.decode_state(&mut step_context, &mut input)?;
         }
         Ok(())
+    }
+
+    /// Returns the state in parts, without the ids of instances and the sequence numbers of messages.
+    pub fn split_content(&mut self) -> NodeContent {
+        let mut content = NodeContent::default();
+        if let Some(port) = &mut self.port {
+            let (services, shared) = (&port.host.services, &mut content.shared);
+            encode_into(
+                &(port.applied_index, port.first_index, port.is_paused),
+                shared,
+            );
+            encode_into(&(&services.problem, &services.summary), shared);
+            port.host.append_content(&mut content);
+        }
+        for host in &mut self.hosts {
+            host.append_content(&mut content);
+        }
+        content
     }
 
     /// Appends what survives a crash.

@@ -12,7 +12,7 @@ use pavane_core::{Header, Message};
 
 /// The longest time for which messages wait for a leader, and for which a group is probed after
 /// the last message to it.
-const HOLD_TIMEOUT: Duration = Duration::from_secs(5);
+const HOLD_TIMEOUT: Duration = pavane_core::LEADER_HOLD_TIMEOUT;
 /// The bytes held for one group, past which the oldest messages are dropped.
 const MAX_HELD_BYTES: usize = 8 << 20;
 /// The time from the failure of a connection to a replica until the next attempt without a message for it.

@@ -58,6 +58,8 @@ choreography! {
     role Driver[] {
         include initiator: first_attempt::Initiator,
         durable home: Cell<Option<Member>>,
+        /// Whether `contend` starts. The model of a scenario with clients knows only their transactions.
+        parameter is_contending: bool = false,
         /// The transactions that `contend` has started.
         durable transaction_count: Cell<u64>,
         /// The position and number of each of them that was acknowledged.
@@ -82,7 +84,7 @@ choreography! {
 
     /// The same without a client, whose history would multiply the states of a large scenario.
     /// The second is conditional, so it dies at the first and waits for the later ones.
-    on timer contend at driver: Driver every (Duration::from_secs(1)) limit (8) {
+    on timer contend at driver: Driver every (Duration::from_secs(1)) when (self.is_contending) limit (8) {
         driver.{ *self.transaction_count += 1; }
         let number: u64 = driver.(*self.transaction_count);
         let plan: Plan = driver.(self.plan_update(Update::new(number, number == 2), context));

@@ -301,6 +301,7 @@ struct Bounds {
 /// Transactions that all write one key on every shard.
 fn create_contended_scenario(name: &str, shard_count: usize, bounds: Bounds) -> Scenario {
     add_faults(create_nodes(name, shard_count, 1, 1), bounds)
+        .set_parameter("is_contending", true)
         .limit_starts("contend", bounds.transactions)
 }
 
@@ -490,6 +491,7 @@ mod tests {
     #[test]
     fn decoupled_search_reaches_the_states_of_an_unreduced_one() {
         let scenario = create_scenario("contention", 2, 1, 1)
+            .set_parameter("is_contending", true)
             .limit_starts("contend", 2)
             .limit_timeouts(1)
             .allow_restarts_per_node("sequencer", 1, INTACT);

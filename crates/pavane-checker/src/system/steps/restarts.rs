@@ -79,6 +79,7 @@ impl StepBuilder<'_> {
         self.header.restart_count += 1;
         self.header.backup_count = 0;
         self.header.unlimited_messages.clear();
+        self.header.history.expired_frames.clear();
         if self.header.restart_count as usize >= self.machine.plan.get_group(self.index).1.limit {
             self.header.setup_disks.clear();
         }

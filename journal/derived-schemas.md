@@ -32,4 +32,4 @@ A node cannot tell that difference from an edit of the procedure, so its error s
 
 ## Not covered
 
-The store writes commits with variable-length integers after a tag of its `Record`. No schema describes those bytes; the stored clusters of each release test them.
+The store writes commits with variable-length integers after a tag of its `Record`. No schema describes those bytes; the stored clusters of each release test them, and each build [reads a sample](bugs/edited-encoding-is-accepted.md).

@@ -8,7 +8,7 @@
 
 **Fix.** The pending changes of a default value are discarded, also of one that a migration receives. A replay starts from the same default.
 
-**Not covered.** A build with another `Default` reads the data differently until the first checkpoint. Logging the value whole needs a new kind of record, since a phased type does not fit one chunk.
+A build with [another `Default`](another-default-changes-stored-value.md) refuses the data.
 
 **Cost.** None.
 

@@ -14,3 +14,17 @@ The `Store` of a shard is exempt, since copies of it might not fit the memory, a
 **Cost.** The start that migrates encodes each custom field up to three times, and decodes one copy.
 
 **Test.** `migration_whose_changes_do_not_rebuild_its_result_is_refused`.
+
+## An assignment in a step
+
+**Open.** Only the checker reports it, in a scenario that reaches it. `assignment_to_a_field_of_a_custom_type_is_stored` is expected to fail.
+
+A node sees a field only through `Durable`. After an assignment, the field has the same address and type, and `has_changes` is false, as for an untouched one.
+Only the methods that read the whole value tell the two apart. None of these was built:
+
+| Option | Fails because |
+|---|---|
+| Compare the encoding after each step | A step then takes time in proportion to the value, which for a shard is all of its data |
+| Require an identity, as the library's types have | Every type that follows the documentation of 0.6.0 stops compiling. An assignment to one of its own fields keeps the identity |
+| Give the role a wrapper in place of the field | The macro cannot tell a custom type from an alias of `Table`, and `DerefMut` still permits the assignment |
+| Refuse `self.FIELD = ...` in the macro | It does not see the role's methods, or `mem::take` |

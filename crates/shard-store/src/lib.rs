@@ -13,6 +13,7 @@ mod compression;
 mod content_hash;
 mod entry;
 mod forgotten;
+mod format_sample;
 mod history;
 mod index_builder;
 mod index_page;
@@ -375,6 +376,10 @@ impl Durable for Store {
     /// The store can fill the node's memory, and its one migration only calls `prepare_part`.
     fn needs_migration_check(&self) -> bool {
         false
+    }
+
+    fn describe_format(&mut self) -> String {
+        format_sample::describe_deviation(format_sample::SAMPLE)
     }
 
     fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {

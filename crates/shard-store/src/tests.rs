@@ -1,3 +1,4 @@
+mod format_sample;
 mod stored_formats;
 mod undo;
 

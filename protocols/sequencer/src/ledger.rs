@@ -1,6 +1,6 @@
 //! The sequencer's durable state: the sum of all cuts.
 
-use crate::{Frontier, Progress, Slice, Snapshot};
+use crate::{Decision, Frontier, Progress, Run, Slice, Snapshot};
 use pavane::prelude::*;
 use std::collections::VecDeque;
 
@@ -151,6 +151,14 @@ impl Changeable for SequencerState {
     /// The logs of version 0.6.0 hold cuts. `follower_rebuilds_the_ledger_from_its_records` pins the results.
     const HAS_STABLE_CHANGES: bool = true;
 
+    fn has_legacy_behaviour() -> bool {
+        let mut ledger = Self::default();
+        for _ in 0..70 {
+            ledger.apply_change(create_cut(&ledger, 3, 70, 3));
+        }
+        pavane::Recovery::derive_id(&ledger) == 13_808_465_183_228_777_735
+    }
+
     fn apply_change(&mut self, cut: Cut) {
         self.cut_number = cut.number;
         self.end = cut.end;
@@ -169,62 +177,61 @@ impl Changeable for SequencerState {
     }
 }
 
+/// Returns a cut with a slice for a pseudorandom `active_percent` of the sources, which apply it `lag` cuts later.
+fn create_cut(ledger: &SequencerState, source_count: usize, active_percent: u64, lag: u64) -> Cut {
+    let mut cut = Cut {
+        number: ledger.cut_number + 1,
+        end: ledger.end,
+        is_trim_point: ledger.cut_number.is_multiple_of(16),
+        first_position: ledger.trim_points[ledger.trim_points.len() / 4].position,
+        slices: MemberMap::new(),
+        applied_cuts: MemberMap::new(),
+    };
+    let initial_record = SourceRecord::default();
+    for index in 0..source_count {
+        let hash = (cut.number << 16 | index as u64)
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            .wrapping_pow(2)
+            >> 32;
+        if hash % 100 >= active_percent {
+            continue;
+        }
+        let source = Member::from_group(index);
+        let record = ledger.sources.get(source).unwrap_or(&initial_record);
+        let run = Run {
+            first_index: record.frontier.count,
+            first_position: cut.end.position,
+            length: 1 + hash % 61,
+        };
+        let slice = Slice {
+            cut: cut.number,
+            previous_cut: record.last_cut,
+            run,
+            byte_count: record.byte_count + 150 * run.length,
+            decisions: Vec::from_iter(hash.is_multiple_of(4).then_some(Decision {
+                id: Default::default(),
+                position: run.get_end_position(),
+                version: hash,
+            })),
+            abort_floor: 0,
+            first_position: 1,
+        };
+        cut.end.position += run.length;
+        cut.slices.insert(source, slice);
+        cut.applied_cuts
+            .insert(source, cut.number.saturating_sub(lag));
+    }
+    cut
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Decision, Run};
     use std::time::Instant;
 
-    /// Returns a cut with a slice for a pseudorandom `active_percent` of the sources, which apply it `lag` cuts later.
-    fn create_cut(
-        ledger: &SequencerState,
-        source_count: usize,
-        active_percent: u64,
-        lag: u64,
-    ) -> Cut {
-        let mut cut = Cut {
-            number: ledger.cut_number + 1,
-            end: ledger.end,
-            is_trim_point: ledger.cut_number.is_multiple_of(16),
-            first_position: ledger.trim_points[ledger.trim_points.len() / 4].position,
-            slices: MemberMap::new(),
-            applied_cuts: MemberMap::new(),
-        };
-        let initial_record = SourceRecord::default();
-        for index in 0..source_count {
-            let hash = (cut.number << 16 | index as u64)
-                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
-                .wrapping_pow(2)
-                >> 32;
-            if hash % 100 >= active_percent {
-                continue;
-            }
-            let source = Member::from_group(index);
-            let record = ledger.sources.get(source).unwrap_or(&initial_record);
-            let run = Run {
-                first_index: record.frontier.count,
-                first_position: cut.end.position,
-                length: 1 + hash % 61,
-            };
-            let slice = Slice {
-                cut: cut.number,
-                previous_cut: record.last_cut,
-                run,
-                byte_count: record.byte_count + 150 * run.length,
-                decisions: Vec::from_iter(hash.is_multiple_of(4).then_some(Decision {
-                    id: Default::default(),
-                    position: run.get_end_position(),
-                    version: hash,
-                })),
-                abort_floor: 0,
-                first_position: 1,
-            };
-            cut.end.position += run.length;
-            cut.slices.insert(source, slice);
-            cut.applied_cuts
-                .insert(source, cut.number.saturating_sub(lag));
-        }
-        cut
+    #[test]
+    fn cuts_have_the_effect_that_they_had_in_version_0_6_0() {
+        assert!(SequencerState::has_legacy_behaviour());
     }
 
     /// With `--release -- --nocapture`, it also measures a record of one cut.

@@ -80,6 +80,12 @@ impl LegacyChanges {
     ) -> io::Result<()> {
         let (type_name, writer) = (std::any::type_name::<T>(), BuildIdentity::default());
         super::refuse_merged_keys(self.has_merged_keys)?;
+        let edit_error = format!(
+            "`apply_change` of `{type_name}` gives another value than in the build that logged the changes; restore its behaviour, and edit it in a later deployment"
+        );
+        if !T::has_legacy_behaviour() {
+            return Err(create_error(edit_error));
+        }
         if self.is_stable {
             // Derived code, such as `Ord`, makes the result depend on the types too.
             if self.is_converted || !T::HAS_STABLE_CHANGES {
@@ -100,9 +106,7 @@ impl LegacyChanges {
         }
         apply_changes(value, checked)?;
         if (self.checksum).is_some_and(|(_, checksum)| checksum != xxh3_64(&encode(value))) {
-            return Err(create_error(format!(
-                "`apply_change` of `{type_name}` gives another value than in the build that logged the changes; restore its behaviour, and edit it in a later deployment"
-            )));
+            return Err(create_error(edit_error));
         }
         apply_changes(value, unchecked)
     }

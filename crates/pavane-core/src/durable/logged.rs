@@ -51,6 +51,12 @@ pub trait Changeable: Data {
     /// whose records hold changes. It has no effect on the records that this version writes.
     const HAS_STABLE_CHANGES: bool = false;
 
+    /// Tests those declarations on fixed changes. Without success, a build refuses the changes in earlier records.
+    #[doc(hidden)]
+    fn has_legacy_behaviour() -> bool {
+        true
+    }
+
     /// Applies `change`. Only the resulting value is stored, so a later build may compute another.
     fn apply_change(&mut self, change: Self::Change);
 }
@@ -287,6 +293,10 @@ impl<T: Changeable> Durable for Logged<T> {
 
     fn begin_rebuild(&mut self) {
         self.is_rebuilding = true;
+    }
+
+    fn can_replay_legacy_changes(&self) -> bool {
+        T::has_legacy_behaviour()
     }
 
     fn log_default(&mut self) {

@@ -65,7 +65,7 @@ pub enum UndoMethod {
 
 /// The type of a `durable` field. Its Borsh encoding is the whole value, without pending changes.
 ///
-/// A replay starts from the `Default` of the type, which is therefore part of the stored format. The
+/// A replay starts from the `Default` of the type, so a build with another one refuses the stored data. The
 /// pending changes of that value are not logged.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be the type of a `durable` field",
@@ -223,6 +223,19 @@ pub trait Durable: Value {
     /// Whether a node replays the changes of a migration on a copy of the value, if it has no binding.
     #[doc(hidden)]
     fn needs_migration_check(&self) -> bool {
+        true
+    }
+
+    /// Describes what the schema of a custom type omits. It is called on a default value, and a build refuses
+    /// data that was stored with another result.
+    #[doc(hidden)]
+    fn describe_format(&mut self) -> String {
+        crate::schema::describe_default(self)
+    }
+
+    /// Returns [`Changeable::has_legacy_behaviour`] of a [`Logged`] value.
+    #[doc(hidden)]
+    fn can_replay_legacy_changes(&self) -> bool {
         true
     }
 

@@ -16,7 +16,7 @@ pub(crate) enum Kind {
     Named,
     /// Only stored by versions up to 0.5.0: a type without a schema. The children are its arguments, and the detail is a sample.
     Opaque,
-    /// The type of a durable field. The children are the types that it stores.
+    /// The type of a durable field. The children are the types that it stores. See [`super::formats`] for the detail.
     Container,
     /// The children are fields.
     Struct,
@@ -184,6 +184,7 @@ impl TypeGraph {
             let is_same = match (old.kind, new.kind) {
                 // A type of the library, such as `NonZeroU32`, that had no schema in version 0.5.0.
                 (Kind::Opaque, Kind::Named) => old.name == new.name,
+                (Kind::Container, Kind::Container) => old.name == new.name,
                 _ if old.kind != new.kind || old.detail != new.detail => false,
                 _ if old.is_definition() => !self.is_exchanged(stored, pair.0, pair.1),
                 _ => old.name == new.name,

@@ -39,6 +39,9 @@ pub(crate) fn suggest_part_id(parts: &[&PartInfo], stored_id: PartId) -> String 
 impl TypeNode {
     /// Returns the detail without the hashes of samples.
     pub(super) fn get_plain_detail(&self) -> &str {
+        if self.kind == Kind::Container {
+            return "";
+        }
         (self.detail.rsplit_once(HASH_SEPARATOR)).map_or(&self.detail, |pair| pair.0)
     }
 }
@@ -104,6 +107,10 @@ impl TypeGraph {
         // The id stays valid when the type gets another name as the source of a migration.
         for node in current.nodes.iter_mut().filter(|node| node.is_definition()) {
             node.name.clear();
+        }
+        // The ids that version 0.6.0 has suggested cover no format.
+        if current.nodes[0].kind == Kind::Container {
+            current.nodes[0].detail.clear();
         }
         xxh3_64(&encode(&(stored.extract_type(old, false), current))) as u32
     }

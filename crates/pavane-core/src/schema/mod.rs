@@ -5,6 +5,7 @@
 //! a constant cannot do that, because types may be recursive.
 
 mod conversion;
+mod formats;
 mod graph;
 mod keys;
 mod legacy;
@@ -16,6 +17,7 @@ mod unnamed_fields;
 mod versions;
 
 pub use conversion::{Conversion, convert_stored};
+pub(crate) use formats::describe_default;
 pub use keys::{KeyProbe, KeyType, MissingKeyDecoder};
 pub use legacy::LegacyDifference;
 pub(crate) use legacy_types::{suggest_legacy_id, suggest_part_id};

@@ -1,9 +1,11 @@
 //! The durable fields of a role and their migrations, and where a stored field goes in this build.
 
+use super::formats::verify_format;
 use super::graph::TypeGraph;
 use super::versions::Decisions;
 use super::{Conversion, SchemaHasher};
-use crate::{Durable, NodeKind, Parameters, Role, RoleId, RoleState, encode};
+use crate::durable::{discard_default_changes, is_custom_type};
+use crate::{Durable, Field, NodeKind, Parameters, Role, RoleId, RoleState, encode};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +54,10 @@ pub(crate) enum Mismatch {
     Consumed(String),
     #[error("the running replicas cannot follow this build's conversion of `{0}`")]
     Converted(String),
+    #[error(
+        "version 0.6.0 or earlier may have logged changes of `{0}`, whose `apply_change` computes another value in this build; start a build with the earlier behaviour once, and edit it in a later deployment"
+    )]
+    EditedChanges(String),
     #[error("in role `{0}`, {1}")]
     SkippedMigration(String, String),
     #[error(
@@ -70,10 +76,13 @@ pub struct RoleSchema {
     pub(crate) consumed_types: ConsumedTypes,
     /// The arguments of the `legacy_enums` attributes.
     legacy_enums: BTreeSet<&'static str>,
+    /// The fields without [`Durable::can_replay_legacy_changes`].
+    edited_fields: Vec<&'static str>,
 }
 
 impl RoleSchema {
-    pub(crate) fn new(state: &dyn RoleState) -> Self {
+    /// `state` is the role on an empty disk.
+    pub(crate) fn new(state: &mut dyn RoleState) -> Self {
         let mut schema = Self {
             hasher: SchemaHasher::for_storage(),
             targets: Vec::new(),
@@ -81,9 +90,26 @@ impl RoleSchema {
             timer_field: None,
             consumed_types: ConsumedTypes::new(),
             legacy_enums: BTreeSet::new(),
+            edited_fields: Vec::new(),
         };
         state.describe_fields(&mut schema);
+        state.visit_durable_fields(&mut |name, field| {
+            if let (Field::Durable(field), Some(index)) = (field, schema.find_field(name)) {
+                let bytes = schema.describe_value(schema.targets[index].root, field);
+                schema.types.insert(name.to_owned(), bytes);
+                (schema.edited_fields).extend((!field.can_replay_legacy_changes()).then_some(name));
+            }
+        });
         schema
+    }
+
+    /// Adds the format of `default_value` to its container `root`, and returns the stored form of that type.
+    fn describe_value(&mut self, root: usize, default_value: &mut dyn Durable) -> Vec<u8> {
+        if is_custom_type(default_value) {
+            discard_default_changes(default_value);
+            self.hasher.graph.nodes[root].detail = default_value.describe_format();
+        }
+        encode(&self.hasher.graph.extract_type(root, false))
     }
 
     /// Adds the arguments of the role's `legacy_types` attribute.
@@ -151,7 +177,6 @@ impl RoleSchema {
         let root = self.hasher.collect_node(describe);
         let stored_type = self.hasher.graph.extract_type(root, false);
         self.timer_field = (self.timer_field).or(stored_type.has_timer().then_some(name));
-        self.types.insert(name.to_owned(), encode(&stored_type));
         self.targets.push(Target {
             name,
             previous_name,
@@ -179,13 +204,13 @@ impl RoleSchema {
             role: R::INFO.id,
             create_value: || {
                 let mut value = Box::new(T::default());
-                crate::durable::discard_default_changes(&mut *value);
+                discard_default_changes(&mut *value);
                 value
             },
             run: Box::new(run),
         });
         let root = self.hasher.collect_node(describe);
-        let stored_type = encode(&self.hasher.graph.extract_type(root, false));
+        let stored_type = self.describe_value(root, &mut T::default());
         self.consumed_types.insert((name.to_owned(), stored_type));
         self.targets.push(Target {
             name,
@@ -277,8 +302,11 @@ impl RoleSchema {
         if candidates.is_empty() {
             return Err(Mismatch::Unknown(name.to_owned()));
         }
-        self.select_target(&stored, &candidates)
-            .map_err(create_error)
+        let (index, conversion) =
+            (self.select_target(&stored, &candidates)).map_err(create_error)?;
+        let container = &self.hasher.graph.nodes[self.targets[index].root];
+        verify_format(&stored.nodes[0], container).map_err(create_error)?;
+        Ok((index, conversion))
     }
 
     /// Selects the first of `candidates` whose type equals `stored`, or else converts `stored` to the
@@ -361,6 +389,9 @@ pub struct StorageDescription {
     /// Whether version 0.5.0 or earlier described it. Those versions do not say so themselves.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_legacy: bool,
+    /// False if version 0.6.0 or earlier described it, whose records may hold the changes of a `Logged` value.
+    #[serde(default)]
+    logs_only_values: bool,
 }
 
 /// A field of another build that this build cannot open.
@@ -383,14 +414,17 @@ pub struct StorageConflict {
 impl NodeKind {
     pub(super) fn list_schemas(&self) -> impl Iterator<Item = (&'static str, bool, RoleSchema)> {
         self.programs.iter().map(|program| {
-            let schema = RoleSchema::new(&*(program.create)(&Parameters::default()));
+            let schema = RoleSchema::new(&mut *(program.create)(&Parameters::default()));
             (program.role.info.name, program.role.is_replicated, schema)
         })
     }
 
     /// Returns the types that nodes of this kind store.
     pub fn describe_storage(&self) -> StorageDescription {
-        let mut description = StorageDescription::default();
+        let mut description = StorageDescription {
+            logs_only_values: true,
+            ..StorageDescription::default()
+        };
         for (name, is_replicated, schema) in self.list_schemas() {
             (description.roles).insert(name.to_owned(), (is_replicated, schema.types));
             if !schema.consumed_types.is_empty() {
@@ -419,6 +453,12 @@ impl NodeKind {
             for field in types.keys() {
                 let mismatch = match schema {
                     Some((_, _, schema)) => match schema.find_target(types, field) {
+                        Ok((index, _))
+                            if !other.logs_only_values
+                                && schema.edited_fields.contains(&schema.targets[index].name) =>
+                        {
+                            Some(Mismatch::EditedChanges(field.clone()))
+                        }
                         // A replica drops a field that the leader has converted by other decisions than its own.
                         Ok((index, conversion)) => (is_replicated
                             && !schema

@@ -25,9 +25,9 @@ pub(crate) struct RoleInstance {
 }
 
 impl RoleInstance {
-    pub fn new(state: Box<dyn RoleState>, is_verified: bool) -> Self {
+    pub fn new(mut state: Box<dyn RoleState>, is_verified: bool) -> Self {
         let mut instance = Self {
-            schema: (!is_verified).then(|| Rc::new(RoleSchema::new(&*state))),
+            schema: (!is_verified).then(|| Rc::new(RoleSchema::new(&mut *state))),
             state,
             tokens: Vec::new(),
             last_token: 0,

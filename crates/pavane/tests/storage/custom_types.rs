@@ -211,21 +211,39 @@ fn pending_change_of_a_default_value_overwrites_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "the stored value has changed")]
-fn another_default_does_not_change_a_stored_value() {
+fn build_with_another_default_refuses_the_stored_value() {
     let mut cluster = pending_default::start_node(Log::new());
-    cluster.send_request(
-        0,
-        pending_default::put::Request {
-            change: (1, Some(1)),
-        },
+    cluster.send_request(0, pending_default::put::Request { change: (1, None) });
+    let result = Cluster::recover(
+        plain::describe_system(),
+        plain::nodes::single(),
+        cluster.logs,
     );
-    let mut cluster = plain::start_node(cluster.logs.remove(0));
-    let values = &plain::get_rows(&mut cluster).values;
+    let error = result.err().expect("the stored value has changed");
+    assert!(error.to_string().contains("another `Default`"), "{error}");
+
+    let (old, new) = (plain::nodes::single(), pending_default::nodes::single());
+    assert_eq!(new.list_storage_conflicts(&old.describe_storage()).len(), 1);
+    let same_default = snapshot::nodes::single();
     assert_eq!(
-        *values,
-        [(0, 10), (1, 1)].into(),
-        "the stored value has changed"
+        same_default.list_storage_conflicts(&old.describe_storage()),
+        []
+    );
+}
+
+define_build!(replaced { use super::{PLAIN, Rows}; } {
+    role Store { durable rows: Rows<PLAIN> }
+} |store, key| store.rows = Rows::from_values([(key, 1)].into()));
+
+#[test]
+#[should_panic(expected = "the assignment is not stored")]
+fn assignment_to_a_field_of_a_custom_type_is_stored() {
+    let log = &mut Log::new();
+    let fields = replaced::run(log, &[1]);
+    assert_eq!(
+        replaced::run(log, &[]),
+        fields,
+        "the assignment is not stored"
     );
 }
 

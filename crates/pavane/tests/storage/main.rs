@@ -13,6 +13,7 @@ mod completed_migrations;
 mod custom_records;
 mod custom_types;
 mod default_values;
+mod edited_changes;
 mod hidden_timers;
 mod huge_migrations;
 mod key_order;

@@ -13,7 +13,7 @@ The command unseals and seals the nodes for doubling periods, until two sealed r
 
 Counting those volatile frames as work was rejected: an `on start` loop that spawns instances never ends, so no drain would.
 
-**Not covered.** A node that restarts between the drain and its stop is not sealed.
+A sealed node that crashes [does not start again](restart-ends-the-seal-of-a-drain.md).
 
 **Cost.** A drain takes at least 0.5 s longer. A periodic instance must end within one sealed period, so `--timeout` may have to be about four times its duration.
 

@@ -26,6 +26,7 @@ mod channel;
 pub mod client;
 pub mod config;
 pub mod control;
+mod drain_record;
 mod embedded;
 mod error;
 mod event_queue;
@@ -45,6 +46,7 @@ mod workers;
 
 pub use allocator::Allocator;
 pub use build_record::BuildRecord;
+pub use drain_record::erase_drain_record;
 pub use embedded::EmbeddedNode;
 pub use error::NodeError;
 pub use memory::disable_huge_pages;

@@ -141,3 +141,11 @@ pub fn drain_cluster(cluster: &mut Cluster, timeout: Duration) -> Result<()> {
     };
     wait_until_idle().inspect_err(|_| _ = pause_requests(Duration::ZERO, false))
 }
+
+/// Lets the stopped nodes start again, even if they have crashed since a drain.
+pub fn erase_drain_records(cluster: &Cluster) -> Result<()> {
+    cluster.manifest.nodes.iter().try_for_each(|node| {
+        pavane_runtime::erase_drain_record(&cluster.directory.get_node_directory(&node.name))
+            .with_context(|| format!("cannot end the drain of node `{}`", node.name))
+    })
+}

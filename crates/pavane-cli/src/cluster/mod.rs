@@ -501,7 +501,8 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             if drain {
                 drain::drain_cluster(&mut cluster, timeout.get_duration())?;
             }
-            signal::stop_cluster(&cluster)
+            signal::stop_cluster(&cluster)?;
+            drain::erase_drain_records(&cluster)
         }
         ClusterCommand::Backup(arguments) => arguments.create_backup(),
         ClusterCommand::Restore(arguments) => arguments.restore_backup(),

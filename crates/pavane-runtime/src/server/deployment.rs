@@ -13,6 +13,7 @@ use pavane_core::{Membership, NodeKind, ReplicatedStateMachine, System};
 use super::Server;
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
 use crate::control::{BuildDescription, ControlRequest, NodeDescription};
+use crate::drain_record::DrainRecord;
 use crate::placement::{PeerDeployment, Placement, PlacementRecord};
 use crate::tls::Certificates;
 use maintenance::DiskProber;
@@ -35,6 +36,7 @@ pub(super) struct Deployment {
     disk_prober: DiskProber,
     /// The uptime until which [`ControlRequest::PauseRequests`] applies.
     pub request_pause_deadline: Option<Duration>,
+    pub drain_record: DrainRecord,
 }
 
 /// An edit and an export keep the directory in use, and after a move it may have the last intact copy of an entry.
@@ -101,6 +103,10 @@ impl Deployment {
             kind: kind.clone(),
             directory: directory.clone(),
             placement: manifest.get_placement(),
+            drain_record: DrainRecord::verify_start(
+                directory.get_node_directory(name),
+                &build.identity.id,
+            )?,
             build,
             confirmed_node_count: None,
             certificates,
@@ -272,6 +278,7 @@ impl Server {
         let deadline = &mut self.deployment.request_pause_deadline;
         if deadline.take_if(|deadline| *deadline <= self.now).is_some() {
             self.node.set_sealed_procedures(&[]);
+            self.deployment.drain_record.erase_seal();
         }
     }
 
@@ -327,10 +334,14 @@ impl Server {
             ControlRequest::PrepareKeys(id) => prepared_keys = Some(self.prepare_keys(id)?),
             ControlRequest::CheckCertificates(update) => drop(self.verify_certificates(&update)?),
             ControlRequest::PauseRequests { ttl, is_sealed } => {
-                self.deployment.request_pause_deadline = Some(self.now.saturating_add(ttl));
                 let origins = is_sealed.then(|| self.deployment.system.list_durable_origins());
-                self.node
-                    .set_sealed_procedures(&origins.unwrap_or_default());
+                let origins = origins.unwrap_or_default();
+                match origins.is_empty() || self.stop_time.is_some() {
+                    true => self.deployment.drain_record.erase_seal(),
+                    false => self.deployment.drain_record.store_seal(ttl)?,
+                }
+                self.deployment.request_pause_deadline = Some(self.now.saturating_add(ttl));
+                self.node.set_sealed_procedures(&origins);
                 self.expire_request_pause();
             }
             ControlRequest::InstallCertificates(certificates) => {

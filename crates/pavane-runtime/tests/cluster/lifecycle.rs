@@ -2,6 +2,7 @@
 
 use pavane::RefusalKind;
 use pavane_runtime::client::ClientError;
+use pavane_runtime::control::{ControlClient, ControlRequest};
 use rustix::process::Signal;
 
 use crate::fixture::*;
@@ -62,6 +63,35 @@ pub async fn sigterm_drains_durable_instances() {
             .await
             .is_some()
     );
+}
+
+pub async fn node_that_crashes_after_a_drain_does_not_start_before_its_stop() {
+    let mut cluster = Cluster::start("", &[BACK]).await;
+    let pause_requests = async |cluster: &Cluster, is_sealed| {
+        let ttl = std::time::Duration::from_secs(3600);
+        let request = ControlRequest::PauseRequests { ttl, is_sealed };
+        let client = ControlClient::new(&cluster.directory, &cluster.manifest).unwrap();
+        (client
+            .send_request(cluster.get_address(BACK), &request)
+            .await)
+            .unwrap();
+    };
+    // The drain has failed.
+    pause_requests(&cluster, true).await;
+    pause_requests(&cluster, false).await;
+    cluster.kill_node(BACK).await;
+    cluster.start_node(BACK).await;
+
+    pause_requests(&cluster, true).await;
+    cluster.send_signal(BACK, Signal::TERM);
+    assert_eq!(cluster.wait_for_exit(BACK).await, Some(0));
+    cluster.start_node(BACK).await;
+
+    pause_requests(&cluster, true).await;
+    cluster.kill_node(BACK).await;
+    assert_contains(&cluster.expect_refusal_to_start(BACK), "is being drained");
+    pavane_runtime::erase_drain_record(&cluster.directory.get_node_directory(BACK)).unwrap();
+    cluster.start_node(BACK).await;
 }
 
 pub async fn sigterm_refuses_requests_that_do_not_end() {

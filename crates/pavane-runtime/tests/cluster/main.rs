@@ -98,6 +98,7 @@ fn main() {
         legacy_data::{embedded_node_refuses_data_that_no_command_has_compared},
         lifecycle::{
             acknowledged_writes_survive_a_kill_and_compaction,
+            node_that_crashes_after_a_drain_does_not_start_before_its_stop,
             sigterm_drains_durable_instances,
             sigterm_refuses_requests_that_do_not_end,
             failed_write_stops_the_node_without_an_acknowledgement,

@@ -251,3 +251,39 @@ pub(super) fn create_answer(header: &Header, delivery: Delivery) -> Output {
         payload: Bytes::new(),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{FrameId, Member};
+
+    #[test]
+    #[should_panic(expected = "each start of the sender has left a row")]
+    fn rows_of_earlier_starts_are_dropped() {
+        const START_COUNT: usize = 1000;
+
+        let (mut channels, member) = (Channels::default(), Member::from_node(0));
+        let header = Header {
+            sender: member,
+            receiver: member,
+            frame: FrameId::create_root(member, 0, 0, PartId::NONE, true),
+            part: PartId::NONE,
+            point: 0,
+            iteration: Default::default(),
+            delivery: Delivery::Once,
+        };
+        for nonce in 0..START_COUNT as u64 {
+            let number = SequenceNumber {
+                role: RoleId(0),
+                nonce,
+                index: 0,
+                floor: 0,
+            };
+            channels.record_delivery(&header, &number);
+        }
+        assert!(
+            channels.delivered.len() < START_COUNT,
+            "each start of the sender has left a row"
+        );
+    }
+}

@@ -42,6 +42,21 @@ fn create_wake(Message { header, payload }: &Message) -> Wake<'_> {
     }
 }
 
+/// A panic of `from_encoded` changes no state. For a durable message it is an error, since each retransmission would end the node.
+fn canonicalize_payload(
+    step_context: &StepContext,
+    part: &PartInfo,
+    Message { header, payload }: &Message,
+) -> io::Result<Vec<u8>> {
+    let canonicalize = part.points[usize::from(header.point)].codec.canonicalize;
+    if !header.frame.is_durable() || step_context.environment.is_checked() {
+        return canonicalize(payload);
+    }
+    let payload = &payload[..];
+    std::panic::catch_unwind(|| canonicalize(payload))
+        .unwrap_or_else(|_| Err(io::Error::other("its decoding panics")))
+}
+
 impl RoleExecutor {
     #[inline]
     pub(super) fn add_backlog_bytes(&mut self, step_context: &StepContext, payload: &[u8]) {
@@ -126,7 +141,12 @@ impl RoleExecutor {
         if !is_duplicate {
             self.collector.note_message(&message);
             message.header.delivery = Delivery::Once;
-            self.deliver_message(step_context, part, message, Some(&lineage))?;
+            match self.deliver_message(step_context, part, message, Some(&lineage)) {
+                Err(Rejection::Malformed { cause, .. })
+                    if !step_context.environment.is_checked()
+                        && self.suspend_receiver(header.frame, part, &cause) => {}
+                result => result?,
+            }
             self.services.channels.record_delivery(&header, &number);
             self.has_stepped = true;
         }
@@ -205,7 +225,7 @@ impl RoleExecutor {
                 return Err(Rejection::Overloaded);
             }
             // The payload is validated now, while the message can still be rejected.
-            Readiness::Later => (point.codec.canonicalize)(&message.payload).map(|payload| {
+            Readiness::Later => canonicalize_payload(step_context, part, &message).map(|payload| {
                 self.entries.slots[slot].get_extras().mailbox.push(Message {
                     payload: payload.into(),
                     ..message
@@ -217,6 +237,7 @@ impl RoleExecutor {
         };
         if result.is_err() && existing_slot.is_none() {
             self.entries.remove(slot);
+            self.suspended.remove_slot(slot);
         }
         result.map_err(create_rejection)
     }

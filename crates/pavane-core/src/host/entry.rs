@@ -49,6 +49,8 @@ pub(super) struct Extras {
     pub pending_return: Option<Box<PendingReturn>>,
     /// The number of the batch that first stores this instance, and the attribution of the step that created it.
     pub creator: Option<(u64, Box<Attribution>)>,
+    /// In a replicated role, the number of batches whose commit includes the frame's last stored encoding, and its hash.
+    pub stored_hash: Option<(u64, u64)>,
     /// The outermost caller, while the entry counts in [`Entries::count_pending_calls`].
     pending_root: Option<FrameId>,
 }

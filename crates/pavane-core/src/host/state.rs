@@ -135,9 +135,13 @@ impl RoleExecutor {
                 (0, None) => encode(&(UNORDERED_FORMAT_VERSION, procedure, saved, lineage)),
                 suffix => encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage, suffix)),
             };
+            let part = entry.part;
+            if !is_canonical {
+                self.record_stored_hash(slot, &bytes, self.held.count_batches() + 1);
+            }
             (self.stored_frames).insert(&self.entries, slot, bytes, is_canonical);
             self.collector.note_stored_frame(slot);
-            self.record_procedure(entry.part);
+            self.record_procedure(part);
             self.has_stepped = true;
         }
     }
@@ -161,6 +165,7 @@ impl RoleExecutor {
     ) -> io::Result<Vec<usize>> {
         let (mut restored, mut outdated_slots) = (Vec::new(), Vec::new());
         let mut caller_indices = BTreeMap::new();
+        self.end_stale_suspensions();
         for bytes in self.stored_frames.list_frames() {
             let mut input = bytes.as_slice();
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
@@ -200,6 +205,9 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
                     "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure{suggestion}"
                 ))
             })?;
+            if !step_context.environment.is_checked() {
+                self.record_stored_hash(entry.0, &bytes, 0);
+            }
             self.entries.slots[entry.0].add_lineage(&lineage);
             self.entries.slots[entry.0].wait_sequence = wait_sequence;
             self.last_wait_sequence = self.last_wait_sequence.max(wait_sequence);

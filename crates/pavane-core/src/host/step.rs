@@ -24,7 +24,7 @@ pub(super) enum Task {
         parent: Handle,
         child: Handle,
     },
-    /// The first step of a spawned instance, with the attribution of the code that has spawned it.
+    /// The first step of a spawned or keyed instance, with the attribution of the code that has created it.
     StartSpawned(Handle, Option<Box<Attribution>>),
     /// Follows the calls and returns of a task for which the attribution of the step was replaced.
     RestoreAttribution(Box<Attribution>),
@@ -452,13 +452,17 @@ impl RoleExecutor {
                 let child_slot = running_slot.unwrap_or_else(|| {
                     let mut child = self.create_root_entry(part, frame, true);
                     child.get_extras().key = Some(key);
-                    self.record_creator(&mut child, &self.copy_attribution());
+                    let attribution = self.attribute_keyed_call(step_context, slot, &mut child);
                     let child_slot = self.entries.insert(child);
                     self.tasks.push_front(Task::BlockCaller {
                         parent: self.entries.get_handle(slot),
                         child: self.entries.get_handle(child_slot),
                     });
-                    self.queue_call(child_slot, 0);
+                    let handle = self.entries.get_handle(child_slot);
+                    self.tasks.push_front(match attribution {
+                        Some(_) => Task::StartSpawned(handle, attribution),
+                        None => Task::Continue(handle),
+                    });
                     child_slot
                 });
                 self.link_child(slot, child_slot, 0, false, running_slot.is_some());

@@ -8,7 +8,7 @@
 
 use super::entry::Entry;
 use super::{RoleExecutor, StepContext};
-use crate::{FrameId, PartInfo, ProcedureInfo, Wake, decode, encode};
+use crate::{FrameId, PartInfo, ProcedureInfo, TriggerKind, Wake, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,10 +56,17 @@ pub struct Suspension {
     encoded_frame_id: Vec<u8>,
     /// Whether a condition or timer started the frame. It starts no other, which would panic too.
     suspends_trigger: bool,
-    /// It is kept, because the frame may exist only after a retransmission or an election.
+    /// It is kept, because the frame may exist only after a retransmission or an election. `Retry`
+    /// is kept only if [`RoleExecutor::end_stale_suspensions`] has set it.
     resolution: Option<Resolution>,
     /// Version 0.4.0 stored none.
     repeats: Option<Repeats>,
+    /// In a replicated role, the encoded address of the frame that took the step, and a hash of its committed encoding.
+    #[serde(default)]
+    committed_frame: Option<(Vec<u8>, u64)>,
+    /// Whether its cause is a message that does not decode. The next process may decode it.
+    #[serde(skip)]
+    is_transient: bool,
 }
 
 /// Selects the frames that a loop or trigger at another name starts in place of a suspended one.
@@ -75,11 +82,21 @@ fn have_same_counter(first: FrameId, second: FrameId) -> bool {
     (first.origin, first.nonce, first.counter) == (second.origin, second.nonce, second.counter)
 }
 
+/// Returns whether each start of its role runs `part`.
+pub(super) fn is_start_part(part: &PartInfo) -> bool {
+    (part.trigger.as_ref()).is_some_and(|trigger| matches!(trigger.kind, TriggerKind::Start))
+}
+
 fn format_instance_id(id: FrameId) -> String {
     format!("{:016x}", xxh3_64(&encode(&id)))
 }
 
 impl Suspension {
+    /// Returns whether it is of `procedure`, and pauses nothing.
+    fn is_stale(&self, procedure: &str) -> bool {
+        self.resolution == Some(Resolution::Retry) && self.instance.procedure == procedure
+    }
+
     /// Returns whether `entry` would repeat the step of the suspended frame, whose address is `id`.
     fn is_repeated_by(&self, id: FrameId, entry: &Entry) -> bool {
         let has_part = |repeats: &&Repeats| repeats.part_id == entry.part.id.0;
@@ -90,8 +107,8 @@ impl Suspension {
         // The trigger may be on another node, which knows no suspension. Version 0.5.0 stored no tags.
         let has_same_tag =
             id.get_trigger_tag() != 0 && id.get_trigger_tag() == entry.id.get_trigger_tag();
-        let is_started_by_trigger =
-            (has_same_tag || entry.part.procedure.is_recurring) && entry.part.trigger.is_none();
+        let is_started_by_trigger = (has_same_tag || entry.part.procedure.is_recurring)
+            && (entry.part.trigger.is_none() || is_start_part(entry.part));
         if is_started_by_trigger && self.resolution.is_none() {
             return true;
         }
@@ -113,6 +130,8 @@ struct RunningStep {
     site: u32,
     is_triggered: bool,
     is_replicated: bool,
+    /// See [`Suspension::committed_frame`].
+    committed_frame: Option<(FrameId, u64)>,
 }
 
 /// The values of `running_step` and `running_caller_paths` in [`Suspensions`].
@@ -146,20 +165,35 @@ impl Suspensions {
 
     /// Lists what must survive a restart.
     pub fn list_stored(&self) -> Vec<Suspension> {
-        self.by_frame.borrow().values().cloned().collect()
+        let is_stored = |entry: &&Suspension| !entry.is_transient || entry.resolution.is_some();
+        let by_frame = self.by_frame.borrow();
+        by_frame.values().filter(is_stored).cloned().collect()
     }
 
     /// Lists the instances that await a resolution.
     pub fn list_instances(&self) -> Vec<SuspendedInstance> {
-        let entries = self.list_stored().into_iter();
-        entries
-            .filter_map(|entry| entry.resolution.is_none().then_some(entry.instance))
-            .collect()
+        let by_frame = self.by_frame.borrow();
+        let entries = by_frame.values().filter(|entry| entry.resolution.is_none());
+        entries.map(|entry| entry.instance.clone()).collect()
     }
 
     /// Suspends the durable frame whose step was running when the node panicked with `message`, if any.
     pub fn suspend_running_frame(&self, message: &str) -> Option<SuspendedInstance> {
         let step = self.running_step.take()?;
+        let repeats = Repeats {
+            part_id: step.outermost_part.id.0,
+            caller_paths: self.running_caller_paths.take(),
+        };
+        Some(self.add_suspension(step, message, Some(repeats)))
+    }
+
+    /// `repeats` is `None` unless `step` has panicked.
+    fn add_suspension(
+        &self,
+        step: RunningStep,
+        message: &str,
+        repeats: Option<Repeats>,
+    ) -> SuspendedInstance {
         let (procedure, encoded_frame_id) = (step.part.procedure, encode(&step.id));
         let line = procedure
             .sites
@@ -173,6 +207,9 @@ impl Suspensions {
             is_replicated: step.is_replicated,
         };
         let mut by_frame = self.by_frame.borrow_mut();
+        // If each leader ended the instances of the others by their timeouts, the replicas would exit in turn.
+        let is_first_panic = !(by_frame.values()).any(|entry| entry.is_stale(&instance.procedure));
+        let committed_frame = step.committed_frame.filter(|_| is_first_panic);
         if by_frame.len() >= SUSPENSION_LIMIT {
             by_frame.retain(|_, entry| entry.resolution.is_none());
         }
@@ -181,26 +218,23 @@ impl Suspensions {
             encoded_frame_id,
             suspends_trigger: step.is_triggered,
             resolution: None,
-            repeats: Some(Repeats {
-                part_id: step.outermost_part.id.0,
-                caller_paths: self.running_caller_paths.take(),
-            }),
+            committed_frame: committed_frame.map(|(id, hash)| (encode(&id), hash)),
+            is_transient: repeats.is_none(),
+            repeats,
         };
         by_frame.insert(step.id, suspension);
-        Some(instance)
+        instance
     }
 
     /// Resolves the instance `id`, and returns whether it is known. Call `Node::run_ready` afterwards.
     pub fn resolve_instance(&self, id: &str, resolution: Resolution) -> bool {
         let mut by_frame = self.by_frame.borrow_mut();
-        let Some((&frame_id, entry)) = by_frame.iter_mut().find(|pair| pair.1.instance.id == id)
-        else {
+        let Some(entry) = by_frame.values_mut().find(|entry| entry.instance.id == id) else {
             return false;
         };
         entry.resolution = Some(resolution);
-        if resolution == Resolution::Retry {
-            by_frame.remove(&frame_id);
-        }
+        let procedure = entry.instance.procedure.clone();
+        by_frame.retain(|_, entry| !entry.is_stale(&procedure));
         true
     }
 
@@ -215,7 +249,7 @@ impl Suspensions {
         };
         if suspension.resolution.is_some() {
             let mut successor = suspension.clone();
-            suspension.repeats = None;
+            (suspension.repeats, successor.committed_frame) = (None, None);
             successor.instance.id = format_instance_id(entry.id);
             (successor.encoded_frame_id, successor.resolution) = (encode(&entry.id), None);
             by_frame.insert(entry.id, successor);
@@ -237,6 +271,10 @@ pub(crate) struct SuspendedFrames {
 impl SuspendedFrames {
     pub(super) fn has_paused_frames(&self) -> bool {
         !self.slots.is_empty()
+    }
+
+    pub(super) fn remove_slot(&mut self, slot: usize) {
+        self.slots.remove(&slot);
     }
 
     #[inline]
@@ -286,12 +324,77 @@ impl RoleExecutor {
             site,
             is_triggered,
             is_replicated: self.has_replicated_log,
+            committed_frame: (entry.extras.as_ref())
+                .and_then(|extras| extras.stored_hash)
+                .filter(|&(batch_count, _)| batch_count <= self.held.released_count)
+                .map(|(_, hash)| (entry.id, hash)),
         }));
         true
     }
 
-    /// Ties the durable `child` to the timer or condition behind its spawner at `slot`, which would spawn it
-    /// again after a panic. If that spawner is volatile, `attribution` blames the trigger for the first step.
+    /// Notes that the frame at `slot` has the encoding `bytes` once `batch_count` batches are committed.
+    pub(super) fn record_stored_hash(&mut self, slot: usize, bytes: &[u8], batch_count: u64) {
+        if self.has_replicated_log {
+            self.entries.slots[slot].get_extras().stored_hash = Some((batch_count, xxh3_64(bytes)));
+        }
+    }
+
+    /// Ends the suspensions whose frames another leader has changed or ended since the panic. A role calls it
+    /// when it starts.
+    pub(super) fn end_stale_suspensions(&self) {
+        for entry in self.suspended.shared.by_frame.borrow_mut().values_mut() {
+            if self.has_replicated_log
+                && entry.resolution.is_none()
+                && let Some((encoded_id, hash)) = &entry.committed_frame
+                && let Ok(id) = decode(encoded_id)
+                && (self.stored_frames.get(&id)).is_none_or(|bytes| xxh3_64(bytes) != *hash)
+            {
+                (entry.resolution, entry.repeats) = (Some(Resolution::Retry), None);
+            }
+        }
+    }
+
+    /// Suspends the instance of the frame `id` of `part`, whose durable message does not decode for `cause`.
+    /// Returns true instead if an operator has ended that instance, so that the message is dropped.
+    #[cold]
+    pub(super) fn suspend_receiver(
+        &mut self,
+        id: FrameId,
+        part: &'static PartInfo,
+        cause: &io::Error,
+    ) -> bool {
+        let slot = self.entries.find_slot(id);
+        let outermost_slot = slot.and_then(|slot| self.list_callers(slot).last());
+        let (slots, shared) = (&self.entries.slots, &self.suspended.shared);
+        let (id, outermost_part) =
+            outermost_slot.map_or((id, part), |slot| (slots[slot].id, slots[slot].part));
+        let resolution = (shared.by_frame.borrow().get(&id)).map(|entry| entry.resolution);
+        match resolution {
+            Some(Some(Resolution::Abandon | Resolution::Discard)) => return true,
+            Some(None) => {}
+            _ if shared.list_instances().len() >= SUSPENSION_LIMIT => {}
+            _ => {
+                let frame = slot.and_then(|slot| slots[slot].frame.as_ref());
+                let step = RunningStep {
+                    id,
+                    outermost_part,
+                    part,
+                    site: frame.map_or(0, |frame| frame.get_site()),
+                    is_triggered: false,
+                    is_replicated: self.has_replicated_log,
+                    committed_frame: None,
+                };
+                shared.add_suspension(step, &format!("a message does not decode: {cause}"), None);
+            }
+        }
+        if let Some(slot) = outermost_slot {
+            self.pause_if_suspended(slot);
+        }
+        false
+    }
+
+    /// Ties the durable `child` to the timer, condition or start behind its creator at `slot`, which would create it
+    /// again after a panic. If that is a volatile timer or condition, `attribution` blames it for the first step.
     pub(super) fn inherit_trigger(
         &self,
         slot: usize,
@@ -302,6 +405,8 @@ impl RoleExecutor {
         let outermost = &self.entries.slots[outermost_slot.unwrap_or(slot)];
         if outermost.id.is_durable() {
             child.id = child.id.add_trigger_tag(outermost.id.get_trigger_tag());
+        } else if is_start_part(outermost.part) {
+            child.id = child.id.add_trigger_tag(outermost.id.compute_trigger_tag());
         } else if outermost.part.procedure.is_recurring {
             child.id = child.id.add_trigger_tag(outermost.id.compute_trigger_tag());
             if attribution.is_none() && outermost.trigger_index.is_some() {
@@ -312,10 +417,27 @@ impl RoleExecutor {
                     site: child.frame.as_ref().map_or(0, |frame| frame.get_site()),
                     is_triggered: true,
                     is_replicated: self.has_replicated_log,
+                    committed_frame: None,
                 };
                 *attribution = Some(Box::new(Attribution(Some(step), Vec::new())));
             }
         }
+    }
+
+    /// Ties the new keyed instance `child` to its caller at `slot`. Returns the attribution of its first step,
+    /// unless that of the running step applies.
+    pub(super) fn attribute_keyed_call(
+        &self,
+        step_context: &StepContext,
+        slot: usize,
+        child: &mut Entry,
+    ) -> Option<Box<Attribution>> {
+        let mut attribution = self.copy_attribution();
+        if !self.is_attributed() && !step_context.environment.is_checked() {
+            self.inherit_trigger(slot, child, &mut attribution);
+        }
+        self.record_creator(child, &attribution);
+        attribution.filter(|_| !self.is_attributed())
     }
 
     /// Until the new `child` is stored, a restart would repeat the step with `attribution`, and give it another address.
@@ -370,7 +492,10 @@ impl RoleExecutor {
         if shared.by_frame.borrow().is_empty() && self.suspended.sealed_procedures.is_empty() {
             return false;
         }
-        let is_listed = |slot: usize| shared.by_frame.borrow().contains_key(&slots[slot].id);
+        let is_listed = |slot: usize| {
+            (shared.by_frame.borrow().get(&slots[slot].id))
+                .is_some_and(|entry| entry.resolution != Some(Resolution::Retry))
+        };
         let is_suspended = match slots[slot].id.is_durable() {
             true => {
                 self.list_callers(slot).any(is_listed)

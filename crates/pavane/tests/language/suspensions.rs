@@ -147,6 +147,26 @@ choreography! {
         }
     }
 
+    on timer call_with_key at gateway: Gateway every (ATTEMPT_TIMEOUT) when (*self.timer_index == 9) {
+        call divide_first() at gateway key (0_u8);
+    }
+
+    durable on start divide_at_start at gateway: Gateway {
+        if gateway.(*self.timer_index == 10) { call divide_locally(0) at gateway; }
+        if gateway.(*self.timer_index == 11) { spawn divide_later() at gateway; }
+    }
+
+    on start spawn_at_start at gateway: Gateway {
+        if gateway.(*self.timer_index == 12) { spawn divide_later() at gateway; }
+    }
+
+    durable on request spawn_in_loop() at gateway: Gateway {
+        loop {
+            spawn divide_later() at gateway;
+            sleep gateway.(ATTEMPT_TIMEOUT);
+        }
+    }
+
     durable on request store_mean() at gateway: Gateway {
         sleep gateway.(Duration::from_secs(1));
         gateway.{ *self.mean = 0.0 / self.addend as f64; }
@@ -162,11 +182,15 @@ impl RestartedNode {
     /// Runs `request` until the node panics, restarts the node, and runs it for several attempts.
     fn restart_after_panic(request: impl pavane::Call) -> Self {
         let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
+        cluster.send_request(0, request);
+        Self::run_until_restart(cluster)
+    }
+
+    fn run_until_restart(mut cluster: Cluster) -> Self {
         let suspensions = Rc::new(Suspensions::default());
         cluster.nodes[0].set_suspensions(&suspensions);
-        cluster.send_request(0, request);
         catch_unwind(AssertUnwindSafe(|| cluster.run_for(ATTEMPT_TIMEOUT * 3))).unwrap_err();
-        suspensions.suspend_running_frame("a message").unwrap();
+        (suspensions.suspend_running_frame("a message")).expect("the panic has no suspension");
         let suspensions = Rc::new(Suspensions::restore(suspensions.list_stored()).unwrap());
         let mut cluster =
             Cluster::recover(describe_system(), nodes::server(), cluster.logs).unwrap();
@@ -343,13 +367,32 @@ fn a_retry_loop_does_not_repeat_the_panic_of_a_name_that_a_group_binds() {
 
 #[test]
 fn a_timer_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
-    for index in [6, 7, 8] {
+    for index in [6, 7, 8, 9] {
         let mut node = RestartedNode::restart_after_panic(select_timer::Request { index });
         node.run_request(first_caller::Request { divisor: 5 });
         assert_eq!(*node.get_gateway().quotients, [20]);
         node.retry_after_repair();
         assert!(node.get_gateway().quotients.contains(&100));
     }
+}
+
+#[test]
+fn a_start_procedure_does_not_repeat_the_panic_of_its_last_instance() {
+    for index in [10, 11, 12] {
+        let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
+        cluster.send_request(0, select_timer::Request { index });
+        let cluster = Cluster::recover(describe_system(), nodes::server(), cluster.logs).unwrap();
+        let mut node = RestartedNode::run_until_restart(cluster);
+        node.run_request(first_caller::Request { divisor: 5 });
+        node.retry_after_repair();
+        assert_eq!(*node.get_gateway().quotients, [20, 100, 100]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the node has panicked again")]
+fn a_loop_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
+    RestartedNode::restart_after_panic(spawn_in_loop::Request {});
 }
 
 #[test]

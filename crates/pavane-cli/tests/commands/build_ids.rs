@@ -245,6 +245,30 @@ fn create_dependent_project() -> Project {
 }
 
 #[test]
+#[should_panic(expected = "the id omits the file")]
+fn id_depends_on_a_file_that_a_procedural_macro_reads() {
+    let source = DECISION_SOURCE.replace("u8 = 1", "u8 = codes::read_code!()");
+    let project = create_project("macro-input", &source, "");
+    let dependencies = "[dependencies]\ncodes = { path = 'codes' }";
+    project.replace_text("Cargo.toml", "[dependencies]", dependencies);
+    let manifest = "package = { name = 'codes', edition = '2024' }\nlib = { proc-macro = true }";
+    write_file(&project, "codes/Cargo.toml", manifest);
+    let library = r#"#[proc_macro]
+        pub fn read_code(_: proc_macro::TokenStream) -> proc_macro::TokenStream {
+            let path = concat!(env!("CARGO_MANIFEST_DIR"), "/code.txt");
+            std::fs::read_to_string(path).unwrap().parse().unwrap()
+        }"#;
+    write_file(&project, "codes/src/lib.rs", library);
+    let [old_id, new_id] = ["1", "0"].map(|code| {
+        write_file(&project, "codes/code.txt", code);
+        // The new modification time makes Cargo expand the macro again.
+        write_file(&project, "src/lib.rs", &source);
+        get_build_id(&project, &[])
+    });
+    assert_ne!(old_id, new_id, "the id omits the file");
+}
+
+#[test]
 fn id_depends_on_each_input_and_on_nothing_else() {
     let project = create_dependent_project();
     let original_id = get_build_id(&project, &[]);

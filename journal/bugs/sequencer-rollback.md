@@ -1,6 +1,6 @@
-# A rollback of the sequencer can reorder or lose its last commits
+# A rollback of the sequencer reordered or lost its last commits
 
-**Open.** Found by the developers, and reproduced by a model that wrote none of the code, testing the operator's commands.
+**Found by** the developers, and reproduced by a model that wrote none of the code, testing the operator's commands.
 
 **Trigger.** All nodes are killed before any shard has stored the last cuts. Every disk of the sequencer is then rolled back in place, with `markers/`.
 
@@ -23,8 +23,19 @@ all disks are those of a crash just before the cut, after which the store must s
 | Commit what all shards have prepared | Unsafe: a refusal is not stored, and its client may have been told of a conflict |
 | Order the entries by the shards' clocks | Concurrent commits still change their positions, and it trusts clocks |
 | `inbox_timeout = 0` | It shortens the first window to the second |
-| Reveal a cut only after a shard has stored it | It adds a third round to every commit and snapshot read. A prototype in the sequencer's scenarios passed, and failed again once a shard's disk was rolled back too. It was not built into the store |
+| Reveal a cut only after a shard has stored it | It adds a third round to every commit and snapshot read. A prototype in the sequencer's scenarios passed, and failed again once a shard's disk was rolled back too. It was built later |
 
-`markers/` belongs to a data directory, so such a rollback includes the shards of the sequencer's machines. A running client detects it through [its watermark](../client-witness.md).
+A model that wrote none of the code later showed that the window lasts as long as the shards cannot hear the sequencer, and that one missing replica can hide the only evidence.
 
-**Test.** `client_detects_a_sequencer_that_has_lost_an_acknowledged_cut` in `crates/metastore-cli/tests/cluster/rollback.rs` shows that a new client detects it too.
+**Fix.** With each cut, the sequencer sends its watermark to one shard of that cut, the *witness*. That stores it and tells all gateways, which hold the cut's positions and snapshots until then. A later cut confirms the earlier ones.
+Claims, the replicas' summaries and the answers to a new leader include the stored watermark. After 20 ms without a confirmation, a gateway sends it to four shards itself, and then to twice as many each time, so a slow or dead witness blocks nothing.
+A shard that reveals a position in a retry stores it in the same step.
+
+Routing the notices through the witness was rejected, since its failure would lose the verdicts of other shards. So was a confirmation by every shard of the cut, which takes a message from each to each gateway.
+
+**What remains.** A read of one key can return a write whose cut no shard has stored. If all nodes are then killed and the sequencer is rolled back, that write is kept, but may follow a later one.
+A rollback of the sequencer together with the witness is one of several groups, which only gateways and clients detect.
+
+**Tests.** `rollback_of_an_acknowledged_cut_is_refused_after_all_nodes_are_killed` in the store's `forked_rollbacks/announcements.rs`, and the scenario `witnessed-cut` with two mutations.
+
+**Cost.** A commit, and a snapshot read under load, takes a third majority round. Each cut has one more write at a shard, and one more message to each gateway.

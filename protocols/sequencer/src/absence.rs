@@ -3,7 +3,7 @@
 //! Such a source is *absent*: it has no session, and the sequencer keeps what it needs to compare their histories later.
 
 use crate::{CLAIM_TIMEOUT, HistorySummary, Sequencer, SessionId, Source};
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
 
 /// The time before each report of a replica. A complete group elects its leader sooner.
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ choreography! {
 
         // A second name, so that no frame waits for a sequencer that needs no evidence.
         let reporter: Replica = sequencer.(replica);
-        reporter.(self.get_leaderless_summary(context).and_then(|bytes| pavane::decode(bytes).ok()))?
+        reporter.(self.get_leaderless_summary(context).and_then(Evidence::decode_summary))?
             -> sequencer.evidence: Evidence timeout (CLAIM_TIMEOUT) else { return; }
         sequencer.{ self.add_evidence(reporter, group_size, evidence); }
     }
@@ -51,6 +51,15 @@ pub struct Evidence {
     pub(crate) session_number: u64,
     pub(crate) sequencer_term: u64,
     pub(crate) cut: u64,
+    pub(crate) witnessed: Watermark,
+}
+
+impl Evidence {
+    /// The summary of version 0.6.0 ends before `witnessed`.
+    fn decode_summary(bytes: &[u8]) -> Option<Self> {
+        let extend_summary = || [bytes, &pavane::encode(&Watermark::default())].concat();
+        (pavane::decode(bytes).or_else(|_| pavane::decode(&extend_summary()))).ok()
+    }
 }
 
 /// The reports of one source's replicas during a recovery.
@@ -80,6 +89,7 @@ impl HistorySummary {
             session_number: self.last_session.number,
             sequencer_term: self.terms.sequencer,
             cut: self.cut,
+            witnessed: self.witnessed,
         }
     }
 }
@@ -94,6 +104,7 @@ impl Source {
                 session_number: self.session.number,
                 sequencer_term: self.terms.sequencer,
                 cut: self.applied.cut,
+                witnessed: *self.witnessed,
             });
         }
     }
@@ -183,6 +194,22 @@ impl Sequencer {
 mod tests {
     use super::*;
     use pavane::Role;
+
+    #[test]
+    fn summary_of_version_0_6_0_is_evidence() {
+        let summary = (
+            Member::from_group(0),
+            SessionId::default(),
+            1u64,
+            2u64,
+            3u64,
+        );
+        let evidence = Evidence::decode_summary(&pavane::encode(&summary)).unwrap();
+        assert_eq!(
+            (evidence.cut, evidence.witnessed),
+            (3, Watermark::default())
+        );
+    }
 
     #[test]
     fn source_with_five_replicas_needs_four_reports() {

@@ -37,6 +37,18 @@ impl Batch {
         !self.updates.is_empty() || !self.refused.is_empty()
     }
 
+    /// Returns the source that stores the cut with `watermark` for the subscribers. One that has caused the cut was alive just now.
+    pub(crate) fn choose_witness(
+        &self,
+        watermark: pavane::Watermark,
+        context: &mut Context,
+    ) -> MemberSet {
+        let is_needed = !watermark.is_none() && !self.updates.is_empty();
+        (is_needed.then(|| context.choose_member(&self.updates.list_members())))
+            .into_iter()
+            .collect()
+    }
+
     pub(crate) fn from_applied_cuts(applied_cuts: MemberMap<u64>) -> Self {
         Self {
             applied_cuts,

@@ -457,6 +457,7 @@ impl Sequencer {
         let session_number = self.get_record(evidence.source).session.number;
         evidence.cut > self.get_history_end(evidence.source).0
             || self.has_sequencer_lost_term(evidence)
+            || self.classify_watermark(evidence.witnessed) == crate::HistoryStatus::Lost
             || (!self.is_related(evidence) && evidence.session_number >= session_number)
     }
 
@@ -538,6 +539,10 @@ impl Sequencer {
                 claim.change_count,
                 self.get_change_count(source)
             );
+        }
+        if self.classify_watermark(claim.witnessed) == crate::HistoryStatus::Lost {
+            term_details +=
+                &format!("; {name} has stored the watermark of a cut that the sequencer lacks");
         }
         let (last_cut, last_term) = self.get_history_end(source);
         if self.has_sequencer_lost_term(claim.get_evidence(source)) {

@@ -139,12 +139,17 @@ impl Sequencer {
         }
     }
 
-    pub(crate) fn classify_watermark(&self, watermark: Watermark) -> HistoryStatus {
-        let contains_watermark = |range: TermRange| {
+    /// Returns the number of the cut that has `watermark`, if the history contains it.
+    pub(crate) fn find_cut(&self, watermark: Watermark) -> Option<u64> {
+        let range = self.iter_ranges().find(|range| {
             range.epoch == watermark.epoch
                 && (range.first_count..=range.last_count).contains(&watermark.count)
-        };
-        if watermark.is_none() || self.iter_ranges().any(contains_watermark) {
+        })?;
+        Some(watermark.count.saturating_sub(range.compute_count(0)))
+    }
+
+    pub(crate) fn classify_watermark(&self, watermark: Watermark) -> HistoryStatus {
+        if watermark.is_none() || self.find_cut(watermark).is_some() {
             HistoryStatus::Intact
         } else if watermark.restore_time_ms < self.epochs.operator_time_ms {
             HistoryStatus::Discarded
@@ -174,14 +179,14 @@ impl Source {
     }
 
     /// Returns the evidence for a new leader of the sequencer. Without a session, a claim has it instead.
-    pub(crate) fn get_session_watermark(&self) -> Watermark {
+    pub(crate) fn list_session_watermarks(&self) -> [Watermark; 2] {
         match self.has_session() {
-            true => self.get_received_watermark(),
-            false => Watermark::default(),
+            true => [self.get_received_watermark(), *self.witnessed],
+            false => Default::default(),
         }
     }
 
-    fn get_received_watermark(&self) -> Watermark {
+    pub(crate) fn get_received_watermark(&self) -> Watermark {
         if self.trusts_disks.0 {
             return Watermark::default();
         }

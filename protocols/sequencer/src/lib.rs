@@ -6,7 +6,8 @@
 //! position of an entry without asking anyone.
 //!
 //! Cuts are pushed in the step that creates them. On a replicated sequencer, an answer to a later
-//! request would wait for a second majority round.
+//! request would wait for a second majority round. A subscriber uses a cut once some source has stored its watermark,
+//! so that a rollback of the sequencer cannot undo it unnoticed.
 //!
 //! Each side is the witness of the other's history. After a start from disks alone, which may be old
 //! or empty, a role serves only once `open_session` has compared the two. After a failover, a source serves only once
@@ -32,6 +33,7 @@ mod subscriber;
 mod types;
 mod verification;
 mod votes;
+mod witness;
 
 pub use absence::{Absence, EvidenceReports, SourceAbsence, SourcesOmitted};
 pub use batch::Batch;
@@ -51,6 +53,7 @@ pub use subscriber::RecentRuns;
 pub use types::*;
 pub use verification::{CommonWatermark, Verification, WatermarkState};
 pub use votes::{DirectVote, PartialVotes};
+pub use witness::UnstoredCuts;
 
 use health::format_members;
 use pavane::{ScenarioFlag, Watermark, prelude::*};
@@ -163,6 +166,8 @@ choreography! {
         durable has_session_ended: Cell<bool>,
         /// The latest leaders of `session`, as far as this source knows them.
         durable terms: Cell<Terms>,
+        /// The latest cut of `session`'s epoch that this source has stored for the subscribers.
+        durable witnessed: Cell<Watermark>,
         /// The number of calls of [`Source::count_change`].
         durable change_count: Cell<u64>,
         /// The first local entry that still needs a new version after a restore.
@@ -232,6 +237,10 @@ choreography! {
         cut_number: u64,
         /// The watermarks that it has used.
         watermarks: WatermarkState,
+        /// The cuts that no source is known to have stored.
+        unstored_cuts: UnstoredCuts,
+        /// Starts `forward_cut`.
+        forward_timer: Timer,
         /// The recent runs of each source.
         runs: MemberMap<RecentRuns>,
         /// The transactions that the sequencer has yet to be asked for. Each belongs to a frame.
@@ -289,15 +298,30 @@ choreography! {
 
         let subscribers: [Subscriber] = sequencer.(context.list_members::<Subscriber>());
         sequencer.(|subscriber| batch.build_notice(&cut, subscriber, self)) -> subscribers.notice: CutNotification;
-        if subscribers.(!self.accept_watermark(notice.watermark)) {
-            wait subscribers.(self.is_verified(notice.watermark)) timeout (self.cut_timeout) else {}
-        }
-        subscribers.{ self.handle_notice(&notice, context); }
+        subscribers.{ self.receive_notice(notice, context); }
 
         let sources: [Source] = sequencer.(cut.slices.list_members());
         sequencer.(|source| (self.recovery_id, *self.term, cut.slices[source].clone()))
             -> sources.update: (RecoveryId, u64, Slice);
         sources.{ self.handle_slice(update.0, update.1, update.2, context); }
+
+        let witnesses: [Source] = sequencer.(batch.choose_witness(self.get_watermark(), context));
+        sequencer.(self.get_watermark()) -> witnesses.watermark: Watermark when (self.can_witness(watermark));
+        witnesses.{ self.store_watermark(watermark, context); }
+        let receivers: [Subscriber] = witnesses.(context.list_members::<Subscriber>());
+        witnesses.(watermark) -> receivers.stored: Watermark;
+        receivers.{ self.confirm_cut(stored, context); }
+    }
+
+    /// Asks other sources to store a cut whose witness has not answered.
+    on timer forward_cut at subscriber: Subscriber from self.forward_timer {
+        let sources: [Source] = subscriber.(self.begin_forwarding(context));
+        subscriber.(self.unstored_cuts.awaited) -> sources.watermark: Watermark when (self.can_witness(watermark));
+        sources.{ self.store_watermark(watermark, context); }
+        // A second name for the subscriber, so that an answer counts however late it is.
+        let receiver: Subscriber = sources.(subscriber);
+        sources.(watermark) -> receiver.stored: Watermark;
+        receiver.{ self.confirm_cut(stored, context); }
     }
 
     /// Recovers from lost reports and slices, while the source expects a slice.
@@ -366,7 +390,13 @@ choreography! {
             return subscriber.(None);
         }
         let is_verified: bool = call await_verification(snapshot.watermark) at subscriber;
-        return subscriber.(is_verified.then_some(snapshot));
+        if subscriber.(!is_verified) { return subscriber.(None); }
+        subscriber.{ self.expect_cut(snapshot.watermark, context); }
+        wait subscriber.(self.is_stored(snapshot.watermark)) timeout (self.cut_timeout * if is_slow { 3 } else { 1 }) else {
+            return subscriber.(None);
+        }
+        subscriber.{ context.raise_watermark(snapshot.watermark); }
+        return subscriber.(Some(snapshot));
     }
 
     /// Returns whether the history contains `watermarks`, or `None` after a timeout.
@@ -398,8 +428,8 @@ choreography! {
         sequencer.(()) -> sources._: ();
         // A second name for the sequencer, so that an answer counts however late it is.
         let receiver: Sequencer = sources.(sequencer);
-        sources.((context.get_member(), self.get_session_watermark())) -> receiver.answer: (Member, Watermark);
-        receiver.{ self.compare_watermarks(answer.0, &[answer.1], context); }
+        sources.((context.get_member(), self.list_session_watermarks())) -> receiver.answer: (Member, [Watermark; 2]);
+        receiver.{ self.compare_watermarks(answer.0, &answer.1, context); }
     }
 
     on timer repeat_announcement at sequencer: Sequencer every (get_repeat_interval(context))

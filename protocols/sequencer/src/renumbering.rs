@@ -49,7 +49,9 @@ impl Sequencer {
         // The cut number of a source with another history may be that of a replacement.
         let mut claims = self.claims.clone();
         claims.retain(|source, claim| self.is_matching_claim(source, claim));
-        let get_cut = |claim: &HistorySummary| Max(claim.cut);
+        let get_cut = |claim: &HistorySummary| {
+            Max(claim.cut.max(self.find_cut(claim.witnessed).unwrap_or(0)))
+        };
         let proven_cut = claims.join_values(get_cut).map_or(0, |cut| cut.0);
         let first_position = self.ledger.sources.join_values(|record| {
             let slices = record.slices.iter().filter(|slice| slice.cut > proven_cut);

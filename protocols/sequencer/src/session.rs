@@ -4,7 +4,7 @@
 //! when either reads its state from disks again (a [`Recovery`]), since those may be old or empty.
 
 use crate::{Health, Progress, Resolution, Slice, Source, TransactionId};
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
 
 /// The rise of the floor for each millisecond up to the last restore, apart from [`ADDED_VERSIONS_PER_MILLISECOND`].
 const VERSIONS_PER_MILLISECOND: u64 = 2048;
@@ -112,6 +112,8 @@ pub struct HistorySummary {
     pub(crate) change_count: u64,
     /// The cut of its last slice.
     pub(crate) cut: u64,
+    /// [`Source::witnessed`].
+    pub(crate) witnessed: Watermark,
     pub(crate) covered_count: u64,
     pub(crate) abort_floor: u64,
     pub(crate) transaction_position: u64,
@@ -328,6 +330,7 @@ impl Source {
             progress: self.progress,
             change_count: *self.change_count,
             cut: self.get_received_cut(),
+            witnessed: *self.witnessed,
             covered_count: self.get_covered_count(),
             abort_floor: last_slice.map_or(self.applied.abort_floor, |slice| slice.abort_floor),
             transaction_position: self.transaction_position,
@@ -365,6 +368,9 @@ impl Source {
             if session.id != self.session.id {
                 self.inbox_terms.clear();
                 self.terms.sequencer = term;
+            }
+            if session.sequencer_recovery != self.witnessed.epoch {
+                self.witnessed.set(Watermark::default());
             }
             self.session.set(session);
             self.has_session_ended.set(false);

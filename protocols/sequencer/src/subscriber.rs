@@ -89,10 +89,7 @@ impl Subscriber {
     }
 
     pub(crate) fn handle_notice(&mut self, notice: &CutNotification, context: &mut Context) {
-        if !self.use_watermark(notice.watermark, context) {
-            return;
-        }
-        self.cut_number = self.cut_number.max(notice.cut);
+        context.raise_watermark(notice.watermark);
         for &(source, session, succession, run) in &notice.runs {
             let recent = self.runs.get_or_default(source);
             if std::mem::replace(&mut recent.session, session) != session {

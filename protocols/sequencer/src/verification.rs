@@ -66,6 +66,12 @@ impl WatermarkState {
         .concat()
     }
 
+    /// Whether `watermark` belongs to the epoch in use, or waits for a verification.
+    pub(crate) fn is_current_or_pending(&self, watermark: Watermark) -> bool {
+        self.current.epoch == watermark.epoch
+            || (self.pending.iter()).any(|pending| pending.epoch == watermark.epoch)
+    }
+
     fn is_verified(&self, watermark: Watermark) -> bool {
         self.current.select_later(watermark).is_some()
             || (self.ended.iter()).any(|&ended| ended.select_later(watermark) == Some(ended))
@@ -144,5 +150,6 @@ impl Subscriber {
     ) {
         self.watermarks.add_verification(&verification);
         context.notify(VERIFIED);
+        self.release_notices(context);
     }
 }

@@ -226,7 +226,7 @@ impl Participant {
 
     /// Frees the results of `reply` that this shard knows to be covered from the wait for a cut. Any
     /// other commit times out.
-    pub(crate) fn resolve_positions(&self, reply: &mut BatchReply) {
+    pub(crate) fn resolve_positions(&mut self, reply: &mut BatchReply, context: &mut Context) {
         let covered_count = self.source.get_covered_count();
         for result in reply.reads.iter_mut().flatten() {
             if result.required_count <= covered_count {
@@ -235,7 +235,7 @@ impl Participant {
         }
         for answer in reply.commits.iter_mut().flatten() {
             *answer = match answer.required_count <= covered_count {
-                true => self.resolve_position(answer.reply).into(),
+                true => self.resolve_position(answer.reply, context).into(),
                 false => Reply::TimedOut.into(),
             };
         }

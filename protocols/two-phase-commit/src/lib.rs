@@ -245,7 +245,7 @@ choreography! {
         // A result is revealed only once it has a position, and the coordinator may have missed that cut.
         if participant.(batch.is_retry) {
             wait participant.(self.source.is_covered(reply.get_required_count())) timeout (self.wait_timeout) else {}
-            participant.{ self.resolve_positions(&mut reply); }
+            participant.{ self.resolve_positions(&mut reply, context); }
         }
         participant.(reply) -> coordinator.mut reply: BatchReply
             timeout (self.get_reply_timeout(Failures::count_before(batch.is_retry))) else {
@@ -340,7 +340,7 @@ choreography! {
         wait participant.(self.source.is_covered(receipt.required_count)) timeout (self.wait_timeout) else {
             return participant.(Reply::TimedOut);
         }
-        return participant.(self.resolve_position(receipt.reply));
+        return participant.(self.resolve_position(receipt.reply, context));
     }
 
     /// Runs an attempt whose keys are all on `shard` in batches of its own, until it has an outcome.

@@ -235,10 +235,13 @@ impl Participant {
         })
     }
 
-    pub(crate) fn resolve_position(&self, reply: Reply) -> Reply {
+    pub(crate) fn resolve_position(&mut self, reply: Reply, context: &mut Context) -> Reply {
         let Reply::Appended { index, version } = reply else {
             return reply;
         };
+        if index >= self.source.applied.count {
+            self.source.store_received_cut(context);
+        }
         let position = self.source.find_position(index);
         Reply::Finished(
             position.map_or(Outcome::Expired, |position| Outcome::Committed {

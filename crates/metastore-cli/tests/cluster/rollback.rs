@@ -325,7 +325,7 @@ async fn concurrent_first_reads_of_the_log_succeed_after_a_restore() {
 
 /// The long `inbox_timeout` stands for a crash before the shard has stored its slice.
 #[tokio::test]
-async fn client_detects_a_sequencer_that_has_lost_an_acknowledged_cut() {
+async fn shard_detects_a_sequencer_that_has_lost_an_acknowledged_cut() {
     let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 3 }, { kind = 'gateway' }]\n\
                     parameters = { inbox_timeout = '1h' }";
     let cluster = Cluster::start_topology(topology.parse().unwrap());
@@ -341,10 +341,6 @@ async fn client_detects_a_sequencer_that_has_lost_an_acknowledged_cut() {
     for name in &replicas {
         return_to_snapshot(&cluster, name);
     }
-    cluster.run_pavane(&["up"]);
-    let result = commit_write(&cluster.create_client(), "other", Vec::new()).await;
-    assert!(
-        matches!(result, Err(StoreError::HistoryLost(_))),
-        "{result:?}"
-    );
+    cluster.apply_action("start", &cluster.list_nodes("name", |_| true));
+    wait_for_stopped_sequencer(&cluster, "shard-0");
 }

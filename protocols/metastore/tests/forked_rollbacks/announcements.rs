@@ -141,3 +141,29 @@ fn running_members_stop_no_intact_history() {
         assert_eq!(cluster.verify_history(watermarks), HistoryStatus::Intact);
     }
 }
+
+#[test]
+fn rollback_of_an_acknowledged_cut_is_refused_after_all_nodes_are_killed() {
+    // With `drops_grants`, the shard hears of the cut only from the gateway.
+    for drops_grants in [false, true] {
+        let mut cluster = Cluster::start();
+        cluster.commit_put(1);
+        let disks = cluster.copy_disks();
+        cluster.drops_grants = drops_grants;
+        let token = cluster.send_put(2);
+        let response = (0..1000).find_map(|_| {
+            cluster.run_ticks(1);
+            cluster.simulation.take_response::<commit::Request>(token)
+        });
+        assert!(matches!(
+            response,
+            Some(Ok(metastore::CommitResponse::Committed { .. }))
+        ));
+        cluster.drops_grants = false;
+        let problem = cluster.roll_back_group(SEQUENCER, &disks);
+        assert!(
+            problem.contains(SEQUENCER_IS_BEHIND),
+            "problem is {problem:?}"
+        );
+    }
+}

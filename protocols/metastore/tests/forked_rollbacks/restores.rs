@@ -253,15 +253,15 @@ fn verify_surviving_gateway(shard_count: usize, tick_count: u32, loses_sequencer
     is_replaced
 }
 
-/// Only a cut that was sent before the stop can carry such a version, so the response is one of the old history.
+/// Only a cut that a shard has stored before the stop can carry such a version, so it takes a loss of the sequencer.
 #[test]
 fn surviving_gateway_acknowledges_a_replaced_version_only_with_a_discarded_watermark() {
     for (shard_count, loses_sequencer) in [(2, false), (2, true), (1, true)] {
         let is_replaced =
             |tick_count| verify_surviving_gateway(shard_count, tick_count, loses_sequencer);
-        let outcomes = Vec::from_iter((0..12).map(is_replaced));
+        let outcomes = Vec::from_iter((0..12).map(|index| is_replaced(4 * index)));
         assert!(
-            outcomes.is_sorted() && !outcomes[0] && outcomes[11],
+            outcomes.is_sorted() && !outcomes[0] && outcomes[11] == loses_sequencer,
             "{outcomes:?}"
         );
     }

@@ -96,6 +96,8 @@ fn a_read_waits_for_the_cut_of_its_value_but_not_for_that_of_its_batch() {
     ];
     for (messages, expected) in [(Vec::new(), [false, false]), (first_cut, [true, false])] {
         cluster.machines[gateway].inbox.extend(messages);
+        // The gateway forwards the cut after the first of these periods.
+        withhold_cuts(&mut cluster);
         withhold_cuts(&mut cluster);
         assert_eq!(
             tokens.map(|token| cluster.responses.contains_key(&token)),

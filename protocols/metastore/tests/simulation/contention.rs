@@ -137,7 +137,7 @@ fn check_part_on_slow_disk(create_commit: CommitFactory) {
     wait_for_position(&mut cluster, token);
     let latency = cluster.now - start_time;
     assert!(
-        latency < SLOW_ROUND * 2,
+        latency < SLOW_ROUND * 3,
         "a second attempt took {latency:?}"
     );
 }

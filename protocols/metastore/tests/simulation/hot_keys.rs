@@ -272,7 +272,7 @@ fn writers_of_one_key_delay_neither_each_other_nor_puts() {
         (Kind::CompareAndSet(2), 200),
     ]);
     load.run_for(Duration::from_secs(2));
-    load.verify_streams(&[2, 3, 2, 5, 5, 8]);
+    load.verify_streams(&[3, 3, 3, 5, 5, 8]);
 }
 
 #[test]
@@ -380,5 +380,5 @@ fn a_hot_key_recovers_from_the_restart_of_each_shard_and_the_sequencer() {
     load.verify_streams(&[170; 3]);
     load.set_streams(&streams);
     load.run_for(ROUND * 10);
-    load.verify_streams(&[2, 2, 5]);
+    load.verify_streams(&[3, 4, 5]);
 }

@@ -13,6 +13,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_late_report(),
         create_old_epoch(),
         create_intact_terms(),
+        create_witnessed_cut(),
     ]
 }
 
@@ -95,5 +96,25 @@ fn create_intact_terms() -> Scenario {
         .add_node_invariant("intact disks stop no sequencer", |node| !has_loss(node))
         .expect_node("a writer has a cut of the second term", |node| {
             (node.get_role::<Source>()).is_some_and(|source| source.terms.sequencer == 1)
+        })
+}
+
+/// The client forgets its evidence, and the slice may never reach the writer.
+fn create_witnessed_cut() -> Scenario {
+    create_cluster("witnessed-cut", 2, 0)
+        .add_client(
+            Client::new()
+                .send("client", append::Request {})
+                .send("client", super::driver::forget_evidence::Request {})
+                .send("client", append::Request {}),
+        )
+        .allow_restarts("sequencer", 1, &[Disk::Old])
+        .allow_losses(0)
+        .limit_starts("forward_cut", 1)
+        .add_monitor("no position is acknowledged twice", check_positions)
+        .allow_unexercised("no position is acknowledged twice")
+        .expect_node("only a stored watermark shows the rollback", |node| {
+            super::has_mismatch(node, "has stored the watermark")
+                && (node.get_role::<Source>()).is_some_and(|source| source.applied.cut == 0)
         })
 }

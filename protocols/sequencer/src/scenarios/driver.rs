@@ -170,7 +170,7 @@ choreography! {
 
     /// Stands for a restart of the gateway through which the client has got its watermark.
     on request forget_evidence() at client: Client {
-        client.{ self.subscriber.watermarks = Default::default(); context.notify(crate::verification::VERIFIED); }
+        client.{ self.subscriber.watermarks = Default::default(); context.notify(crate::verification::VERIFIED); self.subscriber.release_notices(context); }
     }
 
     on request ping_cluster() at client: Client {

@@ -14,7 +14,7 @@ use std::{io, ops::Range};
 
 /// The spans that may wait to be loaded.
 const MAX_QUEUE_LENGTH: usize = 64;
-/// The size of the loaded spans, apart from the newest.
+/// The size of the loaded spans, apart from the newest and those of pages that are still loading.
 const CACHE_BYTES: u64 = 24 << 20;
 /// A scan ends once one batch of entries has completed this many bytes of spans that were not requested.
 const MAX_PREFETCH_BYTES: u64 = CACHE_BYTES / 4;
@@ -50,6 +50,8 @@ pub struct ArchiveReader {
     queue: VecDeque<Span>,
     scan: Option<Scan>,
     cache: VecDeque<LoadedSpan>,
+    /// The start and end of the spans of each page that has one in `queue`. Its other spans must stay in `cache`.
+    loading_pages: Vec<(u64, u64)>,
 }
 
 /// Iterates over the spans that hold the first `byte_count` bytes at `positions`.
@@ -66,17 +68,32 @@ fn select_spans(
     })
 }
 
+fn contains_span((start, end): (u64, u64), span: &Span) -> bool {
+    (start..end).contains(&span.start)
+}
+
 impl ArchiveReader {
     /// Queues the spans for a page of `byte_count` bytes at `positions`, and the one after them.
     pub fn request_page(&mut self, archive: &Archive, positions: Range<u64>, byte_count: usize) {
         let count = select_spans(archive, positions.clone(), byte_count).count();
+        let mut page = (u64::MAX, 0);
         for span in archive.iter_spans(positions.start).take(count + 1) {
+            page = (page.0.min(span.start), span.end);
             if let Some(loaded) = self.cache.iter_mut().find(|loaded| loaded.span == span) {
                 loaded.idle_count = 0;
             } else if self.queue.len() < MAX_QUEUE_LENGTH && !self.queue.contains(&span) {
                 self.queue.push_back(span);
             }
         }
+        if !self.loading_pages.contains(&page) {
+            self.loading_pages.push(page);
+        }
+        self.forget_loaded_pages();
+    }
+
+    fn forget_loaded_pages(&mut self) {
+        (self.loading_pages)
+            .retain(|&page| self.queue.iter().any(|span| contains_span(page, span)));
     }
 
     /// Whether the span of `position` is loaded or queued, or the queue takes another.
@@ -105,6 +122,7 @@ impl ArchiveReader {
         let Some(&span) = self.queue.front() else {
             return;
         };
+        self.forget_loaded_pages();
         let scan = self.scan.take().filter(|scan| scan.can_continue(span));
         let mut scan = scan.unwrap_or_else(|| Scan::new(span));
         scan.next_index += entry_count;
@@ -131,9 +149,12 @@ impl ArchiveReader {
     fn cache_span(&mut self, loaded: LoadedSpan) {
         self.cache.retain(|other| other.span != loaded.span);
         let mut total_bytes: u64 = self.cache.iter().map(|loaded| loaded.span.byte_count).sum();
-        while let Some(evicted) = self.cache.pop_front_if(|_| total_bytes > CACHE_BYTES) {
-            total_bytes -= evicted.span.byte_count;
-        }
+        self.cache.retain(|LoadedSpan { span, .. }| {
+            let is_needed = (self.loading_pages.iter()).any(|&page| contains_span(page, span));
+            let is_kept = is_needed || total_bytes <= CACHE_BYTES;
+            total_bytes -= span.byte_count * u64::from(!is_kept);
+            is_kept
+        });
         self.cache.push_back(loaded);
     }
 

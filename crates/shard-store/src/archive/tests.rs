@@ -206,8 +206,24 @@ fn a_full_cache_drops_only_its_oldest_spans() {
         (0..5 << 10).for_each(|_| shard.append_entry());
         shard.run_commit(1);
     }
-    assert!(shard.read_ids(1..5).is_empty());
+    assert_eq!(shard.read_ids(1..2), [1]);
+    assert_eq!(shard.read_ids(3..4), [3]);
+    assert!(shard.list_loaded_ids(1..5).is_empty());
     assert_eq!(shard.list_loaded_ids(2..5), [2, 3, 4]);
+}
+
+#[test]
+fn a_page_keeps_its_spans_although_one_exceeds_the_cache() {
+    let mut shard = Shard::start();
+    for entry_count in [15 << 10, 200, 200] {
+        // Each counts as 2 KiB.
+        (0..entry_count).for_each(|_| shard.append_entry());
+        shard.run_commit(1);
+    }
+    assert_eq!(shard.read_ids(2..3), [2]);
+    for _ in 0..3 {
+        assert_eq!(shard.read_ids(1..4), [1, 2, 3]);
+    }
 }
 
 #[test]

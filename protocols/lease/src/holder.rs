@@ -99,8 +99,12 @@ impl Holder {
         self.coordinators.rotate_left(index.unwrap_or(0));
     }
 
-    /// Nobody renews the new token of a handoff until its outcome is known, so it is repeated sooner.
+    /// Nobody renews a new token until its outcome is known, so a handoff is repeated sooner. An acquisition is only once,
+    /// since those for a stopped shard would fill the coordinators.
     pub(crate) fn get_transfer_timeout(&self, transfer: &Transfer, attempt_index: u32) -> Duration {
+        if let (None, Some(terms), 0) = (transfer.token, &transfer.terms, attempt_index) {
+            return (self.coordinator_timeout).min(Duration::from_millis(terms.ttl_ms) / 2);
+        }
         let terms = transfer.token.and(transfer.terms.as_ref());
         let delay = terms.map(|terms| Duration::from_millis(terms.ttl_ms) / HEDGE_DIVISOR);
         let factor = 2_u32.saturating_pow(attempt_index.saturating_sub(3));

@@ -201,3 +201,19 @@ fn a_handoff_that_shortens_a_lease_outlasts_a_broken_link() {
     let lease = cluster.call(&get_lease::Request { name }).unwrap();
     assert!(lease.is_some(), "the handed-off lease has expired");
 }
+
+#[test]
+fn acquisitions_whose_outcomes_are_lost_do_not_expire() {
+    let mut cluster = Cluster::start(0, &[]);
+    // No acquisition has its position before the links to the storage nodes break.
+    cluster.broken_links = Vec::from_iter((0..SHARD_COUNT).map(|shard| (shard, SEQUENCER)));
+    assign_names(&mut cluster);
+    cluster.run_for(TTL / 20);
+    cluster.broken_links = (GATEWAYS.into_iter())
+        .flat_map(|gateway| STORAGE_NODES.map(|node| (gateway, node)))
+        .collect();
+    cluster.run_for(TTL / 5);
+    cluster.broken_links.clear();
+    cluster.run_for(TTL * 6);
+    assert_all_held(&mut cluster);
+}

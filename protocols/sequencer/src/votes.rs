@@ -70,6 +70,18 @@ impl Sequencer {
         }
     }
 
+    /// Refuses the transaction `id` if it has the vote of `source` and lacks another. Returns whether it has, in which case
+    /// `source` may abort its part.
+    pub fn withdraw_vote(&mut self, source: Member, (base_cut, id): (u64, TransactionId)) -> bool {
+        match self.partial_votes.transactions.entry((base_cut, id)) {
+            Entry::Occupied(entry) if entry.get().1.contains(source) => {
+                self.batch.refuse_transaction(entry.remove().0, id);
+                true
+            }
+            _ => false,
+        }
+    }
+
     /// Refuses the transactions below `end_cut` that have a vote of `source` and lack another.
     pub(crate) fn refuse_votes(&mut self, source: Member, end_cut: u64) {
         let refused = (self.partial_votes.transactions)

@@ -12,6 +12,7 @@ mod batch;
 mod capacity;
 mod claims;
 mod direct;
+mod expiry;
 mod gauges;
 mod global_log;
 mod growth;
@@ -74,6 +75,7 @@ use transaction::{Retries, Vote, VoteOutcome};
 choreography! {
     protocol TwoPhaseCommit;
     use protocol sequencer::Sequencing;
+    use role sequencer::Sequencer;
 
     /// Drives commits and reads. It may be lost at any time.
     role Coordinator[] {
@@ -81,6 +83,8 @@ choreography! {
         include subscriber: sequencer::Subscriber,
         /// The answers to the running direct attempts, by the numbers in their ids.
         part_replies: BTreeMap<u64, PartReplies>,
+        /// The attempts whose votes it is gathering, unless a shard has withdrawn its own.
+        open_attempts: BTreeSet<TransactionId>,
         /// The owners of the shards that have moved. An including role that routes by hash updates it.
         moved_shards: MovedShards,
         /// The groups that have refused a key. That role removes them, and asks them for their moves.
@@ -149,6 +153,12 @@ choreography! {
         own_part_count: u64,
         /// One timer for each undecided part.
         prepare_timers: Timers<TransactionId>,
+        /// The undecided parts of retries, which have a longer timeout.
+        retried_parts: BTreeSet<TransactionId>,
+        /// Starts `probe_coordinator` for each of them.
+        probe_timers: Timers<TransactionId>,
+        /// The expired parts for which `expire_part` has tried to withdraw the vote.
+        withdrawn_parts: BTreeSet<TransactionId>,
         /// Recently replaced entries.
         undo_queue: UndoQueue,
         /// The versions of the log's last entries, which may have no position yet.
@@ -401,6 +411,7 @@ choreography! {
                 wait coordinator.(self.subscriber.has_verdict(header.id)) timeout (self.reply_timeout) else {}
                 coordinator.{ (verdict, vote) = self.end_direct_attempt(header.id, context); }
             } else {
+                coordinator.{ self.open_attempts.insert(header.id); }
                 let participants: [Participant] = coordinator.(plan.list_shards());
                 coordinator.(|shard| plan.create_prepare(shard, header, &retries)) -> participants.attempt: Attempt;
 
@@ -408,7 +419,8 @@ choreography! {
                 participants.(self.prepare_part(admission.0, admission.1, context)) -> coordinator.votes: join Vote
                     until all or timeout (self.get_remaining_timeout(retries.failures));
                 coordinator.{ vote = votes.into_value(); }
-                if let Some(transaction) = coordinator.(plan.create_transaction(header, &mut vote)) {
+                let is_open: bool = coordinator.(self.open_attempts.remove(&header.id));
+                if let Some(transaction) = coordinator.(plan.create_transaction(header, &mut vote).filter(|_| is_open)) {
                     let verdicts: Vec<Verdict> = call sequencer::decide(vec![transaction]) at coordinator;
                     coordinator.{ verdict = verdicts[0]; }
                 }
@@ -513,7 +525,39 @@ choreography! {
 
     /// Asks the sequencer to abort a transaction whose coordinator may be lost.
     on timer expire_part(id: TransactionId) at participant: Participant from self.prepare_timers {
-        participant.{ self.request_abort(id); }
+        if participant.(!self.begin_withdrawal(id, context)) {
+            participant.{ self.request_abort(id); }
+            return;
+        }
+        // The sequencer has the vote of a direct attempt, and the coordinator that of any other.
+        let header: Header = participant.(self.find_header(id).expect("the part is prepared"));
+        let sequencer: Sequencer = participant.(context.get_single_member::<Sequencer>());
+        participant.((header.base_cut, id)) -> sequencer.vote: (u64, TransactionId);
+        let coordinator: Coordinator = participant.(header.coordinator);
+        participant.(id) -> coordinator.id: TransactionId;
+
+        // Further names for the participant, whose timer covers a missing answer.
+        let first_receiver: Participant = sequencer.(participant);
+        sequencer.(self.withdraw_vote(participant, vote).then_some(vote.1))? -> first_receiver.id: TransactionId;
+        first_receiver.{ self.end_withdrawal(id, context); }
+        let second_receiver: Participant = coordinator.(participant);
+        coordinator.(self.open_attempts.take(&id))? -> second_receiver.id: TransactionId;
+        second_receiver.{ self.end_withdrawal(id, context); }
+    }
+
+    /// Ends the longer timeout of a retry whose coordinator does not answer.
+    on timer probe_coordinator(id: TransactionId) at participant: Participant from self.probe_timers {
+        let coordinator: Coordinator = participant.(self.find_header(id).expect("the part is prepared").coordinator);
+        participant.(()) -> coordinator._: ();
+        // The timeout starts after the round for which that message waits.
+        let echo: Participant = participant.(participant);
+        participant.(()) -> echo._: ();
+        echo.(()) -> participant._: ();
+        coordinator.(context.get_boot_nonce().to_bits()) -> participant.nonce: u64 timeout (self.prepare_timeout) else {
+            participant.{ self.end_probe(id, false, context); }
+            return;
+        }
+        participant.{ self.end_probe(id, nonce == id.boot_nonce, context); }
     }
 
     /// Makes the puts on a key wait once, if they alone have kept each other prepared since the last run.

@@ -355,6 +355,9 @@ impl Participant {
             false => (context.get_sync_delay() * PREPARE_SYNC_COUNT)
                 .clamp(self.prepare_timeout, max_timeout),
         };
+        if attempt.is_retry {
+            self.watch_retry(id, context);
+        }
         self.store.prepare_part(attempt);
         self.prepare_timers.set(id, timeout, context);
         self.source.has_prepared = true;
@@ -490,6 +493,7 @@ impl Participant {
             }
         }
         self.prepare_timers.cancel(&id);
+        self.forget_expiry(id);
         self.source.has_prepared = !self.store.get_parts().is_empty();
         old_weight - self.locks.get_weight()
     }

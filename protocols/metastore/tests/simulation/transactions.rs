@@ -98,3 +98,51 @@ fn a_commit_on_one_shard_waits_for_a_reservation() {
     let response = cluster.wait_for_response::<commit::Request>(token);
     assert_eq!(response, Ok(CommitResponse::Conflict));
 }
+
+/// A transaction's first attempt expires at shard 0 before shard 1 has stored its vote.
+fn start_with_slow_shard() -> Cluster {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.machines[1].sync_latency = Duration::from_millis(700);
+    cluster
+}
+
+#[test]
+fn expired_first_attempts_do_not_abort_the_retries_of_others() {
+    let mut cluster = start_with_slow_shard();
+    let tokens = Vec::from_iter((0..60).map(|request_id| {
+        cluster.run_for(Duration::from_millis(250));
+        let keys = [0, 1].map(|index| find_key(&format!("key{request_id}-"), index));
+        let request = create_put(request_id, &[(&keys[0], "1"), (&keys[1], "2")]);
+        Simulation::send_request(&mut cluster, GATEWAY, &request)
+    }));
+    let results = tokens
+        .iter()
+        .filter_map(|token| cluster.responses.get(token));
+    let commit_count = results.flatten().count();
+    assert!(commit_count >= 40, "commit_count is {commit_count}");
+}
+
+#[test]
+fn the_retry_of_a_dead_gateway_expires_early() {
+    let mut cluster = start_with_slow_shard();
+    send_transaction(&mut cluster, 1);
+    let run_until_prepared = |cluster: &mut Cluster, expected_count| {
+        while cluster.get_node(0).list_gauges()["prepared_transactions"] != expected_count {
+            assert!(
+                cluster.now < Duration::from_secs(10),
+                "expected_count is {expected_count}"
+            );
+            cluster.run_tick();
+        }
+        cluster.now
+    };
+    run_until_prepared(&mut cluster, 1);
+    run_until_prepared(&mut cluster, 0);
+    let start_time = run_until_prepared(&mut cluster, 1);
+    cluster.isolated_nodes = vec![GATEWAY];
+    let duration = run_until_prepared(&mut cluster, 0) - start_time;
+    assert!(
+        duration < Duration::from_millis(850),
+        "duration is {duration:?}"
+    );
+}

@@ -37,6 +37,16 @@ pub fn list_scenarios() -> impl Iterator<Item = Scenario> {
             .add_request("driver", create_transaction(1, false))
             .limit_starts("expire_part", 1)
             .limit_timeouts(1),
+        create_withdrawal("withdrawn-vote"),
+        create_scenario("probed-coordinator", 1, 2, 2)
+            .add_request("driver", create_transaction(1, false))
+            .limit_starts("expire_part", 2)
+            .limit_starts("probe_coordinator", 1)
+            .limit_timeouts_in("probe_coordinator", 1)
+            .expect_node("a retry is prepared", |node| {
+                (node.get_role::<Participant>())
+                    .is_some_and(|shard| !shard.retried_parts.is_empty())
+            }),
         create_scenario("direct-eviction", 2, 1, 1)
             .set_parameter("partial_vote_limit", 0)
             .add_request("driver", create_transaction(1, false))
@@ -88,6 +98,21 @@ pub fn list_scenarios() -> impl Iterator<Item = Scenario> {
     (scenarios.into_iter())
         .chain(list_counted_scenarios())
         .map(|scenario| scenario.set_parameter("is_direct", true))
+        .chain([create_withdrawal("withdrawn-gathered-vote")])
+}
+
+/// One shard has a retry, so it tries to withdraw the vote of an expired part.
+fn create_withdrawal(name: &str) -> Scenario {
+    create_scenario(name, 2, 1, 1)
+        .add_setup(Setup::request(
+            "participant",
+            super::driver::add_retried_part::Request {},
+        ))
+        .add_request("driver", create_transaction(1, false))
+        .limit_starts("expire_part", 2)
+        .expect_node("a part awaits its withdrawal", |node| {
+            (node.get_role::<Participant>()).is_some_and(|shard| !shard.withdrawn_parts.is_empty())
+        })
 }
 
 /// The budgets of the nightly gate, which finish only if the checker counts the votes.

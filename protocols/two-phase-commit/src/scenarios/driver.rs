@@ -111,6 +111,11 @@ choreography! {
         return participant.(());
     }
 
+    /// Stands for the prepared part of another transaction's retry.
+    on request add_retried_part() at participant: Participant {
+        participant.{ self.retried_parts.insert(Default::default()); }
+    }
+
     /// Stands for a failover, since a role without the log has no terms.
     on request raise_term() at participant: Participant {
         participant.{ self.source.pending_terms.source += 1; self.source.announce_term(context); }

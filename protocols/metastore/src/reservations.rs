@@ -19,6 +19,7 @@ pub type ReservationId = (u64, u64);
 #[derive(Copy)]
 pub struct Reservation {
     id: ReservationId,
+    gateway: Member,
     byte_count: usize,
     /// Whether the commit has further shards, for which it may wait.
     is_transaction: bool,
@@ -34,7 +35,7 @@ choreography! {
     procedure reserve_bytes(shard_index: usize, ticket: u64, byte_count: usize) -> bool at gateway: Gateway {
         let shard: Shard = gateway.(context.get_member_at::<Shard>(shard_index));
         let is_transaction: bool = gateway.(self.large_commits.is_transaction(ticket));
-        gateway.(Reservation { id: create_id(ticket, context), byte_count, is_transaction }) -> shard.request: Reservation;
+        gateway.(Reservation { id: create_id(ticket, context), gateway, byte_count, is_transaction }) -> shard.request: Reservation;
         shard.{ self.queue_reservation(request, context); }
         wait shard.(GRANTED.with(&request.id).until(self.is_reserved(request)))
             timeout (self.grantor.participant.wait_timeout) else {}
@@ -50,6 +51,24 @@ choreography! {
         let shard: Shard = gateway.(context.get_member_at::<Shard>(ended.0));
         gateway.(create_id(ended.1, context)) -> shard.id: ReservationId;
         shard.{ self.remove_reservation(id, context); }
+    }
+
+    /// While a reservation waits, ends those of the gateways' processes that do not answer.
+    on timer probe_gateways at shard: Shard every (self.grantor.participant.wait_timeout / 8) when (self.has_waiting_reservation()) {
+        let probed: Vec<Reservation> = shard.(self.reservations.clone());
+        let gateways: [Gateway] = shard.(probed.iter().map(|reservation| reservation.gateway).collect());
+        shard.(()) -> gateways._: ();
+        // The timeout starts after the round for which those messages wait.
+        let echo: Shard = shard.(shard);
+        shard.(()) -> echo._: ();
+        echo.(()) -> shard._: ();
+        gateways.(context.get_boot_nonce().to_bits()) -> shard.nonces: u64
+            until all or timeout (self.grantor.participant.wait_timeout);
+        shard.{
+            for Reservation { id, gateway, .. } in probed {
+                if nonces.get(gateway) != Some(&id.0) { self.remove_reservation(id, context); }
+            }
+        }
     }
 
     on timer expire_reservation(id: ReservationId) at shard: Shard from self.reservation_timers {
@@ -81,6 +100,10 @@ impl Shard {
             *index == 0 || total_bytes <= self.large_commit_bytes
         });
         granted.map(|(_, reservation)| reservation)
+    }
+
+    fn has_waiting_reservation(&self) -> bool {
+        self.iter_granted(false).count() + self.iter_granted(true).count() < self.reservations.len()
     }
 
     fn is_reserved(&self, request: Reservation) -> bool {

@@ -27,7 +27,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
         .add_request("gateway", create_large_commit(5, &[0]));
     let reserved = create_reserving_store("reserved-transactions")
         .add_request("gateway", create_large_commit(2, &[1, 0]));
+    let probed = create_reserving_store("probed-reservations")
+        .add_request("gateway", create_large_commit(2, &[1, 0]))
+        .limit_starts("probe_gateways", 1);
     vec![
+        limit_running_commits(probed, 1).set_suite(Suite::Nightly),
         limit_running_commits(queued, 4),
         limit_running_commits(reserved, 1),
         create_lost_reservation("lost-reservation").allow_refusals("commit"),

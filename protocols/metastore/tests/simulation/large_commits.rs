@@ -126,3 +126,18 @@ fn one_of_many_gateways_gets_the_capacity_of_a_slow_shard() {
         .filter_map(|token| cluster.responses.get(token));
     assert_eq!(results.flatten().count(), 180);
 }
+
+#[test]
+fn reservations_of_a_dead_gateway_end_early() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.machines[0].sync_latency = SECOND / 20;
+    for request_id in 0..20 {
+        Simulation::send_request(&mut cluster, GATEWAYS[1], &create_commit(request_id, &[0]));
+    }
+    cluster.run_for(SECOND / 10);
+    cluster.isolated_nodes = vec![GATEWAYS[1]];
+    let start_time = cluster.now;
+    cluster.call(&create_commit(20, &[0; 4])).unwrap();
+    let duration = cluster.now - start_time;
+    assert!(duration < SECOND * 3 / 2, "duration is {duration:?}");
+}

@@ -341,14 +341,16 @@ choreography! {
         let mut extension: Option<Extension> = gateway.(None);
         let mut has_had_turn: bool = gateway.(false);
         let mut misrouted_count: u32 = gateway.(0);
-        while gateway.(self.coordinator.can_attempt(failures)) {
+        // The second pass has the timeouts of a retry, but runs whatever `timeout_limit` is.
+        let mut is_second_pass: bool = gateway.(false);
+        while gateway.(self.coordinator.can_attempt(failures) || is_second_pass) {
             if gateway.(!self.coordinator.get_failover_pause(failures).is_zero()) {
                 sleep gateway.(self.coordinator.get_failover_pause(failures));
             }
             gateway.(self.coordinator.subscriber.verify_health(|_| false, context))?;
             let fetched: Option<Snapshot> = call share_snapshot(failures.is_retry()) at gateway;
             if gateway.(fetched.is_none()) {
-                gateway.{ failures.count_missing_reply(); }
+                gateway.{ failures.count_missing_reply(); is_second_pass = false; }
                 continue;
             }
             let snapshot: Snapshot = gateway.(fetched.expect("the sequencer answered"));
@@ -369,6 +371,7 @@ choreography! {
                 continue;
             }
             gateway.{ if attempt.0 { failures.count_failure() } else { failures.count_missing_reply() } }
+            gateway.{ is_second_pass = false; }
             if let Some(answers) = gateway.(attempt.1) {
                 let planned: Option<Extension> = gateway.(answers.plan_extension(&query, extension.is_some()))?;
                 if gateway.(planned.is_none()) {
@@ -377,7 +380,8 @@ choreography! {
                     return gateway.(Ok(answers));
                 }
                 gateway.{
-                    if std::mem::replace(&mut extension, planned).is_some() { failures.count_failure(); }
+                    is_second_pass = std::mem::replace(&mut extension, planned).is_none();
+                    if !is_second_pass { failures.count_failure(); }
                     has_had_turn = false;
                 }
             }

@@ -480,3 +480,17 @@ fn the_most_keys_of_the_greatest_length_are_read() {
     let response = cluster.call(&read::Request { keys }).unwrap();
     assert_eq!(response.items.len(), 10_000);
 }
+
+#[test]
+fn a_second_pass_runs_with_a_timeout_limit_of_1() {
+    let mut cluster = Cluster::start(0, &[("timeout_limit", 1)]);
+    let value = "x".repeat(500_000);
+    cluster.call(&create_put(1, &[("key", &value)])).unwrap();
+    let request = metastore::read::Request {
+        keys: vec!["key".into(), "other".into()],
+    };
+    assert_eq!(
+        cluster.call(&request).unwrap().items[0].value,
+        Some(value.into())
+    );
+}

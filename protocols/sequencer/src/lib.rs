@@ -439,8 +439,11 @@ choreography! {
     }
 
     on condition report_watermarks at subscriber: Subscriber
-        when (self.watermarks.is_report_due) interval (CLAIM_INTERVAL / 10)
-    {
+        when (self.watermarks.is_report_due) {
+        call send_watermarks() at subscriber;
+    }
+
+    on timer repeat_watermarks at subscriber: Subscriber every (CLAIM_INTERVAL / 5) when (self.watermarks.has_pending()) {
         call send_watermarks() at subscriber;
     }
 

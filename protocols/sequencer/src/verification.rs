@@ -54,7 +54,19 @@ fn add_watermark(watermarks: &mut Vec<Watermark>, watermark: Watermark) {
     }
 }
 
+/// Keeps the highest watermark of each epoch.
+fn raise_watermark(watermarks: &mut Vec<Watermark>, watermark: Watermark) {
+    match (watermarks.iter_mut()).find(|other| other.epoch == watermark.epoch) {
+        Some(other) => other.count = other.count.max(watermark.count),
+        None => add_watermark(watermarks, watermark),
+    }
+}
+
 impl WatermarkState {
+    pub(crate) fn has_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
     pub(crate) fn take_report(&mut self) -> Vec<Watermark> {
         self.is_report_due = false;
         [
@@ -94,7 +106,6 @@ impl WatermarkState {
         if self.current.epoch != verification.current.epoch {
             if !is_answered(&self.current) {
                 // It has risen since the report, or the answer is from an earlier epoch.
-                self.is_report_due = true;
                 return;
             }
             self.current = Watermark::default();
@@ -107,7 +118,7 @@ impl WatermarkState {
             .retain(|watermark| watermark.epoch != self.current.epoch);
         for &watermark in &verification.intact {
             if !self.is_verified(watermark) {
-                add_watermark(&mut self.ended, watermark);
+                raise_watermark(&mut self.ended, watermark);
             }
         }
     }
@@ -123,8 +134,8 @@ impl Subscriber {
         if is_verified {
             state.raise_current(watermark);
         } else {
-            add_watermark(&mut state.pending, watermark);
-            state.is_report_due = true;
+            state.is_report_due |= !state.has_pending();
+            raise_watermark(&mut state.pending, watermark);
         }
         is_verified
     }

@@ -74,6 +74,7 @@ fn create_old_epoch() -> Scenario {
         .allow_restarts("writer", 1, &[Disk::Old])
         .allow_restarts("sequencer", 1, &[Disk::Old])
         .limit_timeouts_in("start_sequencer", 1)
+        .limit_starts("repeat_watermarks", 1)
         .add_request("client", append::Request {})
         .add_monitor("the client sees no position twice", check_positions)
         .allow_unexercised("the client sees no position twice")

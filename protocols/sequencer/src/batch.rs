@@ -37,13 +37,10 @@ impl Batch {
         !self.updates.is_empty() || !self.refused.is_empty()
     }
 
-    /// Returns the source that stores the cut with `watermark` for the subscribers. One that has caused the cut was alive just now.
-    pub(crate) fn choose_witness(
-        &self,
-        watermark: pavane::Watermark,
-        context: &mut Context,
-    ) -> MemberSet {
-        let is_needed = !watermark.is_none() && !self.updates.is_empty();
+    /// Returns the source that stores this batch's cut for the subscribers. One that has caused the cut was alive just now.
+    pub(crate) fn choose_witness(&self, sequencer: &Sequencer, context: &mut Context) -> MemberSet {
+        let is_needed =
+            !sequencer.trusts_disks.0 && !sequencer.skips_evidence.0 && !self.updates.is_empty();
         (is_needed.then(|| context.choose_member(&self.updates.list_members())))
             .into_iter()
             .collect()

@@ -150,6 +150,9 @@ choreography! {
         /// Scenarios turn it on where the restart of a plain role stands for a failover, after which
         /// nothing is compared either (journal/lost-history.md).
         parameter trusts_disks: ScenarioFlag = ScenarioFlag(false),
+        /// Chooses no witnesses, and asks no subscriber for its watermarks. Both only delay or prevent answers, so a scenario
+        /// without them has far fewer states, and all behaviours of the remaining protocol.
+        parameter skips_evidence: ScenarioFlag = ScenarioFlag(false),
     }
 
     /// Owns one local log. The role that includes it calls [`Source::set_progress`] at its start and
@@ -271,6 +274,8 @@ choreography! {
         parameter probe_interval: Duration = Duration::from_millis(500),
         /// The longest wait for a cut.
         parameter cut_timeout: Duration = Duration::from_millis(500),
+        /// See [`Sequencer::skips_evidence`].
+        parameter skips_evidence: ScenarioFlag = ScenarioFlag(false),
     }
 
     /// Tells the sequencer of new entries and votes, or asks it to raise the abort floor.
@@ -305,7 +310,7 @@ choreography! {
             -> sources.update: (RecoveryId, u64, Slice);
         sources.{ self.handle_slice(update.0, update.1, update.2, context); }
 
-        let witnesses: [Source] = sequencer.(batch.choose_witness(self.get_watermark(), context));
+        let witnesses: [Source] = sequencer.(batch.choose_witness(self, context));
         sequencer.(self.get_watermark()) -> witnesses.watermark: Watermark when (self.can_witness(watermark));
         witnesses.{ self.store_watermark(watermark, context); }
         let receivers: [Subscriber] = witnesses.(context.list_members::<Subscriber>());

@@ -129,6 +129,9 @@ impl Subscriber {
     /// Otherwise it asks the sequencer, and the caller waits for [`Self::is_verified`] or drops the answer.
     #[inline]
     pub fn accept_watermark(&mut self, watermark: Watermark) -> bool {
+        if self.skips_evidence.0 {
+            return true;
+        }
         let state = &mut self.watermarks;
         let is_verified = state.is_verified(watermark);
         if is_verified {

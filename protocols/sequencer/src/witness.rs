@@ -82,13 +82,13 @@ impl Subscriber {
     }
 
     fn can_release(&self, notice: &CutNotification) -> bool {
-        !notice.has_position() || self.unstored_cuts.is_stored(notice.watermark)
+        !notice.has_position() || self.is_stored(notice.watermark).is_ready()
     }
 
     /// Makes `forward_cut` run until a source has stored the cut of `watermark`.
     pub(crate) fn expect_cut(&mut self, watermark: Watermark, context: &Context) {
-        let cuts = &mut self.unstored_cuts;
-        if !cuts.is_stored(watermark) {
+        if !self.is_stored(watermark).is_ready() {
+            let cuts = &mut self.unstored_cuts;
             cuts.awaited = cuts.awaited.select_later(watermark).unwrap_or(watermark);
             if !self.forward_timer.is_set() {
                 self.forward_timer.set(FORWARD_DELAY, context);
@@ -97,7 +97,7 @@ impl Subscriber {
     }
 
     pub(crate) fn is_stored(&self, watermark: Watermark) -> Condition {
-        STORED.until(self.unstored_cuts.is_stored(watermark))
+        STORED.until(self.skips_evidence.0 || self.unstored_cuts.is_stored(watermark))
     }
 
     /// Records that a source has stored the cut of `watermark`.

@@ -222,6 +222,7 @@ fn create_services(name: &str, data_shard_count: usize, user_kind: &str) -> Scen
     Scenario::new(name)
         // The restart of a plain role stands for a failover.
         .set_parameter("trusts_disks", true)
+        .set_parameter("skips_evidence", true)
         .add_nodes(nodes::coordinator(), 1)
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::lease_shard(), 1)

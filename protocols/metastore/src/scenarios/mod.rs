@@ -432,6 +432,7 @@ fn add_plain_nodes(scenario: Scenario, gateway_count: usize) -> Scenario {
         .allow_restarts("sequencer", 0, INTACT)
         // The restart of a plain role stands for a failover.
         .set_parameter("trusts_disks", true)
+        .set_parameter("skips_evidence", true)
 }
 
 /// Restores the default budgets that [`add_plain_nodes`] removes: one failover of a shard or of the

@@ -1,6 +1,6 @@
 //! The sequencer recovers without a writer that runs on the replicated log.
 
-use super::driver::{append, forget_evidence, nodes};
+use super::driver::{append, nodes};
 use crate::{Batch, Report, Sequencer, Source, SourcesOmitted};
 use pavane::checker::prelude::*;
 use pavane::prelude::*;
@@ -44,6 +44,7 @@ fn create_group(name: &str, size: usize) -> Scenario {
         .add_nodes(nodes::client(), 1)
         .add_setup(bootstrap_log(Target::node("replica", 0)))
         .set_parameter("window_size", 1)
+        .set_parameter("skips_evidence", true)
         .limit_starts("report_evidence", size - 1)
         .limit_starts("omit_absent_sources", 1)
         .limit_starts("catch_up", 0)
@@ -60,7 +61,6 @@ fn create_rolled_back_cut(name: &str, size: usize, disks: &[Disk]) -> Scenario {
     create_group(name, size)
         .add_setup(Setup::exclude("take_slices"))
         .add_setup(Setup::request("replica", store_cut::Request {}))
-        .add_setup(Setup::request("client", forget_evidence::Request {}))
         .limit_starts("open_session", 0)
         .allow_restarts("sequencer", 1, &[Disk::Old])
         .allow_restarts("replica", 1, disks)
@@ -88,7 +88,6 @@ fn create_late_evidence(name: &str, size: usize) -> Scenario {
     create_group(name, size)
         .add_setup(Setup::exclude("take_slices"))
         .add_setup(Setup::request("replica", store_cut::Request {}))
-        .add_setup(Setup::request("client", forget_evidence::Request {}))
         .allow_restarts("sequencer", 1, &[Disk::Old])
         .limit_starts("add_absent_slice", 1)
         .add_global_invariant(

@@ -1,6 +1,5 @@
 //! A leader of the sequencer lacks a cut that a running writer or client has seen.
 
-use super::create_cluster;
 use super::driver::{append, raise_sequencer_term, request_abort};
 use super::terms::{check_positions, has_entry};
 use crate::{Sequencer, Source};
@@ -14,7 +13,30 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_old_epoch(),
         create_intact_terms(),
         create_witnessed_cut(),
+        create_intact_evidence(),
     ]
+}
+
+fn create_cluster(name: &str, writer_count: usize, append_count: usize) -> Scenario {
+    super::create_cluster(name, writer_count, append_count).set_parameter("skips_evidence", false)
+}
+
+/// Intact disks serve again, whichever messages of the witness and the verification are lost.
+fn create_intact_evidence() -> Scenario {
+    super::create_scenario("evidence-of-intact-disks", 1, 1)
+        .set_parameter("skips_evidence", false)
+        .add_setup(Setup::request("client", append::Request {}))
+        .allow_restarts("sequencer", 1, &[Disk::Intact])
+        .allow_losses(1)
+        .add_node_invariant("intact disks stop no sequencer", |node| !has_loss(node))
+        .require_progress(&[
+            "pull",
+            "repeat_claim",
+            "repeat_end_sessions",
+            "repeat_announcement",
+            "repeat_watermarks",
+            "forward_cut",
+        ])
 }
 
 fn has_loss(node: &NodeView) -> bool {

@@ -23,7 +23,6 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_order_scenarios();
     scenarios.extend(list_history_scenarios());
     scenarios.extend(absence::list_scenarios());
-    scenarios.extend(announcements::list_scenarios());
     scenarios.extend(availability::list_scenarios());
     scenarios.extend(claims::list_scenarios());
     scenarios.extend(positions::list_scenarios());
@@ -32,6 +31,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend(votes::list_scenarios());
     scenarios.extend(list_witness_scenarios());
     scenarios.push(create_accepted_source_loss());
+    scenarios.extend(announcements::list_scenarios());
     scenarios
 }
 
@@ -163,7 +163,6 @@ fn list_witness_scenarios() -> [Scenario; 2] {
     };
     [
         create_witness_scenario("witnessed-rollback", ANY_DISK)
-            .add_request("client", driver::forget_evidence::Request {})
             .add_node_invariant("a shorter history is not intact", move |node| {
                 get_verification(node) != Some((HistoryStatus::Intact, true))
             })
@@ -262,6 +261,7 @@ fn create_cluster(name: &str, writer_count: usize, append_count: usize) -> Scena
             .map(|writer| list_positions(&writer.source))
     };
     let scenario = Scenario::new(name)
+        .set_parameter("skips_evidence", true)
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::writer(), writer_count)
         .add_nodes(nodes::client(), 1)

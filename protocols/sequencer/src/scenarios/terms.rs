@@ -111,10 +111,6 @@ fn create_forked_watermark() -> Scenario {
     };
     create_forked_sequencer("forked-watermark")
         .add_setup(Setup::request("client", fetch_watermark::Request {}))
-        .add_setup(Setup::request(
-            "client",
-            driver::forget_evidence::Request {},
-        ))
         .add_request("client", verify_history::Request {})
         .allow_restarts("writer", 1, &[Disk::Old])
         // A report would give the entry of an old disk a position again.

@@ -441,6 +441,7 @@ fn create_nodes(name: &str, shard_count: usize, timeout_limit: u64, busy_limit: 
     Scenario::new(name)
         // The restart of a plain role stands for a failover.
         .set_parameter("trusts_disks", true)
+        .set_parameter("skips_evidence", true)
         .add_nodes(nodes::driver(), 1)
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::participant(), shard_count)

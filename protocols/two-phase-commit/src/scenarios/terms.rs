@@ -15,6 +15,7 @@ pub fn list_scenarios() -> [Scenario; 2] {
 fn create_conflict(name: &str) -> Scenario {
     create_scenario(name, 1, 1, 1)
         .set_parameter("trusts_disks", false)
+        .set_parameter("skips_evidence", false)
         .add_setup(Setup::request("driver", create_put(1, false)))
         .add_setup(Setup::request("participant", raise_term::Request {}))
         .add_request("driver", create_put(2, true))

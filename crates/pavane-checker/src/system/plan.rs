@@ -102,7 +102,12 @@ pub(super) fn get_procedure_key(part: &PartInfo) -> ProcedureKey {
 pub(super) struct BudgetTable {
     counted: Vec<Budget>,
     zero: Vec<Budget>,
+    /// The budget that the timers beyond [`MAX_DEFAULT_TIMER_BUDGET_COUNT`] share, or 0.
+    shared_timer_mask: BudgetMask,
 }
+
+/// The remaining indices of limit 0 are for timeouts and faults.
+const MAX_DEFAULT_TIMER_BUDGET_COUNT: usize = 36;
 
 impl BudgetTable {
     pub fn add_budget(
@@ -128,6 +133,17 @@ impl BudgetTable {
             limit,
         });
         Ok(1 << (range.start + list.len() - 1))
+    }
+
+    /// Returns the budget of a timer that the scenario does not name. A shared one differs only in the report.
+    fn add_default_timer_budget(&mut self, procedure_name: &str) -> Result<BudgetMask, String> {
+        if self.zero.len() < MAX_DEFAULT_TIMER_BUDGET_COUNT {
+            return self.add_budget(format!("starts of {procedure_name}"), 0);
+        }
+        if self.shared_timer_mask == 0 {
+            self.shared_timer_mask = self.add_budget("starts of other timers", 0)?;
+        }
+        Ok(self.shared_timer_mask)
     }
 
     /// Returns the budgets by index. Unused indices have an empty name.
@@ -494,8 +510,7 @@ impl Plan {
             let kind = part.trigger.map(|trigger| trigger.kind);
             let is_timer = matches!(kind, Some(TriggerKind::Periodic(_) | TriggerKind::Timer(_)));
             if is_timer && rule.start_budgets.is_none() {
-                let name = format!("starts of {}", part.procedure.name);
-                let mask = budgets.add_budget(name, 0)?;
+                let mask = budgets.add_default_timer_budget(part.procedure.name)?;
                 rule.start_budgets = Some(mask);
                 self.layout.default_start_budgets |= mask;
             }

@@ -19,3 +19,5 @@
 **Tests.** `leader_with_a_replaced_entry_does_not_answer` in the store's `forked_rollbacks/failovers.rs`, and the sequencer's scenarios `failover-to-forked-writer`, `vote-of-lost-part`, `reply-of-lost-history` and `proposal-of-lost-history`, with a mutation each.
 
 **Cost.** A shard's failover takes one more round trip to the sequencer, with a majority round but no sync at each. A reply, and each shard of a proposal or a notice, has 8 or 9 more bytes. A proposal is retried if it arrives after a failover.
+
+With both reports, `whole-store` passed its earlier size with a frontier that still grew. It has no old disks, so the exhaustive scenarios on the log omit the first report. The random ones keep it.

@@ -29,7 +29,7 @@
 late evidence is recognized only until the new history reaches its count.
 
 **Tests.** `tests/forked_rollbacks/announcements.rs` of the store, and four scenarios with a mutation each in the sequencer's `scenarios/announcements.rs`.
-The older scenarios set `skips_evidence`, which omits the subscribers' part and the [witness](sequencer-rollback.md). With both, the two `move-with-old-*` scenarios did not finish within 19 million states, and others need a loss that no subscriber has seen.
+The older scenarios set `skips_evidence`, which omits the question of a new leader, the subscribers' part and the [witness](sequencer-rollback.md). With both, the two `move-with-old-*` scenarios did not finish within 19 million states, and others need a loss that no subscriber has seen.
 The cluster tests of the clients' detection restart their gateways for that reason.
 
 **Cost.** A failover or recovery of the sequencer takes one round trip longer, or the whole wait if a member is silent. A report has 8 more bytes.

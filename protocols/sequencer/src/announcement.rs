@@ -12,10 +12,11 @@ const ANNOUNCED: Signal = Signal::new("sequencer.announced");
 impl Sequencer {
     /// In a recovery, the claims have the evidence of the sources.
     pub(crate) fn begin_announcement(&mut self, context: &Context) {
-        self.is_announcing = true;
-        if !self.skips_evidence.0 {
-            self.unanswered_subscribers = context.list_members::<Subscriber>();
+        if self.skips_evidence.0 {
+            return;
         }
+        self.is_announcing = true;
+        self.unanswered_subscribers = context.list_members::<Subscriber>();
         let mut members = self.unanswered_subscribers.map_members(|_| ());
         if self.has_recovered() {
             let sources = context.list_members::<Source>().map_members(|_| ());

@@ -150,7 +150,7 @@ choreography! {
         /// Scenarios turn it on where the restart of a plain role stands for a failover, after which
         /// nothing is compared either (journal/lost-history.md).
         parameter trusts_disks: ScenarioFlag = ScenarioFlag(false),
-        /// Chooses no witnesses, and asks no subscriber for its watermarks. Both only delay or prevent answers, so a scenario
+        /// Chooses no witnesses, and asks no member for its watermarks. Both only delay or prevent answers, so a scenario
         /// without them has far fewer states, and all behaviours of the remaining protocol.
         parameter skips_evidence: ScenarioFlag = ScenarioFlag(false),
     }
@@ -230,6 +230,8 @@ choreography! {
         /// The longest time for which a slice waits for another write. Until it is stored, a crash
         /// loses this source's evidence of the cut.
         parameter inbox_timeout: Duration = Duration::from_millis(20),
+        /// Makes a new leader omit the report of its disks' term, which matters only if those can be old.
+        parameter skips_inherited_term: ScenarioFlag = ScenarioFlag(false),
         /// See [`Sequencer::trusts_disks`].
         parameter trusts_disks: ScenarioFlag = ScenarioFlag(false),
     }

@@ -241,7 +241,7 @@ impl Source {
     /// A leader that has inherited its session first reports the term of its disks. Its own would hide their age,
     /// also from its successors.
     fn begin_term_reports(&mut self, context: &Context) {
-        match self.needs_comparison {
+        match self.needs_comparison && !self.skips_inherited_term.0 {
             true => self.term_timer.set(Duration::ZERO, context),
             false => self.announce_term(context),
         }

@@ -252,7 +252,7 @@ fn create_random_move() -> Scenario {
         .set_parameter("reroute_limit", 4)
         .limit_timeouts(4)
         .limit_starts("elect", 3)
-        .limit_starts("report_term", 4)
+        .limit_starts("report_term", 8)
         .limit_starts("catch_up", 8)
         .limit_starts("rejoin", 4)
         .limit_starts("send_heartbeat", 6)

@@ -61,6 +61,10 @@ fn create_congested_link() -> Scenario {
                 .send("gateway", create_scan(100)),
         )
         .limit_starts("renew_reply_limit", 2)
+        .add_node_invariant("a congested link gets no large reply", |node| {
+            node.get_role::<Participant>()
+                .is_none_or(|shard| shard.congested_readers.is_empty() || shard.reply_bytes == 0)
+        })
         .limit_timeouts(1)
         .expect_refusal(
             "the scan is refused as overloaded",

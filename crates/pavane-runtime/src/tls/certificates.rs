@@ -27,6 +27,8 @@ const AUTHORITIES_FILE: &str = "ca.pem";
 /// Holds all new files until each is written, so that a crash cannot separate a key from its certificate.
 const PENDING_FILE: &str = "pending.json";
 const PENDING_VERSION: u32 = 1;
+/// Followed by the name of a file, the key in [`PENDING_FILE`] of the hash that it had before.
+const REPLACED_PREFIX: &str = "replaced ";
 const HISTORY_FILE: &str = "history.json";
 const FILE_NAMES: [&str; 6] = [
     AUTHORITIES_FILE,
@@ -56,6 +58,10 @@ fn hash_authorities<'a>(roots: impl IntoIterator<Item = &'a TrustAnchor<'a>>) ->
             .map(|root| &root.subject_public_key_info[..]),
     );
     xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(keys).concat())
+}
+
+fn hash_file(path: &Path) -> String {
+    xxhash_rust::xxh3::xxh3_64(&fs::read(path).unwrap_or_default()).to_string()
 }
 
 /// Runs a handshake between the two configurations in memory.
@@ -99,7 +105,10 @@ impl Certificates {
                     format!("version {version} is not supported; expected {PENDING_VERSION}");
                 return Err(ConfigError::from_message(&pending_path, message));
             }
-            certificates.write_pending_files(directory)?;
+            match certificates.is_superseded(directory) {
+                true => Self::default().write_pending_files(directory)?,
+                false => certificates.write_pending_files(directory)?,
+            }
         }
         let read_file = |name: &str| {
             Some((
@@ -116,10 +125,29 @@ impl Certificates {
         if self.list_changed_files(directory).next().is_none() {
             return Ok(());
         }
+        let mut pending = self.clone();
+        let hashes = FILE_NAMES.map(|name| {
+            (
+                format!("{REPLACED_PREFIX}{name}"),
+                hash_file(&directory.join(name)),
+            )
+        });
+        pending.0.extend(hashes);
         let bytes =
-            serde_json::to_vec(&(PENDING_VERSION, self)).expect("the file names are strings");
+            serde_json::to_vec(&(PENDING_VERSION, pending)).expect("the file names are strings");
         write_file_atomically(&directory.join(PENDING_FILE), &bytes, 0o600)?;
         self.write_pending_files(directory)
+    }
+
+    /// Returns whether other files were copied into `directory` after these had become pending.
+    fn is_superseded(&self, directory: &Path) -> bool {
+        FILE_NAMES.into_iter().any(|name| {
+            let path = directory.join(name);
+            let replaced = self.0.get(&format!("{REPLACED_PREFIX}{name}"));
+            // A file that cannot be read is no evidence.
+            fs::read_to_string(&path).is_ok_and(|text| self.0.get(name) != Some(&text))
+                && replaced.is_some_and(|hash| *hash != hash_file(&path))
+        })
     }
 
     /// Returns these files, with those of `update` added or in their place.

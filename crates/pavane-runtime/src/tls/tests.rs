@@ -184,3 +184,20 @@ fn interrupted_save_is_completed_unless_its_version_is_unknown() {
         "version 2 is not supported",
     );
 }
+
+#[test]
+fn interrupted_save_does_not_revert_files_that_were_copied_later() {
+    let (certificates, _, directory) = create_certificates();
+    let (mut update, path) = (certificates, directory.path());
+    update.add_authority().unwrap();
+    fs::create_dir(path.join("ca.pem.tmp")).unwrap();
+    assert!(update.save(path).is_err());
+    fs::remove_dir(path.join("ca.pem.tmp")).unwrap();
+
+    let (expected, _, source) = create_certificates();
+    for entry in fs::read_dir(source.path()).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), path.join(entry.file_name())).unwrap();
+    }
+    assert!(Certificates::load(path).unwrap() == expected);
+    assert!(!path.join("pending.json").exists());
+}

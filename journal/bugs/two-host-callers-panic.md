@@ -8,8 +8,8 @@
 
 **Fix.** The validation of the system refuses two roles of one kind that include a role with a request, and names both.
 
-**Not covered.** A shared role with procedures but no request still reaches the assertion, since the description of a system has no parts.
+A further model then showed the same panic for a shared role with a procedure and no request. The description of a procedure lists its roles, so that is refused too.
 
 **Cost.** None.
 
-**Test.** `two_roles_of_a_node_cannot_include_one_with_a_request`.
+**Test.** `two_roles_of_a_node_cannot_include_one_with_a_request`, `two_roles_of_a_node_cannot_include_one_with_a_procedure`.

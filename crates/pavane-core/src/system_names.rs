@@ -85,7 +85,7 @@ fn validate_role(hosted: &RoleInfo, others: &[&RoleInfo]) -> Result<(), String> 
     }
 }
 
-fn validate_requests(kind: &KindInfo, protocols: &[ProtocolInfo]) -> Result<(), String> {
+fn validate_kind(kind: &KindInfo, protocols: &[ProtocolInfo]) -> Result<(), String> {
     for &(name, id) in protocols.iter().flat_map(|protocol| protocol.requests) {
         let mut hosts = kind.roles.iter().filter(|role| role.info.contains_role(id));
         if let (Some(first), Some(second)) = (hosts.next(), hosts.next()) {
@@ -93,6 +93,17 @@ fn validate_requests(kind: &KindInfo, protocols: &[ProtocolInfo]) -> Result<(), 
                 "the roles `{}` and `{}` of node kind `{}` both include the role of the request `{name}`, so a client cannot address one; include it in only one, or host them in different kinds",
                 first.info.name, second.info.name, kind.name
             ));
+        }
+    }
+    for procedure in protocols.iter().flat_map(|protocol| protocol.procedures) {
+        for &id in procedure.roles {
+            let mut hosts = kind.roles.iter().filter(|role| role.info.contains_role(id));
+            if let (Some(first), Some(second)) = (hosts.next(), hosts.next()) {
+                return Err(format!(
+                    "the roles `{}` and `{}` of node kind `{}` both include a role of the procedure `{}`, so a message cannot address one; include it in only one, or host them in different kinds",
+                    first.info.name, second.info.name, kind.name, procedure.name
+                ));
+            }
         }
     }
     let is_hosted = |id| kind.roles.iter().any(|role| role.info.contains_role(id));
@@ -123,6 +134,6 @@ impl System {
         let used = protocols.iter().flat_map(|protocol| protocol.roles);
         let roles = Vec::from_iter(hosted.clone().chain(used));
         (hosted.into_iter()).try_for_each(|role| validate_role(role, &roles))?;
-        (self.kinds.iter()).try_for_each(|kind| validate_requests(kind, &protocols))
+        (self.kinds.iter()).try_for_each(|kind| validate_kind(kind, &protocols))
     }
 }

@@ -107,6 +107,27 @@ fn backup_ignores_the_stale_manifest_and_copied_files_of_its_machine() {
 }
 
 #[test]
+fn restore_follows_a_replacement_that_another_directory_has_made() {
+    let machines = Machines::start("");
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    machines.distribute_files("m4");
+    machines.run_pavane("m4", "replace m3 --to m4");
+    machines.run_with_paths("m1", "backup ROOT/backup");
+    machines.stop_machines(&["m1", "m2", "m3", "m4"]);
+    for name in [OPERATOR, "empty"] {
+        machines.run_with_paths(name, "restore ROOT/backup");
+        let directory = pavane::runtime::config::ClusterDirectory::new(machines.get_path(name));
+        let manifest = directory.load_manifest().unwrap();
+        let node = &manifest.nodes[manifest.find_node("shard-0-2").unwrap()];
+        assert_eq!(node.machine.as_deref(), Some("m4"), "{name}");
+        assert!(
+            manifest.machines.iter().any(|machine| machine.name == "m4"),
+            "{name}"
+        );
+    }
+}
+
+#[test]
 fn directories_of_the_replaced_cluster_do_not_affect_the_restored_one() {
     let machines = Machines::start("");
     machines.run_with_paths(OPERATOR, "backup ROOT/backup");

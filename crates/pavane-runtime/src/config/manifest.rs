@@ -185,6 +185,15 @@ impl Manifest {
         rank_replicas(&mut self.nodes);
     }
 
+    /// Adds the machines that only the placement names, as after a move that another directory has made.
+    pub fn add_missing_machines(&mut self) {
+        for machine in list_machines(&self.nodes) {
+            if self.machines.iter().all(|known| known.name != machine.name) {
+                self.machines.push(machine);
+            }
+        }
+    }
+
     /// Lists the hosts of all machines and nodes, with repetitions.
     pub fn list_hosts(&self) -> Vec<&str> {
         let hosts = self.machines.iter().map(MachineSpec::get_host);

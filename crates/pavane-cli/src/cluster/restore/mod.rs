@@ -44,11 +44,15 @@ fn find_previous_cluster(
     directory: &ClusterDirectory,
     saved: &Manifest,
 ) -> Result<Option<Cluster>> {
-    let previous = match Cluster::find(directory) {
+    let mut previous = match Cluster::find(directory) {
         Err(_) if !directory.get_manifest_path().try_exists()? => None,
         result => result?,
     };
-    if let Some(Cluster { manifest, .. }) = &previous {
+    if let Some(Cluster { manifest, .. }) = &mut previous {
+        if manifest.cluster_id == saved.cluster_id {
+            // No running node tells this directory of a move. After a contradiction, its own placement holds.
+            _ = manifest.merge_placement(&saved.get_placement());
+        }
         ensure!(
             manifest.get_first_cluster_id() == saved.get_first_cluster_id(),
             "the backup is of cluster {}, but {} holds the unrelated cluster {}; restore it to an empty --data-dir",
@@ -161,7 +165,7 @@ impl RestoreArguments {
         create_private_directory(root)?;
         let _lock = lock_directory(root)?;
         let previous = find_previous_cluster(&directory, &saved.manifest)?;
-        let manifest = match (&topology, &previous) {
+        let mut manifest = match (&topology, &previous) {
             (Some(topology), _) => Manifest::resolve_topology(topology, None)?,
             (None, Some(previous)) => previous.manifest.clone(),
             // The original may keep running.
@@ -171,6 +175,7 @@ impl RestoreArguments {
                 .with_free_ports()
                 .map_err(anyhow::Error::msg)?,
         };
+        manifest.add_missing_machines();
         saved.verify_witnesses(&manifest)?;
         let mut cluster = Cluster {
             directory: directory.clone(),

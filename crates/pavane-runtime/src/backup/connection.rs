@@ -12,7 +12,7 @@ use crate::control::ControlClient;
 use crate::wire::{Packet, WireError, decode_packet, encode_packet_with};
 
 /// The longest time in which no byte of a response arrives.
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RESPONSE_BYTES: usize = pavane_wal::MAX_RECORD_BYTES + super::RECORD_CHUNK_BYTES as usize;
 
 /// A connection to one node. A request may be cancelled; its response is then skipped.
@@ -30,11 +30,16 @@ impl BackupConnection {
             cluster_id: Some(client.cluster_id),
             ..client.config.clone()
         };
-        Ok(Self {
-            stream: (config.connect_stream(address).await).map_err(io::Error::other)?,
+        let stream = config.connect_stream(address).await;
+        stream.map(Self::new).map_err(io::Error::other)
+    }
+
+    pub(super) fn new(stream: Box<dyn Stream>) -> Self {
+        Self {
+            stream,
             input: Vec::new(),
             request_id: 0,
-        })
+        }
     }
 
     pub(super) async fn send_request<T: BorshDeserialize>(

@@ -5,12 +5,15 @@ use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use super::connection::READ_TIMEOUT;
 use super::image::verify_frames;
 use super::{BackupConnection, BackupRequest, IMAGE_NAME, find_image};
 use crate::config::ClusterId;
 use crate::control::ControlClient;
 
-const SLICE_BYTES: u64 = 1 << 20;
+/// A slice must arrive within [`READ_TIMEOUT`], so its length follows the rate of the link.
+const MIN_SLICE_BYTES: u64 = 4 << 10;
+const MAX_SLICE_BYTES: u64 = 1 << 20;
 
 /// Sends the image in `node_directory`, if there is one, to the node at `address`. It continues where an earlier
 /// or concurrent call has got to.
@@ -23,12 +26,14 @@ pub(crate) async fn send_image(
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => result?,
     };
-    let (length, mut connection) = (
-        file.metadata()?.len(),
-        BackupConnection::connect(client, address).await?,
-    );
+    send_slices(&file, BackupConnection::connect(client, address).await?).await
+}
+
+async fn send_slices(file: &File, mut connection: BackupConnection) -> io::Result<()> {
+    let (length, mut slice_bytes) = (file.metadata()?.len(), MIN_SLICE_BYTES);
     let (mut offset, mut bytes) = (0, Vec::new());
     loop {
+        let start_time = tokio::time::Instant::now();
         offset = connection
             .send_request(BackupRequest::Upload {
                 offset,
@@ -39,7 +44,11 @@ pub(crate) async fn send_image(
         if offset >= length {
             return Ok(());
         }
-        bytes = vec![0; (length - offset).min(SLICE_BYTES) as usize];
+        slice_bytes = match start_time.elapsed() < READ_TIMEOUT / 5 {
+            true => MAX_SLICE_BYTES.min(slice_bytes * 2),
+            false => MIN_SLICE_BYTES.max(slice_bytes / 2),
+        };
+        bytes = vec![0; (length - offset).min(slice_bytes) as usize];
         file.read_exact_at(&mut bytes, offset)?;
     }
 }
@@ -89,6 +98,46 @@ pub(crate) fn receive_slice(
 mod tests {
     use super::*;
     use crate::backup::ImageChunk;
+
+    #[tokio::test(start_paused = true)]
+    async fn image_crosses_a_slow_link() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+        use crate::wire::{Packet, decode_packet, encode_packet};
+
+        const IMAGE_BYTES: u64 = 3 << 20;
+        let (client, mut server) = tokio::io::duplex(4 << 20);
+        let receiver = tokio::spawn(async move {
+            let (mut input, mut stored_bytes) = (Vec::new(), 0);
+            // It reads 5 kB a second.
+            while stored_bytes < IMAGE_BYTES {
+                (&mut server).take(500).read_buf(&mut input).await.unwrap();
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+                let Some((Packet::Backup { id }, payload)) =
+                    decode_packet(&mut &input[..], 2 << 20).unwrap()
+                else {
+                    continue;
+                };
+                if let BackupRequest::Upload { bytes, .. } = pavane_core::decode(payload).unwrap() {
+                    stored_bytes += bytes.len() as u64;
+                }
+                input.clear();
+                let mut output = Vec::new();
+                encode_packet(
+                    &mut output,
+                    &Packet::Response { id },
+                    &pavane_core::encode(&stored_bytes),
+                );
+                server.write_all(&output).await.unwrap();
+            }
+        });
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(IMAGE_BYTES).unwrap();
+        send_slices(&file, BackupConnection::new(Box::new(client)))
+            .await
+            .unwrap();
+        receiver.await.unwrap();
+    }
 
     #[test]
     fn slice_that_a_power_loss_has_zeroed_is_sent_again() {

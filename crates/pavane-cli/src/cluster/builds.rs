@@ -12,7 +12,7 @@ use pavane_runtime::control::{BuildDescription, StorageConflict};
 use rustix::io::Errno;
 
 use super::build_directories::{BuildDirectories, DEPLOYED_MARKER};
-use super::status::{NodeReport, is_started_from_directory};
+use super::status::{NodeReport, has_stayed_here, is_started_from_directory};
 use super::survey::ClusterStatus;
 use super::{Cluster, summarize_items};
 use crate::files::{lock_directory, read_bytes, save_file};
@@ -162,7 +162,12 @@ impl Build {
 
     /// Marks the rollout of this installed build as completed, if each node of the directory has served with it.
     pub fn mark_if_served(&self, cluster: &Cluster) -> Result<()> {
-        let is_hosted = |node: &&NodeEntry| is_started_from_directory(cluster, node);
+        // A node that a service manager starts has no pid file.
+        let is_hosted = |node: &&NodeEntry| {
+            is_started_from_directory(cluster, node)
+                || cluster.directory.has_service_record(&node.name)
+                    && has_stayed_here(cluster, node)
+        };
         let mut nodes = cluster.manifest.nodes.iter().filter(is_hosted).peekable();
         let has_served = |node: &NodeEntry| {
             (cluster.directory).has_served(&node.name, &self.directory.join(&node.kind))
@@ -190,6 +195,31 @@ impl Build {
         let mut command = Command::new(self.directory.join(&running.kind));
         let output = command.arg("--check-storage").arg(file.path()).output()?;
         serde_json::from_slice(&output.stdout).with_context(|| format!("{command:?} failed"))
+    }
+
+    /// Fails if this build cannot open the fields of `writer`, with which the `owners` have served.
+    fn verify_storage(
+        &self,
+        cluster: &Cluster,
+        writer: &BuildDescription,
+        owners: &str,
+    ) -> Result<()> {
+        let directory = self.directory.display();
+        let own = self.descriptions.get(&writer.kind);
+        ensure!(
+            !writer.is_current_release() || own.is_none_or(BuildDescription::is_current_release),
+            "the build in {directory} is from an earlier release of Pavane than {owners}, so nothing was changed; install a current one with `pavane cluster init --executables DIR`"
+        );
+        let mut conflicts = self.list_storage_conflicts(writer)?;
+        conflicts.retain(|conflict| {
+            !conflict.needs_stop && is_refused(conflict, &cluster.manifest, &writer.kind)
+        });
+        ensure!(
+            conflicts.is_empty(),
+            "the build in {directory} cannot open the data of {owners}, so nothing was changed:\n  {}",
+            summarize_items(conflicts.iter().map(ToString::to_string), "\n  ")
+        );
+        Ok(())
     }
 
     /// Describes each replicated field of the running nodes that this build would refuse.
@@ -271,16 +301,7 @@ impl Build {
             .map(|(build, _)| build)
             .chain(undescribed)
         {
-            let mut conflicts = self.list_storage_conflicts(running)?;
-            conflicts.retain(|conflict| {
-                !conflict.needs_stop && is_refused(conflict, &cluster.manifest, &running.kind)
-            });
-            ensure!(
-                conflicts.is_empty(),
-                "the build in {} cannot open the data of the running nodes, so nothing was changed:\n  {}",
-                self.directory.display(),
-                summarize_items(conflicts.iter().map(ToString::to_string), "\n  ")
-            );
+            self.verify_storage(cluster, running, "the running nodes")?;
         }
         let mut reasons = BTreeSet::new();
         for (running, _) in &survey.builds {
@@ -381,6 +402,16 @@ pub fn roll_back_build(mut cluster: Cluster) -> Result<()> {
     );
     let survey = ClusterStatus::run(&mut cluster)?;
     previous.verify_compatibility(&cluster, &survey)?;
+    // A stopped node describes nothing, but has stored the types of the build with which it has served.
+    for (kind, installed) in &cluster.inspect_build().descriptions {
+        if cluster
+            .manifest
+            .list_nodes(kind)
+            .any(|node| (cluster.directory).has_served(&node.name, &directories.current.join(kind)))
+        {
+            previous.verify_storage(&cluster, installed, "the nodes that have served with bin/")?;
+        }
+    }
     previous.install(&cluster, true)?;
     print_line(
         "Installed the previous build; roll it out with `pavane cluster restart`, or `up` if the nodes are stopped",

@@ -274,12 +274,14 @@ impl NodeReport {
 /// Returns whether `node` was last started from this directory. A move leaves its pid file behind, and a
 /// copy of the directory takes it along.
 pub fn is_started_from_directory(cluster: &Cluster, node: &NodeEntry) -> bool {
-    let load_generation =
-        || (cluster.directory).load_last_generation(&node.name, cluster.manifest.cluster_id);
-    node.machine.is_none()
-        || cluster.get_pid_path(node).exists()
-            && load_generation().is_ok_and(|generation| generation.unwrap_or(0) == node.generation)
-            && node.is_local()
+    node.machine.is_none() || cluster.get_pid_path(node).exists() && has_stayed_here(cluster, node)
+}
+
+/// Returns whether `node`, which has run in this directory, has not moved since.
+pub fn has_stayed_here(cluster: &Cluster, node: &NodeEntry) -> bool {
+    let generation =
+        (cluster.directory).load_last_generation(&node.name, cluster.manifest.cluster_id);
+    generation.is_ok_and(|generation| generation.unwrap_or(0) == node.generation) && node.is_local()
 }
 
 /// Queries nodes concurrently.

@@ -215,6 +215,56 @@ fn restart_fails_for_a_node_of_a_service_manager() {
     }
 }
 
+/// Waits until `server-0` has recorded that it serves with the installed build.
+fn wait_for_service_record(project: &Project) {
+    let directory = pavane_runtime::config::ClusterDirectory::new(project.directory.join("data"));
+    while !directory.has_served("server-0", &directory.get_root().join("bin/server")) {
+        assert_eq!(project.get_node("server-0")["state"], "serving");
+    }
+}
+
+#[test]
+fn rollback_of_a_stopped_cluster_keeps_a_build_that_opens_its_data() {
+    let project = create_project(
+        "stopped-rollback",
+        DECISION_SOURCE,
+        "group = [{ kind = 'server' }]",
+    );
+    for field in ["is_open: bool, durable count: Cell<u8>,", ""] {
+        run_cluster(&project, UP, 0);
+        wait_for_service_record(&project);
+        run_cluster(&project, "down", 0);
+        if !field.is_empty() {
+            project.replace_text("src/lib.rs", "is_open: bool,", field);
+        }
+    }
+    assert_contains(
+        &run_cluster(&project, "rollback", 2).stderr,
+        "`Server.count`",
+    );
+}
+
+#[test]
+fn rollback_installs_the_build_that_a_service_manager_has_run() {
+    let topology = "group = [{ kind = 'server' }]\nmachine = [{ name = 'a', host = '127.0.0.1' }]";
+    let project = create_project("managed-rollback", DECISION_SOURCE, topology);
+    let path = project.directory.join("data/bin/server");
+    run_cluster(&project, INIT, 0);
+    let service = start_service(&project, "server", "server-0");
+    wait_for_service_record(&project);
+    drop(service);
+    let expected = fs::read(&path).unwrap();
+    fs::create_dir(project.directory.join("next")).unwrap();
+    for suffix in [b"1", b"2"] {
+        let next_path = project.directory.join("next/server");
+        fs::write(&next_path, [&expected[..], suffix].concat()).unwrap();
+        fs::set_permissions(next_path, fs::metadata(&path).unwrap().permissions()).unwrap();
+        run_cluster(&project, "init --executables next", 0);
+    }
+    run_cluster(&project, "rollback", 0);
+    assert!(fs::read(&path).unwrap() == expected, "the build never ran");
+}
+
 /// Creates a project with a dependency that its code does not name, and that has a build script.
 fn create_dependent_project() -> Project {
     let project = create_project("inputs", DECISION_SOURCE, "");

@@ -52,6 +52,11 @@ impl ClusterDirectory {
         options.open(path)?.write_all(text.as_bytes())
     }
 
+    /// Returns whether the node called `name` has served from this directory, with any executable.
+    pub fn has_service_record(&self, name: &str) -> bool {
+        self.get_service_record_path(name).exists()
+    }
+
     /// Returns whether the node called `name` last served with the file at `executable_path`.
     pub fn has_served(&self, name: &str, executable_path: &Path) -> bool {
         let record = fs::read_to_string(self.get_service_record_path(name));

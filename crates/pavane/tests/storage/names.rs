@@ -130,3 +130,19 @@ fn two_roles_of_a_node_cannot_include_one_with_a_request() {
     });
     assert_refused(callers::describe_system(), "`Writer` and `Scrubber`");
 }
+
+#[test]
+fn two_roles_of_a_node_cannot_include_one_with_a_procedure() {
+    define_module!(retrying {
+        protocol Retrying;
+        role Retry {}
+        role Reader { include retry: Retry }
+        role Writer { include retry: Retry }
+        node server { Reader, Writer }
+        procedure back_off() at a: Retry { yield a; }
+    });
+    assert_refused(
+        retrying::describe_system(),
+        "a role of the procedure `back_off`",
+    );
+}

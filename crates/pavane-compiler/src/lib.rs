@@ -87,6 +87,7 @@ pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilatio
         if diagnostics.get_error_count() > 0 {
             projections.clear();
         }
+        project::inherit_split_flags(&mut projections);
         let mut attributes = choreography.attributes.iter();
         let is_broadcast = options.broadcast_labels
             || attributes.any(|attribute| attribute.path().is_ident(BROADCAST_ATTRIBUTE));

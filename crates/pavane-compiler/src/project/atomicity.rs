@@ -5,6 +5,7 @@
 //! the [`OuterAccesses`] that it would split as flags, and each such call asserts that its flag is clear.
 
 use super::graph::{Graph, Insertions};
+use super::interruptible_parts::InterruptibleParts;
 use super::merge::{MergeOptions, Moves, merge_identical_statements};
 use super::steps::{OuterAccesses, Position, Steps, list_continuations};
 use super::view::View;
@@ -49,6 +50,7 @@ pub(super) struct Verifier<'a> {
     caller_accesses: OnceCell<BTreeMap<usize, OuterAccesses>>,
     /// The accesses around the part of each name in each `par` block.
     block_accesses: OnceCell<BTreeMap<(BodyId, NameId), OuterAccesses>>,
+    interruptible_parts: OnceCell<InterruptibleParts>,
 }
 
 impl<'a> Verifier<'a> {
@@ -60,6 +62,7 @@ impl<'a> Verifier<'a> {
             graphs: source.bodies.iter().map(|_| OnceCell::new()).collect(),
             caller_accesses: OnceCell::new(),
             block_accesses: OnceCell::new(),
+            interruptible_parts: OnceCell::new(),
         }
     }
 
@@ -105,7 +108,8 @@ impl<'a> Verifier<'a> {
                 }))
             };
             // The callers are analyzed only if they make a difference.
-            if list_splits(self.get_possible_accesses(body, name)).is_empty() {
+            let possible = self.get_possible_accesses(body, name);
+            if list_splits(possible.with_interruption(self.has_caller(body, name))).is_empty() {
                 continue;
             }
             (verification.splits).extend(list_splits(self.find_outer_accesses(body, name)));
@@ -125,10 +129,19 @@ impl<'a> Verifier<'a> {
             |call: &Call| !(self.procedures.iter()).any(|callee| is_call_of(call, callee));
         let calls = self
             .list_call_accesses(|kind| matches!(kind, ActionKind::Call(call) if is_external(call)));
-        let flags = calls
-            .into_iter()
-            .map(|(action, accesses)| (action, accesses.get_flag()));
+        let flags = calls.into_iter().map(|(action, accesses)| {
+            let is_interruptible = self.get_interruptible_parts().calls.contains(&action);
+            (
+                action,
+                accesses.with_interruption(is_interruptible).get_flag(),
+            )
+        });
         flags.filter(|&(_, flag)| flag != 0).collect()
+    }
+
+    fn get_interruptible_parts(&self) -> &InterruptibleParts {
+        (self.interruptible_parts)
+            .get_or_init(|| InterruptibleParts::new(self.procedures, self.source))
     }
 
     fn get_merged(&self) -> &(Procedure, Moves) {
@@ -166,7 +179,7 @@ impl<'a> Verifier<'a> {
             && self.source[body].participants.contains(&name)
     }
 
-    /// Returns the accesses around the part of `name` in `body`, for any caller.
+    /// Returns the accesses around the part of `name` in `body`, for any caller that does not interrupt it.
     fn get_possible_accesses(&self, body: BodyId, name: NameId) -> OuterAccesses {
         if self.has_caller(body, name) {
             return OuterAccesses::BOTH;
@@ -191,7 +204,8 @@ impl<'a> Verifier<'a> {
             let accesses = (self.block_accesses).get_or_init(|| self.list_block_accesses());
             accesses.get(&(body, name))
         };
-        accesses.copied().unwrap_or_default()
+        let is_interruptible = self.get_interruptible_parts().parts.contains(&(body, name));
+        (accesses.copied().unwrap_or_default()).with_interruption(is_interruptible)
     }
 
     fn list_caller_accesses(&self) -> BTreeMap<usize, OuterAccesses> {
@@ -306,7 +320,7 @@ impl<'a> Verifier<'a> {
     }
 }
 
-fn is_call_of(call: &Call, callee: &Procedure) -> bool {
+pub(super) fn is_call_of(call: &Call, callee: &Procedure) -> bool {
     call.path.is_ident(&callee.header.name)
 }
 

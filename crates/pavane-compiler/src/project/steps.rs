@@ -27,17 +27,34 @@ pub(super) enum Position {
 pub(super) struct OuterAccesses {
     pub has_earlier: bool,
     pub has_later: bool,
+    /// Whether a `within` or `scope` of a caller can skip each action of the part. It implies `has_later`.
+    pub is_interruptible: bool,
 }
 
 impl OuterAccesses {
     pub const BOTH: Self = Self::new(true, true);
     /// The values with an access.
-    pub const CASES: [Self; 3] = [Self::new(true, false), Self::new(false, true), Self::BOTH];
+    pub const CASES: [Self; 5] = [
+        Self::new(true, false),
+        Self::new(false, true),
+        Self::BOTH,
+        Self::new(false, true).with_interruption(true),
+        Self::BOTH.with_interruption(true),
+    ];
 
     pub const fn new(has_earlier: bool, has_later: bool) -> Self {
         Self {
             has_earlier,
             has_later,
+            is_interruptible: false,
+        }
+    }
+
+    pub const fn with_interruption(self, is_interruptible: bool) -> Self {
+        Self {
+            has_earlier: self.has_earlier,
+            has_later: self.has_later || is_interruptible,
+            is_interruptible,
         }
     }
 
@@ -145,7 +162,7 @@ impl<'a> Steps<'a> {
         accesses.extend(outer.has_earlier.then_some(Position::Entry));
         let mut later_accesses = accesses.clone();
         later_accesses.extend(self.select_actions(|action| {
-            self.interruptible_actions.contains(&action)
+            (outer.is_interruptible || self.interruptible_actions.contains(&action))
                 && !matches!(self.procedure[action].kind, ActionKind::Arm { .. })
         }));
         later_accesses.extend(outer.has_later.then_some(Position::Exit));

@@ -244,13 +244,13 @@ fn a_procedure_exports_which_steps_of_other_callers_it_would_split() {
     for (body, expected_flags) in [
         (
             format!("{binding} a.(self.read()) -> c._: u32; yield a;"),
-            0b101,
+            0b1_0101,
         ),
         (
             format!("yield a; a.{{ read(); }} {binding} a.(1) -> c._: u32;"),
-            0b110,
+            0b1_1110,
         ),
-        (format!("{binding} a.(1) -> c._: u32;"), 0b100),
+        (format!("{binding} a.(1) -> c._: u32;"), 0b1_0100),
         (format!("yield a; {binding} a.(1) -> c._: u32;"), 0),
     ] {
         let items = compile_body(PROCEDURE_HEADER, &body).items.to_string();
@@ -260,6 +260,7 @@ fn a_procedure_exports_which_steps_of_other_callers_it_would_split() {
     let call = "call other::run() at a;";
     for (body, expected_flag) in [
         (format!("a.{{ read(); }} {call}"), Some("1u8")),
+        (format!("within a.(DELAY) {{ {call} }}"), Some("8u8")),
         (format!("{call} a.{{ write(); }}"), Some("2u8")),
         (
             format!("a.{{ read(); }} {call} a.{{ write(); }}"),
@@ -321,6 +322,56 @@ fn a_cleanup_after_a_timeout_and_a_format_string_access_the_state() {
     ] {
         assert_refused(REQUEST_HEADER, &format!("{start} {rest}"));
     }
+}
+
+#[test]
+fn a_region_of_a_caller_cannot_interrupt_a_step_of_its_callee() {
+    let body = "a.{ debit(); } let c: C = b.(member); a.(1) -> c._: u32; c.(()) -> a._: ();";
+    for (region, caller) in [
+        ("if a.(true)", "call run() at a with b;"),
+        ("within a.(DELAY)", "call run() at a with b;"),
+        ("scope a.(self.is_open)", "call relay() at a with b;"),
+        (
+            "within a.(DELAY)",
+            "par { call relay() at a with b; } and { a.{ log(); } }",
+        ),
+    ] {
+        let header = format!(
+            "on request start() at a: A {{ {region} {{ let b: B = a.(member); {caller} }} }}
+            procedure relay() at a: A with b: B {{ yield a; call run() at a with b; }} {PROCEDURE_HEADER}"
+        );
+        match region.starts_with("if") {
+            true => _ = list_states(&header, body),
+            false => assert_refused(&header, body),
+        }
+    }
+    let body = format!(
+        "within a.(DELAY) {{ let b: B = a.(member); par {{ {body} }} and {{ a.{{ log(); }} }} }}"
+    );
+    assert_refused("on request run() at a: A {", &body);
+}
+
+/// Returns the flags that `relay` exports, whose only statement after a `yield` is `call`.
+fn get_relayed_flags(call: &str) -> String {
+    let header =
+        format!("procedure relay() at a: A with b: B {{ yield a; {call} }} {PROCEDURE_HEADER}");
+    let body = "yield a; a.{ debit(); } let c: C = b.(member); a.(1) -> c._: u32; yield a;";
+    let items = compile_body(&header, body).items.to_string();
+    let (_, suffix) = items.split_once("SPLIT_FLAGS_0 : u8 = ").unwrap();
+    suffix.split_once(" ;").unwrap().0.to_owned()
+}
+
+#[test]
+fn a_procedure_exports_the_steps_of_its_callees_that_a_region_would_interrupt() {
+    assert_eq!(get_relayed_flags("call run() at a with b;"), "24u8");
+}
+
+/// An open bug: a constant that named the callee's would be cyclic if two choreographies call each other.
+#[test]
+#[should_panic(expected = "the flags omit the callee")]
+fn a_procedure_exports_the_steps_of_a_callee_in_a_third_choreography() {
+    let flags = get_relayed_flags("call other::run() at a with b;");
+    assert!(flags.contains("other"), "the flags omit the callee");
 }
 
 #[test]

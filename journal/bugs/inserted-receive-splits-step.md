@@ -55,6 +55,9 @@ followed only a single successor, so it stopped at that branch. `project/next_no
 from there. Counting every meeting as an identical arm was the first idea, and would refuse a `?` in both arms whose later writes differ. The same model saw three siblings in the projection: identical `par` blocks,
 a `cleanup` that a timeout runs, and `self` inside a format string. All count now. `identical_branches_of_the_name_do_not_hide_a_split` and `a_cleanup_after_a_timeout_and_a_format_string_access_the_state` failed before.
 
+The first version compared the arms in pairs. Another model lost 308 of 400 deposits with an `else if` chain, whose inner choice had only a meeting point and so no next action. All paths now advance together, through nested choices, and two `par`s are
+compared by the name's first statement: `nested_choices_and_blocks_that_begin_alike_do_not_hide_a_split`.
+
 **Regions of callers.** The same model debited 100 and never credited it: a `within` around a `call` cancelled the callee while it waited for a binding between a write and a send. The verifier knew only the regions of one body.
 `project/interruptible_parts.rs` finds the calls and `par` blocks that a region can cancel, at any depth in one choreography, and the exported flags have two cases for that. Assuming a region around every procedure was rejected, because it would refuse
 or change procedures that nothing interrupts. No block of `protocols/`, `examples/` or the manual changes its fingerprint. `a_region_of_a_caller_cannot_interrupt_a_step_of_its_callee` failed before.

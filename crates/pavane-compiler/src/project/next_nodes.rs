@@ -4,7 +4,7 @@ use super::graph::NodeKind;
 use super::signature::Signature;
 use super::steps::{accesses_state, ends_step};
 use super::view::{END, View};
-use crate::program::{ActionId, ActionKind, Procedure};
+use crate::program::{ActionId, ActionKind};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// The actions, ends of loops or `END` that follow a node in all arms of the choices on the way.
@@ -44,80 +44,112 @@ impl NextNodes {
         next.iter().chain(joins).copied()
     }
 
+    /// The arms count as one if identical actions lead the name from all of them to an identical access on
+    /// some path, or to one node on all paths. Otherwise only the nodes at which such paths meet follow.
     fn merge_arms(&self, view: &View, arms: &[usize]) -> Continuation {
-        let first_arm = arms.first().copied().unwrap_or(END);
-        let differences =
-            (arms.iter().skip(1)).filter_map(|&arm| self.compare_arms(view, [first_arm, arm]));
-        match differences.reduce(|joins, others| &joins & &others) {
-            Some(joins) => Continuation { next: None, joins },
-            None => self.0[&first_arm].clone(),
+        if arms.len() <= 1 {
+            return self.0[arms.first().unwrap_or(&END)].clone();
         }
-    }
-
-    /// Returns `None` if identical actions lead the name from both `arms` to an identical access on some
-    /// path, or to one node on all paths. Otherwise returns the nodes at which such paths meet.
-    fn compare_arms(&self, view: &View, arms: [usize; 2]) -> Option<BTreeSet<usize>> {
         let procedure = view.procedure;
         let (mut joins, mut visited, mut are_identical) = (BTreeSet::new(), HashSet::new(), true);
-        let mut pending = vec![(arms, arms.map(|_| Signature::new(procedure)))];
-        while let Some((starts, mut signatures)) = pending.pop() {
-            let left_nodes = BTreeSet::from_iter(self.list_nodes(starts[0]));
-            joins.extend(
-                self.list_nodes(starts[1])
-                    .filter(|node| left_nodes.contains(node)),
-            );
-            let [Some(left), Some(right)] = starts.map(|node| self.0[&node].next) else {
+        let mut pending = vec![Vec::from_iter(
+            arms.iter().map(|&arm| (arm, Signature::new(procedure))),
+        )];
+        let mut next = None;
+        while let Some(paths) = pending.pop() {
+            let Some(mut paths) = self.advance_paths(view, paths) else {
                 are_identical = false;
                 continue;
             };
-            if left == right || !visited.insert([left, right]) {
+            let node = paths[0].0;
+            next.get_or_insert(node);
+            if paths.len() == 1 {
+                joins.insert(node);
+                continue;
+            } else if !visited.insert(Vec::from_iter(paths.iter().map(|path| path.0))) {
                 continue;
             }
-            let actions =
-                [left, right].map(|node| (node != END).then(|| view.get_own_action(node))?);
-            let action = match actions {
-                [Some(first), Some(second)]
-                    if are_copies(procedure, [first, second], &mut signatures) =>
-                {
-                    first
-                }
-                _ => {
-                    are_identical = false;
-                    continue;
-                }
+            let Some(action) = find_common_action(view, &mut paths) else {
+                are_identical = false;
+                continue;
             };
             if accesses_state(procedure, action) {
-                return None;
+                are_identical = true;
+                break;
             }
-            let [left_nodes, right_nodes] = [left, right].map(|node| &view.nodes[&node].successors);
             // An interruption starts a step of its own.
             let count = match procedure[action].kind {
                 ActionKind::Enter(_) => 1,
-                _ => left_nodes.len(),
+                _ => view.nodes[&node].successors.len(),
             };
-            let pairs = left_nodes.iter().zip(right_nodes).take(count);
-            pending.extend(pairs.map(|(&left, &right)| ([left, right], signatures.clone())));
+            pending.extend((0..count).map(|index| {
+                let paths = paths.iter().cloned();
+                Vec::from_iter(
+                    paths.map(|(node, signature)| (view.nodes[&node].successors[index], signature)),
+                )
+            }));
         }
-        (!are_identical).then_some(joins)
+        match are_identical {
+            true => Continuation {
+                next,
+                joins: BTreeSet::new(),
+            },
+            false => Continuation { next: None, joins },
+        }
+    }
+
+    /// Moves `paths` to their distinct next nodes, through all arms of a choice whose arms meet again.
+    /// Returns `None` if a choice decides everything that follows one.
+    fn advance_paths<'a>(&self, view: &View, mut paths: Vec<Path<'a>>) -> Option<Vec<Path<'a>>> {
+        let (mut result, mut visited) = (Vec::new(), HashSet::new());
+        paths.reverse();
+        while let Some((node, signature)) = paths.pop() {
+            let Continuation { next, joins } = &self.0[&node];
+            if !visited.insert(next.unwrap_or(node)) {
+                continue;
+            }
+            match *next {
+                Some(next) => result.push((next, signature)),
+                None if joins.is_empty() => return None,
+                None => {
+                    let arms = view.nodes[&node].successors.iter().rev();
+                    paths.extend(arms.map(|&arm| (arm, signature.clone())));
+                }
+            }
+        }
+        Some(result)
     }
 }
 
-/// Returns whether both `actions` do the same and continue the step, after those in `signatures`.
-fn are_copies(
-    procedure: &Procedure,
-    actions: [ActionId; 2],
-    signatures: &mut [Signature; 2],
-) -> bool {
-    for (action, signature) in actions.into_iter().zip(&mut *signatures) {
+/// A node, and the declarations on the way to it.
+type Path<'a> = (usize, Signature<'a>);
+
+/// Returns the action of the first of `paths` if all have a copy of it, and it continues the step.
+fn find_common_action(view: &View, paths: &mut [Path]) -> Option<ActionId> {
+    let procedure = view.procedure;
+    for (node, signature) in &mut *paths {
+        let action = (*node != END).then(|| view.get_own_action(*node))??;
         signature.parts.clear();
         signature.actions.clear();
-        // A `par` never merges, so its signature ends before its blocks.
+        // A `par` never merges, so its signature ends before its blocks. Only the name's first statement there is next.
         _ = signature.add_action(action);
         if let ActionKind::Par(bodies) = &procedure[action].kind {
-            for statement in bodies.iter().flat_map(|&body| &procedure[body].statements) {
+            let mut blocks = bodies.iter().map(|&body| &procedure[body]);
+            for statement in &blocks
+                .find(|body| body.participants.contains(&view.name))?
+                .statements
+            {
                 _ = signature.add_statement(statement);
+                if (statement.get_action())
+                    .is_some_and(|action| procedure[action].name == view.name)
+                {
+                    break;
+                }
             }
         }
     }
-    signatures[0].parts == signatures[1].parts && !ends_step(&procedure[actions[0]].kind)
+    let action = view.get_own_action(paths[0].0)?;
+    (paths.iter().all(|path| path.1.parts == paths[0].1.parts)
+        && !ends_step(&procedure[action].kind))
+    .then_some(action)
 }

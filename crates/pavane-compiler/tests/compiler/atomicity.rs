@@ -307,6 +307,20 @@ fn identical_branches_of_the_name_do_not_hide_a_split() {
 }
 
 #[test]
+fn nested_choices_and_blocks_that_begin_alike_do_not_hide_a_split() {
+    let [first, second, third] =
+        ["one", "two", "three"].map(|name| format!("if a.(x > 9) {{ a.{{ {name}(); }} return; }}"));
+    let chain = format!("if b.(y) {{ {first} }} else if b.(z) {{ {second} }} else {{ {third} }}");
+    for choice in [
+        chain.clone(),
+        format!("if b.(w) {{ if a.(x > 0) {{ {chain} }} else {{ a.{{ one(); }} }} }} else {{ if a.(x > 0) {{ {first} }} else {{ a.{{ two(); }} }} }}"),
+        "if b.(y) { par { a.{ store(x); } } and { a.{ one(); } } } else { par { a.{ store(x); } } and { a.{ two(); } } }".to_owned(),
+    ] {
+        assert_refused(REQUEST_HEADER, &format!("let x: u32 = a.(self.read()); {choice} a.{{ write(x); }}"));
+    }
+}
+
+#[test]
 fn a_choice_that_decides_each_later_access_still_ends_the_step() {
     let body = "let x: u32 = a.(self.read());
         if b.(z) { let y: u32 = a.(add(x))?; a.{ one(y); } } else { let y: u32 = a.(add(x))?; a.{ two(y); } }";

@@ -707,6 +707,12 @@ def _get_workers(depth: int | None = None) -> _Workers:
     return _WORKERS.get(key) or _WORKERS.setdefault(key, _Workers(depth))
 
 
+def _wait_for_threads(thread_ids: set[int]) -> None:
+    deadline = time.monotonic() + MAX_FORK_DELAY_SECONDS / 2
+    while thread_ids - {threading.get_ident()} and time.monotonic() < deadline:
+        time.sleep(FORK_POLL_SECONDS)
+
+
 class _ForkGuard:
     """Delays `os.fork` until no thread is inside: the child could inherit a C library's held lock.
 
@@ -716,6 +722,7 @@ class _ForkGuard:
 
     def __init__(self) -> None:
         self._thread_ids: set[int] = set()
+        self._waiting_ids: set[int] = set()
         # One element for each fork in progress.
         self._forks: list[None] = []
         self._thread = threading.local()
@@ -723,7 +730,7 @@ class _ForkGuard:
             set_forking = partial(setattr, self._thread, "is_forking")
             # The second wait replaces one that an exception has ended.
             for _ in range(2):
-                os.register_at_fork(before=self._wait_for_threads)
+                os.register_at_fork(before=partial(_wait_for_threads, self._thread_ids))
             os.register_at_fork(
                 before=partial(set_forking, True),
                 after_in_parent=partial(set_forking, False),
@@ -735,6 +742,11 @@ class _ForkGuard:
                 after_in_child=self._forks.clear,
             )
             os.register_at_fork(after_in_child=self._thread_ids.clear)
+            # This runs first. Forks that overlap would otherwise keep every operation out.
+            os.register_at_fork(
+                before=partial(_wait_for_threads, self._waiting_ids),
+                after_in_child=self._waiting_ids.clear,
+            )
 
     def run_operation(self, operation: Callable[[], _ResultType]) -> _ResultType:
         """A waiting fork delays new operations, so `operation` must not wait for a gateway."""
@@ -759,21 +771,18 @@ class _ForkGuard:
             if is_forking:
                 self._thread.is_forking = True
                 self._forks.append(None)
-                self._wait_for_threads()
+                _wait_for_threads(self._thread_ids)
             if is_inside:
                 self._enter_guard()
 
     def _enter_guard(self) -> None:
         self._thread_ids.add(thread_id := threading.get_ident())
         while self._forks and not sys.is_finalizing():
+            self._waiting_ids.add(thread_id)
             self._thread_ids.discard(thread_id)
             time.sleep(FORK_POLL_SECONDS)
             self._thread_ids.add(thread_id)
-
-    def _wait_for_threads(self) -> None:
-        deadline = time.monotonic() + MAX_FORK_DELAY_SECONDS / 2
-        while self._thread_ids - {threading.get_ident()} and time.monotonic() < deadline:
-            time.sleep(FORK_POLL_SECONDS)
+        self._waiting_ids.discard(thread_id)
 
 
 # A fork waits for the second one first, so a slow name lookup blocks no open connection.

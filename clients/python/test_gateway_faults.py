@@ -86,6 +86,26 @@ if not os.fork():
 sys.settrace(None)
 commit_key()
 """
+# A slow hook of another module makes the forks of its threads overlap.
+OVERLAP_PROGRAM = """
+import os, sys, threading, time
+os.register_at_fork(before=lambda: time.sleep(0.05))
+from metastore_client import MetastoreClient
+
+def fork_children():
+    while True:
+        os.waitpid(os.fork() or os._exit(0), 0)
+        has_forked.set()
+
+has_forked = threading.Event()
+for index in range(8):
+    threading.Timer(index / 150, fork_children).start()
+has_forked.wait()
+try:
+    print(MetastoreClient(sys.argv[1:]).commit_writes({"key": None}), flush=True)
+finally:
+    os._exit(0)
+"""
 IMPORT_PROGRAM = """
 import sys
 from metastore_client import MetastoreClient
@@ -395,6 +415,9 @@ class GatewayFaultTest(unittest.TestCase):
 
     def test_call_and_exception_during_a_fork_block_no_call(self) -> None:
         self.assert_program_prints(FORK_PROGRAM, b"7\n7\n")
+
+    def test_overlapping_forks_do_not_starve_a_call(self) -> None:
+        self.assert_program_prints(OVERLAP_PROGRAM, b"7\n")
 
     def test_call_imports_no_module_whose_lock_a_child_could_inherit(self) -> None:
         self.assert_program_prints(IMPORT_PROGRAM, b"set()\n")

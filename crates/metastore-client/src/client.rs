@@ -18,7 +18,7 @@ use metastore::{
     get_assignment_generation, get_lease, read, read_log, release_assigned_leases, renew_lease,
 };
 use pavane::runtime::client::{
-    Client, ClientConfig, ClientError, NodeList, is_unknown_procedure, query_status,
+    Client, ClientConfig, ClientError, is_unknown_procedure, query_status,
 };
 use pavane::runtime::config::ClusterDirectory;
 use pavane::{Call, Refusal, RefusalKind, Watermark};
@@ -26,7 +26,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::balancer::{Balancer, Decision, Duplication};
-use crate::discovery::{Endpoint, is_listed, merge_node_list};
+use crate::discovery::{DirectList, Endpoint, merge_node_list, verify_list};
 use crate::open_attempts::{ClientCell, OpenAttempts, get_transfer, is_progressing};
 use crate::watermark_file::get_default_directory;
 use crate::witness::Witness;
@@ -228,14 +228,14 @@ impl Pool {
         tokio::spawn(timeout(SILENCE_TIMEOUT, async move {
             // After a failure, the next interval repeats the request.
             if let Ok(list) = client.list_nodes(GATEWAY_KIND).await
-                && is_listed(&source.address, &list).await
+                && let Some(list) = verify_list(&source.address, list).await
             {
                 pool.update_endpoints(list);
             }
         }));
     }
 
-    fn update_endpoints(&self, list: NodeList) {
+    fn update_endpoints(&self, list: DirectList) {
         let mut balancer = lock_mutex(&self.balancer);
         let mut endpoints = lock_mutex(&self.endpoints);
         let moved_gateways = merge_node_list(&mut endpoints, list);

@@ -38,19 +38,23 @@ impl Endpoint {
     }
 }
 
-/// Returns whether `list` has `address`, or one that it resolves to. Otherwise the client is behind a proxy or a
+/// A list from a gateway that the client reaches directly.
+pub struct DirectList(NodeList);
+
+/// Returns `list` if it has `address`, or one that it resolves to. Otherwise the client is behind a proxy or a
 /// NAT, where the listed addresses are unreachable, or belong to other hosts.
-pub async fn is_listed(address: &str, list: &NodeList) -> bool {
+pub async fn verify_list(address: &str, list: NodeList) -> Option<DirectList> {
     let has_address =
         |text: &str| (list.nodes.iter()).any(|node| node.address.eq_ignore_ascii_case(text));
-    has_address(address)
+    let is_listed = has_address(address)
         || (tokio::net::lookup_host(address).await)
-            .is_ok_and(|mut resolved| resolved.any(|address| has_address(&address.to_string())))
+            .is_ok_and(|mut resolved| resolved.any(|address| has_address(&address.to_string())));
+    is_listed.then_some(DirectList(list))
 }
 
 /// Applies `list`, and returns the indices of the endpoints that have moved. Each endpoint keeps its index.
-pub fn merge_node_list(endpoints: &mut Vec<Endpoint>, list: NodeList) -> Vec<usize> {
-    let NodeList { cluster_id, nodes } = list;
+pub fn merge_node_list(endpoints: &mut Vec<Endpoint>, list: DirectList) -> Vec<usize> {
+    let NodeList { cluster_id, nodes } = list.0;
     let mut moved_indices = Vec::new();
     // A node's name has no colon, so it differs from every address.
     let indices: HashMap<String, usize> = (endpoints.iter())
@@ -127,7 +131,10 @@ mod tests {
             (("c:1", 1), "c:1"),
             (("a:1", 0), "c:1"),
         ] {
-            merge_node_list(&mut endpoints, create_list(&[listed, ("b:1", 0)]));
+            merge_node_list(
+                &mut endpoints,
+                DirectList(create_list(&[listed, ("b:1", 0)])),
+            );
             assert_eq!(
                 list_targets(&endpoints),
                 [("b:1", None), (expected, Some(ClusterId(1)))]
@@ -144,7 +151,11 @@ mod tests {
             ("localhost:1", true),
             ("STORE.test:1", true),
         ] {
-            assert_eq!(is_listed(address, &list).await, expected, "{address}");
+            assert_eq!(
+                verify_list(address, list.clone()).await.is_some(),
+                expected,
+                "{address}"
+            );
         }
     }
 }

@@ -176,3 +176,25 @@ fn new_host_outranks_the_changes_that_would_keep_its_former_directory_valid() {
         }
     }
 }
+
+#[test]
+fn copy_on_a_loopback_machine_gets_other_ports_unless_they_are_fixed() {
+    for (first_port, is_kept) in [("", false), (", first_port = 7000", true)] {
+        let text = format!(
+            "group = [{{ kind = 'a' }}]\nmachine = [{{ name = 'm', host = '127.0.0.2'{first_port} }}]"
+        );
+        let topology = Topology::parse(&text, "test.toml".as_ref()).unwrap();
+        let original = Manifest::resolve_topology(&topology, None).unwrap();
+        let copy = original.clone().with_free_ports().unwrap();
+        assert_eq!(copy.nodes[0].get_host(), "127.0.0.2");
+        assert_eq!(copy.nodes[0].address == original.nodes[0].address, is_kept);
+    }
+}
+
+#[test]
+fn new_volume_of_one_node_holds_no_cluster() {
+    let root = tempfile::tempdir().unwrap();
+    std::fs::create_dir_all(root.path().join("nodes/a-0/lost+found")).unwrap();
+    let directory = pavane_runtime::config::ClusterDirectory::new(root.path());
+    assert!(directory.find_manifest().unwrap().is_none());
+}

@@ -89,7 +89,8 @@ impl ClusterDirectory {
             let mut node_paths = Vec::new();
             for path in list_paths(&self.root.join("nodes"))? {
                 // Only root can list that directory of a volume.
-                if !path.ends_with("lost+found") && has_entries(&path)? {
+                let is_data = |path: &PathBuf| !path.ends_with("lost+found");
+                if is_data(&path) && has_entries(&path)? && list_paths(&path)?.iter().any(is_data) {
                     node_paths.push(path);
                 }
             }

@@ -31,14 +31,17 @@ fn get_first_port(machine: &MachineSpec) -> Option<u16> {
 }
 
 impl Manifest {
-    /// Returns this manifest with other free loopback ports for the nodes without a machine.
+    /// Returns this manifest with other free loopback ports for the nodes whose ports are not fixed.
     ///
     /// # Errors
     /// If no port is left.
     pub fn with_free_ports(mut self) -> Result<Self, String> {
-        let unplaced_nodes = self.nodes.iter_mut().filter(|node| node.machine.is_none());
-        let old_addresses =
-            Vec::from_iter(unplaced_nodes.map(|node| std::mem::take(&mut node.address)));
+        let mut old_addresses = Vec::new();
+        for index in 0..self.nodes.len() {
+            if !self.has_fixed_ports(&self.nodes[index]) {
+                old_addresses.push(std::mem::take(&mut self.nodes[index].address));
+            }
+        }
         let reserved_addresses = Vec::from_iter(old_addresses.iter().map(String::as_str));
         assign_addresses(&self.machines, &mut self.nodes, &reserved_addresses).map(|()| self)
     }

@@ -258,8 +258,10 @@ impl<T: Changeable> Durable for Logged<T> {
                     let encoding = start[..start.len() - input.len()].to_vec();
                     self.restore_value(Some(value), encoding, conversion);
                 }
-                // Only a rebuild begins with a delta. A `Durable` type that wraps this one need not announce it.
-                DELTA_TAG if self.is_default && self.encoding.is_empty() => self.begin_rebuild(),
+                // Only a rebuild begins with a delta of another value. A `Durable` type that wraps this one need not announce it.
+                DELTA_TAG if self.is_default && self.encoding.is_empty() => {
+                    self.is_rebuilding = self.read_delta(input, conversion).is_err();
+                }
                 DELTA_TAG => self.read_delta(input, conversion)?,
                 STABLE_CHANGE_TAG => {
                     (self.legacy_changes).read_stable_change::<T>(input, conversion)?
@@ -362,6 +364,38 @@ mod tests {
         let record = add_job(&mut leader, 1001);
         rebuilt.apply_changes(&record, None).unwrap();
         assert_eq!(rebuilt.0, leader.0);
+    }
+
+    /// The checkpoint of a type that wraps the value may omit it while it equals its default.
+    #[test]
+    fn delta_of_the_default_value_needs_no_chunk() {
+        #[derive(Debug, BorshSerialize, BorshDeserialize)]
+        struct Counters(Vec<u8>);
+
+        impl Default for Counters {
+            fn default() -> Self {
+                Self(vec![0; 2 * MAX_WHOLE_BYTES])
+            }
+        }
+
+        impl Changeable for Counters {
+            type Change = u8;
+
+            fn apply_change(&mut self, addend: u8) {
+                self.0[0] += addend;
+            }
+        }
+
+        let (mut leader, mut rebuilt) = <(Logged<Counters>, Logged<Counters>)>::default();
+        let [_, record] = [0, 1].map(|addend| {
+            let mut record = Vec::new();
+            leader.apply_change(addend);
+            leader.take_changes(&mut record, None);
+            record
+        });
+        assert_eq!(record[0], DELTA_TAG);
+        rebuilt.apply_changes(&record, None).unwrap();
+        assert_eq!(rebuilt.0[0], 1, "the delta is ignored");
     }
 
     #[test]

@@ -11,4 +11,7 @@ A tombstone for every part with unbounded input would also have worked, but woul
 
 **Test.** `a_member_that_returns_after_the_loop_runs_all_of_its_rounds`, with a gather and with a timeout. It failed before: the member never ran the statement after the loop.
 
-**Cost.** Such a loop leaves a tombstone until the next sweep.
+A model that reviewed this fix found the same stop after a recursion, which has no loop. The outermost frame whose part recurs among the callers is now marked instead.
+`a_member_that_returns_after_a_recursion_runs_all_of_its_rounds` failed before.
+
+**Cost.** Such a loop or recursion leaves a tombstone until the next sweep.

@@ -4,6 +4,7 @@ use super::RoleExecutor;
 use super::entry::Entry;
 use super::suspension::MAX_CALLER_COUNT;
 use crate::Wait;
+use std::collections::BTreeSet;
 
 impl RoleExecutor {
     /// Returns the entry that replaces the durable frame at `slot`, if its senders may outlive it.
@@ -22,7 +23,8 @@ impl RoleExecutor {
         Some(tombstone)
     }
 
-    /// The sender of a message that the frame at `slot` has missed can fall behind by all iterations of a loop.
+    /// The sender of a message that the frame at `slot` has missed can fall behind by all iterations of a loop, or
+    /// all calls of a recursion.
     pub(super) fn mark_enclosing_loop(&mut self, slot: usize) {
         let is_in_loop = |&slot: &usize| {
             (self.entries.slots[slot].frame.as_ref()).is_some_and(|frame| frame.is_in_loop())
@@ -31,7 +33,12 @@ impl RoleExecutor {
             .list_callers(slot)
             .take(MAX_CALLER_COUNT)
             .find(is_in_loop);
-        if let Some(slot) = loop_slot {
+        let find_outermost_recursion = || {
+            let (mut part_ids, callers) = (BTreeSet::new(), self.list_callers(slot));
+            let is_repeated = |&slot: &usize| !part_ids.insert(self.entries.slots[slot].part.id);
+            callers.take(MAX_CALLER_COUNT).filter(is_repeated).last()
+        };
+        if let Some(slot) = loop_slot.or_else(find_outermost_recursion) {
             let entry = &mut self.entries.slots[slot];
             entry.needs_tombstone |= entry.part.has_unbounded_input;
         }

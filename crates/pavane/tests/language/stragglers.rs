@@ -43,6 +43,21 @@ mod quorum {
             }
         }
 
+        procedure vote_recursively(round_count: u64) at a: Peer with voters: [Peer] {
+            if a.(round_count > 1) {
+                call vote_recursively(round_count / 2) at a with voters;
+                call vote_recursively(round_count / 2) at a with voters;
+            } else {
+                call vote() at a with voters;
+            }
+        }
+
+        durable on request run_recursion() at a: Peer {
+            let voters: [Peer] = a.(list_peers(context, &[1, 2, 3]));
+            call vote_recursively(32) at a with voters;
+            voters.{ *self.stored += 1; }
+        }
+
         durable on request count_vote() at a: Peer {
             let voters: [Peer] = a.(list_peers(context, &[1, 2, 3]));
             voters.{ *self.stored += 1; }
@@ -105,24 +120,30 @@ fn stragglers_shed_no_request_and_reach_the_member_after_a_restart() {
     assert!(!cluster.nodes[0].has_durable_work());
 }
 
+fn assert_returning_member_runs_all_rounds(request: impl pavane::Call) {
+    let mut cluster = start_cluster(vec![Log::new(); 4], &[("mailbox_limit", 4)]);
+    cluster.send_request(0, request);
+    for _ in 0..100 {
+        run_without_last_member(&mut cluster);
+        cluster.advance_time(Duration::from_secs(1));
+    }
+    assert_eq!(cluster.responses.len(), 1);
+    cluster.run_for(Duration::from_secs(300));
+    let stored = *cluster.nodes[3].get_role::<Peer>().unwrap().stored;
+    assert_eq!(stored, 1, "the member has not run its last statement");
+    assert_eq!(cluster.count_frames(), [0; 4]);
+}
+
 #[test]
 fn a_member_that_returns_after_the_loop_runs_all_of_its_rounds() {
     for has_timeout in [false, true] {
-        let mut cluster = start_cluster(vec![Log::new(); 4], &[("mailbox_limit", 4)]);
-        cluster.send_request(0, quorum::run_calls::Request { has_timeout });
-        for _ in 0..100 {
-            run_without_last_member(&mut cluster);
-            cluster.advance_time(Duration::from_secs(1));
-        }
-        assert_eq!(cluster.responses.len(), 1);
-        cluster.run_for(Duration::from_secs(300));
-        assert_eq!(
-            *cluster.nodes[3].get_role::<Peer>().unwrap().stored,
-            1,
-            "{has_timeout}"
-        );
-        assert_eq!(cluster.count_frames(), [0; 4]);
+        assert_returning_member_runs_all_rounds(quorum::run_calls::Request { has_timeout });
     }
+}
+
+#[test]
+fn a_member_that_returns_after_a_recursion_runs_all_of_its_rounds() {
+    assert_returning_member_runs_all_rounds(quorum::run_recursion::Request {});
 }
 
 /// An open bug: the failed member is owed every round, and the sender's memory is bounded.

@@ -284,6 +284,21 @@ impl SuspendedFrames {
 }
 
 impl RoleExecutor {
+    /// Also marks those of a replicated role that version 0.6.0 or earlier has stored without `is_replicated`.
+    pub fn set_suspensions(&mut self, suspensions: &Rc<Suspensions>) {
+        self.suspended.shared = suspensions.clone();
+        for entry in suspensions.by_frame.borrow_mut().values_mut() {
+            // Another build may have another version of the part, with the same index in the last byte.
+            let is_suspended_part = |part: &&PartInfo| {
+                part.procedure.format_name() == entry.instance.procedure
+                    && (entry.repeats.as_ref())
+                        .is_none_or(|repeats| repeats.part_id as u8 == part.id.0 as u8)
+            };
+            entry.instance.is_replicated |=
+                self.has_replicated_log && self.get_program().parts.iter().any(is_suspended_part);
+        }
+    }
+
     /// Notes that code of the frame at `slot` is about to run. Returns the argument of the
     /// [`Self::end_attribution`] that must follow.
     #[inline]

@@ -37,7 +37,7 @@ impl Node {
     /// Gives the node the instances that have panicked, before [`Node::start`].
     pub fn set_suspensions(&mut self, suspensions: &Rc<Suspensions>) {
         for host_index in 0..self.count_hosts() {
-            self.get_host(host_index).0.suspended.shared = suspensions.clone();
+            self.get_host(host_index).0.set_suspensions(suspensions);
         }
     }
 

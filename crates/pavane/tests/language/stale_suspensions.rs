@@ -88,3 +88,21 @@ fn second_suspension_of_a_procedure_needs_a_resolution() {
     assert_eq!(count_further_bills(take_over(5, &suspensions)), 0);
     assert_eq!(suspensions.list_instances().len(), 1);
 }
+
+/// `resolve` must know that only the leader can end the instance.
+#[test]
+fn suspension_of_an_earlier_version_is_listed_as_replicated() {
+    for omitted_keys in [&[][..], &["repeats"]] {
+        let stored = suspend_instance(start_leader(), &Rc::default()).list_stored();
+        let mut json = serde_json::to_value(&stored[0]).unwrap();
+        (json["instance"].as_object_mut().unwrap()).remove("is_replicated");
+        for &key in omitted_keys {
+            json.as_object_mut().unwrap().remove(key);
+        }
+        let stored = vec![serde_json::from_value(json).unwrap()];
+        let suspensions = Rc::new(Suspensions::restore(stored).unwrap());
+        let mut cluster = Cluster::start(describe_system(), nodes::replica(), 1);
+        cluster.nodes[0].set_suspensions(&suspensions);
+        assert!(suspensions.list_instances()[0].is_replicated);
+    }
+}

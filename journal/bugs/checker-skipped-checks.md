@@ -13,6 +13,8 @@
 | `allow_unexercised("get")` excused the `get` of two protocols | Only the short names were compared | An ambiguous name needs its protocol | `an_unexercised_request_is_not_excused_by_its_namesake` |
 | `expect_node` and `expect_views` missed the states of the setup, a false violation | The setup evaluated only invariants | It evaluates goals too | `a_state_of_the_setup_reaches_goals` |
 | A library read the index of a node under symmetry | Only the MIR of local crates was inspected | The call graph of libraries is inspected too | `a_library_that_reads_the_index_of_a_node_is_checked_without_symmetry`, in pavane-cli |
+| `symmetric-functions` also exempted a module, or another local crate's function, of that name | Any segment of any path matched | Only a function of the declaring crate or of a library does | `a_declaration_exempts_a_function_and_its_closures_but_no_module`, in pavane-cli |
+| An edit during the inspection of a crate that reads ids stored its verdict under the previous hash | The last build followed the verification of the hash | Each build verifies it | None: the edit must fall between two builds |
 
 A first version ended the search at the step that moves an unknown timer. That hid a violation of an invariant, which an existing test showed.
 
@@ -21,6 +23,8 @@ A property that fails beyond a `limit_starts` does not end the search either, wh
 Four scenarios of two-phase commit then failed their linearizability. During a wait, the driver's timer `contend` had started transactions that no client had sent. Only the contended scenarios now enable it.
 
 One case of `linearizability_without_any_result_is_unexercised` expected a vacuous result for a wrong program with `limit_starts(.., 0)`. The continuation now sees the wrong result, and the test requires that.
+
+With the fixes undone, each of the tests in `tests/parity` above fails, most with `passed`.
 
 ## Still open
 

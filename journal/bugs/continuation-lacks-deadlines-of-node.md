@@ -22,5 +22,6 @@ The clock skips cycles, and would have skipped the step at which a keepalive is 
 A node keeps the messages of at most `mailbox_limit` later calls in each period. The continuation drops them while more than that many wait.
 
 **Tests.** `parity/reclamation.rs`. Its two first tests failed with `passed, complete (0.0 s, 2 nodes, 1 client, 4 states)`. pavane-conformance's `tests/effects.rs` requires the verdict of production nodes for 150 combinations of pauses.
+With the fixes undone, its three tests of pauses and that of a failover fail, and the random programs of the differential test, which require no progress, had never failed.
 
 **Cost.** A scenario with progress and sleeps has more continuations.

@@ -133,10 +133,10 @@ impl Harness<'_> {
         profile_argument: &str,
     ) -> Result<Option<String>> {
         let (crates, mut needs_call_graph) = (&self.user_crates, false);
-        let (symmetric_functions, mut id_access) =
-            (list_symmetric_functions(crates.list_directories())?, None);
-        let is_symmetric = |name: &str| symmetric_functions.iter().any(|other| other == name);
+        let mut id_access = None;
         for id in crates.list_packages(true) {
+            let symmetric_functions = list_symmetric_functions(id.directory.iter())?;
+            let is_symmetric = |name: &str| symmetric_functions.iter().any(|other| other == name);
             let (crate_name, mir) = artifacts.read_emitted_file(id, "mir")?;
             check_determinism(crate_name, &mir)?;
             id_access = id_access.or_else(|| find_id_access(crate_name, &mir, is_symmetric));

@@ -24,6 +24,14 @@ fn has_use(item: &str, method: &str) -> bool {
     suffixes.any(|suffix| !suffix.starts_with("::{"))
 }
 
+/// Returns the name of the function at `path`, or of the one that contains that closure.
+fn get_function_name(path: &str) -> &str {
+    let path = path.split("::{").next().unwrap_or(path);
+    let type_arguments = path.find("::<").filter(|_| path.ends_with('>'));
+    let path = &path[..type_arguments.unwrap_or(path.len())];
+    path.rsplit("::").next().unwrap_or(path)
+}
+
 /// Describes the first use of a hidden method in `mir`, outside the functions that `is_declared` accepts.
 pub(super) fn find_id_access(
     crate_name: &str,
@@ -40,7 +48,7 @@ pub(super) fn find_id_access(
             .split(['(', '='])
             .next()?
             .trim_end();
-        let is_declared = path.split("::").any(&is_declared);
+        let is_declared = is_declared(get_function_name(path));
         (!is_declared).then(|| format!("`{path}` in crate `{crate_name}` calls `{method}`"))
     })
 }
@@ -62,7 +70,28 @@ pub(super) fn find_library_id_access(
                 .find(|method| has_use(&callee, method))
         })?;
         let path = &symbol.name;
-        (!path.split("::").any(&is_declared))
+        (!is_declared(get_function_name(path)))
             .then(|| format!("`{path}` in crate `{crate_name}` calls `{method}`"))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_declaration_exempts_a_function_and_its_closures_but_no_module() {
+        for (path, is_exempt) in [
+            ("jobs::rank", true),
+            (
+                "jobs::<impl at src/lib.rs:1:1: 1:9>::rank::{closure#0}",
+                true,
+            ),
+            ("rank::compare", false),
+            ("jobs::rank::compare", false),
+        ] {
+            let mir =
+                format!("fn {path}(_1: Member) -> u32 {{\n    _0 = Member::to_bits(_1);\n}}\n");
+            let access = super::find_id_access("jobs", &mir, |name| name == "rank");
+            assert_eq!(access.is_none(), is_exempt, "{path}");
+        }
+    }
 }

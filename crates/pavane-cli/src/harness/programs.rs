@@ -197,22 +197,31 @@ pub fn build_checker(
             &cargo_arguments,
         )
     };
-    let (mut artifacts, mut source_hash) = (build_executable(&call)?, None);
-    if needs_source_hash {
-        let metadata = harness.load_metadata()?;
-        let hash = harness.hash_sources(&metadata, &artifacts)?;
-        // A file may have changed after rustc has read it.
-        artifacts = build_executable(&call)?;
+    let mut artifacts = build_executable(&call)?;
+    let metadata = needs_source_hash
+        .then(|| harness.load_metadata())
+        .transpose()?;
+    let hash_sources = |artifacts: &Artifacts| {
+        let hash = (metadata.as_ref()).map(|metadata| harness.hash_sources(metadata, artifacts));
+        hash.transpose()
+    };
+    let source_hash = hash_sources(&artifacts)?;
+    // A file may have changed after rustc has read it, or after it was hashed.
+    let rebuild_executable = |body: &str| {
+        let artifacts = build_executable(body)?;
         ensure!(
-            harness.hash_sources(&metadata, &artifacts)? == hash,
+            hash_sources(&artifacts)? == source_hash,
             "an input of package `{}` changed during the build; run the command again",
             package.name
         );
-        source_hash = Some(hash);
+        Ok(artifacts)
+    };
+    if needs_source_hash {
+        artifacts = rebuild_executable(&call)?;
     }
     let id_access = harness.inspect_local_crates(&artifacts, &unwind_argument)?;
     if let Some(access) = id_access.or(library_id_access) {
-        artifacts = build_executable(&format!(
+        artifacts = rebuild_executable(&format!(
             "pavane::checker::instrumentation::report_id_access({access:?});\n    {call}"
         ))?;
     }

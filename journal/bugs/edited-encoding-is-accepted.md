@@ -21,4 +21,4 @@ The store's sample is read and not written, so a new kind of record changes noth
 **Cost.** Each start of a role replays its sample. The stored type of an unedited store is the same.
 
 **Test.** `another_meaning_of_a_change_or_chunk_changes_the_format`, `edit_is_refused_until_a_value_supersedes_the_changes`, `edit_conflicts_only_with_the_description_of_an_earlier_version`.
-They use the new methods, so they did not compile before the fix.
+They use the new methods, so they cannot run without the fix. Exchanging `request_id` and `version` in both the writer and the reader of a payload gave the store another format.

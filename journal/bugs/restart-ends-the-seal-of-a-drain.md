@@ -14,4 +14,4 @@ Starting sealed was rejected: the `on start` procedures of an unreplicated role 
 
 **Cost.** One sync every 5 s of a seal. If the command dies, a node that crashes cannot start for up to 15 s. Protocols without durable procedures store nothing.
 
-**Test.** `node_that_crashes_after_a_drain_does_not_start_before_its_stop`.
+**Test.** `node_that_crashes_after_a_drain_does_not_start_before_its_stop`. Without the refusal, it waits for an exit that never comes.

@@ -73,6 +73,8 @@ choreography! {
         durable acknowledged_end: Cell<Option<EntryId>>,
         /// A commit of another replica that `log` contradicts, and the `operator_time_ms` at which that became known.
         durable lost_commit: Cell<Option<(DivergedCommit, u64)>>,
+        /// Whether this replica has diverged over an entry that it knows to be committed.
+        has_diverged_commit: bool,
         /// The last commit that each other member has announced.
         durable stored_commits: Cell<MemberMap<EntryId>>,
         /// The index of this process's last announcement.

@@ -128,7 +128,17 @@ impl Replica {
     ) -> bool {
         !self.contradicts_append(append)
             && (self.is_voting() || !self.was_absent_from(epoch.term, epoch.previous))
-            || self.handle_divergence(context)
+            || {
+                let has_commit = self.contradicts_append(append)
+                    || self.has_commit_after((epoch.term, epoch.previous));
+                self.handle_divergence(has_commit, context)
+            }
+    }
+
+    /// Whether this replica knows of a commit that the recovery which began `term` after `previous` has lacked.
+    fn has_commit_after(&self, (term, previous): (Term, EntryId)) -> bool {
+        let commit = self.find_known_commit();
+        commit.term < term && commit > previous
     }
 
     /// Whether `chunk` would replace the last entry of a disk that was absent from a recovery.
@@ -147,15 +157,22 @@ impl Replica {
         !self.contradicts_append(&chunk.append)
             && !chunk.term_ends.contradicts(self.find_known_commit())
             && !self.replaces_absent_entry(chunk)
-            || self.handle_divergence(context)
+            || {
+                let has_commit = self.contradicts_append(&chunk.append)
+                    || chunk.term_ends.contradicts(self.find_known_commit())
+                    || (chunk.epoch_starts.iter())
+                        .any(|(&term, &previous)| self.has_commit_after((term, previous)));
+                self.handle_divergence(has_commit, context)
+            }
     }
 
     /// Stops this replica, which may have the only newer disk, unless it accepts the loss. Returns
     /// whether it continues. A truncation could leave a part of a checkpoint, so it drops the whole log.
-    fn handle_divergence(&mut self, context: &mut Context) -> bool {
+    fn handle_divergence(&mut self, has_commit: bool, context: &mut Context) -> bool {
         if self.accepts_loss {
             self.discard_log("its group's leader has another history", context);
         } else {
+            self.has_diverged_commit |= has_commit;
             self.stop_as_diverged(context);
         }
         self.accepts_loss

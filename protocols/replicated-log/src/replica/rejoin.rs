@@ -99,6 +99,11 @@ impl Replica {
                  those entries, move away the directories of all replicas of the group except that one. Then run \
                  `pavane cluster accept-loss` on every machine",
             ),
+            _ if self.voting_status == VotingStatus::Diverged && !self.has_diverged_commit => Some(
+                "it has entries that its group's leader lacks, from before a recovery without this disk. They are committed \
+                 only if another replica's disk was rolled back. If none was, stop this node, move its directory away, and \
+                 start it. Otherwise stop the group, and put all current data directories back",
+            ),
             _ if self.voting_status == VotingStatus::Diverged => Some(
                 "it has committed entries that its group's leader lacks and would overwrite. Stop the group \
                  and put all current data directories back, or run `pavane cluster restore` or \

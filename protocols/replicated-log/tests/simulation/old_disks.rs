@@ -1,8 +1,8 @@
 //! Old disks that only the other replicas can recognize.
 
 use crate::recovery::{
-    DIVERGED, assert_problem, copy_disks, create_acceptance, create_backup, create_restore,
-    fork_history, restart_group, restart_on_disk, wait_for_service, write_values,
+    POSSIBLY_DIVERGED, assert_problem, copy_disks, create_acceptance, create_backup,
+    create_restore, fork_history, restart_group, restart_on_disk, wait_for_service, write_values,
 };
 use crate::{SECOND, assert_value, start_group, write_value};
 use pavane::Recovery;
@@ -27,7 +27,7 @@ fn replica_keeps_one_entry_that_an_earlier_recovery_lacked() {
         restart_on_disk(&mut cluster, 2, &newer_disk, Recovery::default());
         let expected = cluster.get_replica(2).get_last();
         cluster.run_for(3 * SECOND);
-        assert_problem(&mut cluster, 2, DIVERGED);
+        assert_problem(&mut cluster, 2, POSSIBLY_DIVERGED);
         assert_eq!(cluster.get_replica(2).get_last(), expected);
     }
 }
@@ -41,7 +41,7 @@ fn replica_keeps_one_entry_although_it_votes_in_the_next_recovery() {
         restart_group(&mut cluster, &disks, [Recovery::default(); 3]);
         let expected = cluster.get_replica(2).get_last();
         cluster.run_for(3 * SECOND);
-        assert_problem(&mut cluster, 2, DIVERGED);
+        assert_problem(&mut cluster, 2, POSSIBLY_DIVERGED);
         assert_eq!(cluster.get_replica(2).get_last(), expected);
     }
 }

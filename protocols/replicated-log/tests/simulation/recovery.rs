@@ -8,6 +8,7 @@ use pavane_simulation::{Records, TICK};
 
 pub const HOUR_MS: u64 = 3_600_000;
 pub const DIVERGED: &str = "it has committed entries that its group's leader lacks";
+pub const POSSIBLY_DIVERGED: &str = "it has entries that its group's leader lacks";
 pub const RESTORED: &str = "restored from a backup, and waiting";
 
 /// Each write of [`write_values`] begins a checkpoint pass of several entries, and a pull copies few.
@@ -208,12 +209,12 @@ fn replica_keeps_one_entry_that_the_recovery_lacked() {
     let (mut cluster, newer_disk) = fork_history(1, 1);
     restart_on_disk(&mut cluster, 2, &newer_disk, Recovery::default());
     cluster.run_for(3 * SECOND);
-    assert_problem(&mut cluster, 2, DIVERGED);
+    assert_problem(&mut cluster, 2, POSSIBLY_DIVERGED);
 }
 
 /// An open bug. The replica cannot distinguish this from the previous test, in which its entry was committed.
 #[test]
-#[should_panic(expected = "it has committed entries")]
+#[should_panic(expected = "it has entries that its group's leader lacks")]
 fn disk_with_an_uncommitted_entry_rejoins_after_a_recovery_without_it() {
     let (mut cluster, leader, _) = start_group(3, 0, &[]);
     write_values(&mut cluster, 1, "a");

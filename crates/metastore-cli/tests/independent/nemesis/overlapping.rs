@@ -248,7 +248,8 @@ impl Nemesis<'_> {
                         .create_connection(node)
                         .get_status(STATUS_TIMEOUT)?;
                     let problem = status["problem"].as_str().unwrap_or_default();
-                    let is_diverged = problem.starts_with("it has committed entries");
+                    let is_diverged =
+                        problem.starts_with("it has entries that its group's leader lacks");
                     (is_diverged || status["is_serving"] == true).then_some(is_diverged)
                 });
             if is_diverged {

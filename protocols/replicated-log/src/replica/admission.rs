@@ -76,7 +76,7 @@ pub struct RejoinHistory {
     pending_term: Term,
     pub(crate) admission_count: u32,
     /// The term of the admission that this process has lost, until it takes part in another one.
-    revoked_term: Option<Term>,
+    pub(crate) revoked_term: Option<Term>,
 }
 
 impl Replica {

@@ -144,6 +144,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
             },
             |(voter, _), (_, known)| voter.is_none_or(|member| known.get_entry(member).term == 2),
         )
+        .add_node_invariant(
+            "no process that the recovery has left out asks for an admission",
+            test_replica(|replica| !(replica.rejoin_history.revoked_term.is_some() && replica.epoch.term == 2 && replica.can_request_admission())),
+        )
         .expect_node(
             "the former process learns of its successor",
             test_replica(|replica| replica.voting_status == VotingStatus::Superseded),

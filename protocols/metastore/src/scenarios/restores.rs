@@ -56,12 +56,13 @@ fn mark_acceptance(restart_count: u32, recovery: Recovery) -> Vec<Recovery> {
     }))
 }
 
-/// The sequencer loses the only cut, which decides a transaction that one shard may not have applied.
+/// The sequencer loses the only cut, which decides a transaction that only one shard has applied.
 pub fn create_lost_decision() -> Scenario {
     create_nodes("accepted-loss-of-a-decision", 1)
         .set_parameter("trusts_disks", false)
         .add_setup(Setup::exclude("apply_decisions"))
         .add_setup(Setup::request("gateway", create_commit(1, &[], &[0, 1])))
+        .add_setup(Setup::start("apply_decisions", "shard"))
         .allow_restarts("shard", 1, INTACT)
         .allow_restarts("sequencer", 1, &[Disk::Empty])
         .map_recoveries("shard", mark_acceptance)
@@ -71,6 +72,14 @@ pub fn create_lost_decision() -> Scenario {
         .limit_abandonments(0)
         .limit_starts("reconcile_ownership", 1)
         .limit_starts("resolve_parts", 1)
+        .limit_starts("expire_part", 1)
+        .add_node_invariant("no shard aborts its part", |node| {
+            node.get_role::<Participant>().is_none_or(|shard| {
+                shard.source.applied.abort_floor == 0
+                    || shard.source.has_prepared
+                    || (0..2).any(|index| shard.get_newest(&find_key(index)).is_some())
+            })
+        })
         .add_node_invariant("the transaction keeps its version", |node| {
             node.get_role::<Participant>().is_none_or(|shard| {
                 let get_version = |index| Some(shard.get_newest(&find_key(index))?.1);

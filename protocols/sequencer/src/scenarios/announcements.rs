@@ -117,6 +117,16 @@ fn create_intact_terms() -> Scenario {
         )
         .allow_restarts("writer", 1, &[Disk::Intact])
         .add_node_invariant("intact disks stop no sequencer", |node| !has_loss(node))
+        .add_pair_invariant(
+            "a writer's watermark has the term of its cut",
+            |node| match node.get_role::<Source>() {
+                Some(source) => Some((source.get_received_cut(), source.get_sequencer_term())),
+                None => {
+                    (node.get_role::<Sequencer>()).map(|role| (role.ledger.cut_number, *role.term))
+                }
+            },
+            |left: &(u64, u64), right| left.0 != right.0 || left.1 == right.1,
+        )
         .expect_node("a writer has a cut of the second term", |node| {
             (node.get_role::<Source>()).is_some_and(|source| source.terms.sequencer == 1)
         })

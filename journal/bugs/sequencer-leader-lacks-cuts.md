@@ -16,6 +16,7 @@
 - That requires a watermark to have the term of its own cut. A pull or a grant used to attach the current term to older slices, and a shard stored the term of its whole inbox with the first slice.
 - Each leader asks all gateways for their watermarks, and after a failover all shards too. It waits for up to 100 ms and two syncs, and repeats the question to the silent ones. Every report of a shard is compared as well.
 - A lost watermark stops the sequencer durably, until a restore or `accept-loss`. A client's watermark never does.
+- So does a shard's session that the leader lacks. A model that wrote none of the code found that this first went unnoticed, and that shard's commits timed out. The scenario is `failover-without-session`.
 - A gateway reveals nothing of another epoch until the sequencer has verified its watermarks. Of an ended epoch, it accepts only verified counts.
 
 | Rejected | Reason |

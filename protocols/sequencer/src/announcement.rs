@@ -69,10 +69,32 @@ impl Sequencer {
         watermark: Watermark,
         context: &mut Context,
     ) {
-        if self.loss.is_none() && self.classify_watermark(watermark) == HistoryStatus::Lost {
+        if self.classify_watermark(watermark) == HistoryStatus::Lost {
+            self.record_loss(member, "cut", context);
+        }
+    }
+
+    /// The same for the session with `number` that `source` has in `epoch`. A grant raises no watermark.
+    pub(crate) fn detect_lost_session(
+        &mut self,
+        source: Member,
+        epoch: RecoveryId,
+        number: u64,
+        context: &mut Context,
+    ) {
+        if self.has_recovered()
+            && epoch == self.recovery_id
+            && number > self.get_session_number(source)
+        {
+            self.record_loss(source, "session", context);
+        }
+    }
+
+    fn record_loss(&mut self, member: Member, kind: &str, context: &mut Context) {
+        if self.loss.is_none() {
             let name = context.format_member(member);
             self.loss.set(Some(format!(
-                "the sequencer is behind {name}: its data is lost or an older copy ({name} has seen a cut that it lacks). {REMEDY}"
+                "the sequencer is behind {name}: its data is lost or an older copy ({name} has seen a {kind} that it lacks). {REMEDY}"
             )));
             context.set_problem(self.get_health(context).into_problem());
         }

@@ -218,6 +218,10 @@ impl Sequencer {
             .unwrap_or_default()
     }
 
+    pub(crate) fn get_session_number(&self, source: Member) -> u64 {
+        self.get_record(source).session.number
+    }
+
     pub(crate) fn get_session_id(&self, source: Member) -> SessionId {
         self.get_record(source).session.id
     }

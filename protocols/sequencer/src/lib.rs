@@ -435,8 +435,10 @@ choreography! {
         sequencer.(()) -> sources._: ();
         // A second name for the sequencer, so that an answer counts however late it is.
         let receiver: Sequencer = sources.(sequencer);
-        sources.((context.get_member(), self.list_session_watermarks())) -> receiver.answer: (Member, [Watermark; 2]);
+        sources.((context.get_member(), self.list_session_watermarks(), self.session.number))
+            -> receiver.answer: (Member, [Watermark; 2], u64);
         receiver.{ self.compare_watermarks(answer.0, &answer.1, context); }
+        receiver.{ self.detect_lost_session(answer.0, answer.1[0].epoch, answer.2, context); }
     }
 
     on timer repeat_announcement at sequencer: Sequencer every (get_repeat_interval(context))

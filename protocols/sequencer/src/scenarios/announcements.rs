@@ -14,6 +14,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_intact_terms(),
         create_witnessed_cut(),
         create_intact_evidence(),
+        create_new_session("failover-without-session", Disk::Old)
+            .expect_node("the new leader stops", has_loss),
+        create_new_session("failover-with-session", Disk::Intact)
+            .add_node_invariant("intact disks stop no sequencer", |node| !has_loss(node)),
     ]
 }
 
@@ -51,6 +55,11 @@ fn allow_failover(scenario: Scenario, disks: &[Disk]) -> Scenario {
             let id = RecoveryId::hash_parts(&1);
             vec![Recovery { id, ..recovery }]
         })
+}
+
+/// The writer gets a second session, and there is no cut.
+fn create_new_session(name: &str, disk: Disk) -> Scenario {
+    allow_failover(create_cluster(name, 1, 0), &[disk]).allow_restarts("writer", 1, &[Disk::Intact])
 }
 
 fn create_one_entry(name: &str) -> Scenario {

@@ -136,6 +136,18 @@ fn create_intact_terms() -> Scenario {
             },
             |left: &(u64, u64), right| left.0 != right.0 || left.1 == right.1,
         )
+        .add_pair_invariant(
+            "the first cut keeps its term after later ones",
+            |node| match node.get_role::<Source>() {
+                Some(source) => {
+                    (source.get_received_cut() == 1).then(|| source.get_sequencer_term())
+                }
+                None => (node.get_role::<Sequencer>())
+                    .filter(|role| role.ledger.cut_number > 0)
+                    .map(|role| role.find_term(1)),
+            },
+            |left: &u64, right| left == right,
+        )
         .expect_node("a writer has a cut of the second term", |node| {
             (node.get_role::<Source>()).is_some_and(|source| source.terms.sequencer == 1)
         })

@@ -131,6 +131,7 @@ const fn create_empty_part<R: Role>(name: &'static str) -> PartInfo {
         role: R::INFO.id,
         points: &[],
         has_unbounded_input: false,
+        senders: pavane_core::Senders::Unknown,
         trigger: None,
         create: None,
         decode: |_| Err(io::Error::other("a handler's frame is never stored")),

@@ -62,4 +62,7 @@ compared by the name's first statement: `nested_choices_and_blocks_that_begin_al
 `project/interruptible_parts.rs` finds the calls and `par` blocks that a region can cancel, at any depth in one choreography, and the exported flags have two cases for that. Assuming a region around every procedure was rejected, because it would refuse
 or change procedures that nothing interrupts. No block of `protocols/`, `examples/` or the manual changes its fingerprint. `a_region_of_a_caller_cannot_interrupt_a_step_of_its_callee` failed before.
 
-**Still open.** A region in one choreography, around a call to a second that calls a third, is not verified against the third. The constants with the flags would be cyclic if two choreographies call each other.
+A further model broke both fixes with `par`. Another name's earlier statement in a block made two blocks differ, which lost 285 of 400 deposits; such statements no longer count. A block of a callee exported no flags; it does now.
+
+**Still open.** A statement that all arms share moves before the label, although a send follows it in each arm. If a region of the chooser then skips the label, the send never follows. Keeping every such statement in its arms would change
+the fingerprints of durable procedures and refuse some, and was not tried. A region in one choreography, around a call to a second that calls a third, is not verified against the third. The constants with the flags would be cyclic if two choreographies call each other.

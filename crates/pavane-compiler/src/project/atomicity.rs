@@ -118,6 +118,16 @@ impl<'a> Verifier<'a> {
                 let cases = cases
                     .filter(|&case| list_splits(case).iter().any(|split| !split.is_round_trip));
                 (verification.split_flags).insert(name, cases.map(OuterAccesses::get_flag).sum());
+            } else if self.has_caller(Procedure::ROOT_BODY, name) {
+                // A region of a caller in another choreography cancels the block too.
+                let outer = self.find_outer_accesses(body, name).with_interruption(true);
+                if list_splits(outer).iter().any(|split| !split.is_round_trip) {
+                    let cases = OuterAccesses::CASES
+                        .into_iter()
+                        .filter(|case| case.is_interruptible);
+                    (verification.split_flags)
+                        .insert(name, cases.map(OuterAccesses::get_flag).sum());
+                }
             }
         }
         verification

@@ -325,7 +325,9 @@ fn run_passes(
                     has_new_repairs,
                 });
             }
-            projection.split_flags.extend(split_flags);
+            for (name, flags) in split_flags {
+                *projection.split_flags.entry(name).or_default() |= flags;
+            }
             project_body(&mut projection, body, &graph, budget, diagnostics);
             projection.graphs.insert(body, graph);
         }

@@ -139,12 +139,13 @@ fn find_common_action(view: &View, paths: &mut [Path]) -> Option<ActionId> {
                 .find(|body| body.participants.contains(&view.name))?
                 .statements
             {
+                let (part_count, action_count) = (signature.parts.len(), signature.actions.len());
                 _ = signature.add_statement(statement);
-                if (statement.get_action())
-                    .is_some_and(|action| procedure[action].name == view.name)
-                {
+                let mut actions = signature.actions[action_count..].iter();
+                if actions.any(|&action| procedure[action].name == view.name) {
                     break;
                 }
+                signature.parts.truncate(part_count);
             }
         }
     }

@@ -313,6 +313,7 @@ fn nested_choices_and_blocks_that_begin_alike_do_not_hide_a_split() {
     let chain = format!("if b.(y) {{ {first} }} else if b.(z) {{ {second} }} else {{ {third} }}");
     for choice in [
         chain.clone(),
+        "if b.(y) { par { b.{ one(); } a.{ store(x); } } and { a.{ log(); } } } else { par { b.{ two(); } a.{ store(x); } } and { a.{ log(); } } }".to_owned(),
         format!("if b.(w) {{ if a.(x > 0) {{ {chain} }} else {{ a.{{ one(); }} }} }} else {{ if a.(x > 0) {{ {first} }} else {{ a.{{ two(); }} }} }}"),
         "if b.(y) { par { a.{ store(x); } } and { a.{ one(); } } } else { par { a.{ store(x); } } and { a.{ two(); } } }".to_owned(),
     ] {
@@ -378,6 +379,26 @@ fn get_relayed_flags(call: &str) -> String {
 #[test]
 fn a_procedure_exports_the_steps_of_its_callees_that_a_region_would_interrupt() {
     assert_eq!(get_relayed_flags("call run() at a with b;"), "24u8");
+}
+
+#[test]
+fn a_procedure_exports_the_steps_of_its_blocks_that_a_region_would_interrupt() {
+    let block = "yield a; a.{ debit(); } let c: C = b.(member); a.(1) -> c._: u32; yield a;";
+    assert_eq!(
+        get_relayed_flags(&format!("par {{ {block} }} and {{ b.{{ log(); }} }}")),
+        "24u8"
+    );
+}
+
+/// An open bug: the debit moves before the label, which a timeout of the chooser skips.
+#[test]
+#[should_panic(expected = "end step in Receive")]
+fn a_merged_statement_stays_with_a_send_that_the_region_of_the_chooser_can_skip() {
+    let body = "within b.(DELAY) {
+        let a: A = b.(member); b.(1) -> a._: u32; let c: C = a.(member); wait b.(is_open);
+        if b.(y) { a.{ debit(); } a.(1) -> c._: u32; } else { a.{ debit(); } a.(2) -> c._: u32; }
+    }";
+    assert_atomic("on request run() at b: B {", body, "debit(", "send _");
 }
 
 /// An open bug: a constant that named the callee's would be cyclic if two choreographies call each other.

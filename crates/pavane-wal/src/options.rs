@@ -40,8 +40,8 @@ pub struct Options {
     pub copies_metadata: bool,
     /// The time between two syncs of those copies, while records are appended. A power loss discards the later ones.
     pub metadata_sync_interval: Duration,
-    /// An offset after which no caller has relied on the log, if one is known. Recovery then accepts a deleted or
-    /// unreadable part of the last segments that follows it.
+    /// An offset after which no caller has relied on the log, if one is known. Recovery then accepts a deleted last
+    /// segment whose metadata file reaches it.
     pub acknowledged_offset: Option<u64>,
 }
 

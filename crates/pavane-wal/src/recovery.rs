@@ -371,11 +371,14 @@ impl Recovery {
                 return Ok(true);
             }
             let tail_error = self.scan.take().and_then(SegmentScan::into_tail_error);
-            self.tail_error = self.tail_error.take().or(tail_error);
+            self.tail_error = (self.tail_error.take().into_iter().chain(tail_error))
+                .max_by_key(Error::is_unreadable);
             if self.next_sequence >= self.manifest.end_sequence {
                 let is_complete = (self.options.acknowledged_offset)
                     .is_some_and(|offset| offset <= self.index.end_offset);
-                let error = self.tail_error.take().filter(|_| !is_complete);
+                // An unreadable batch may be readable again later, and would then overlap the next segment.
+                let error =
+                    (self.tail_error.take()).filter(|error| error.is_unreadable() || !is_complete);
                 return error.map_or(Ok(false), Err);
             }
             self.scan = Some(self.open_next_scan()?);

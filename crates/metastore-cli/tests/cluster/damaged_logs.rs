@@ -229,13 +229,13 @@ async fn corrupt_files_are_deleted_only_if_space_is_short_and_the_other_replicas
 }
 
 #[tokio::test]
-async fn bad_sector_without_data_stops_no_replica() {
+async fn bad_sector_stops_a_replica_only_if_it_could_hold_a_batch() {
     let cluster = start_cluster();
     let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
     let library_path = compile_library(&cluster, "failing_read");
     cluster.apply_action("kill", &names[2..]);
     // The first unused block could hold a further batch, and a later one could not.
-    for block_distance in [0, 2] {
+    for block_distance in [2, 0] {
         let (key, value) = ("key".into(), Some("value".into()));
         (client
             .commit_writes(Vec::new(), vec![Write { key, value }])
@@ -255,8 +255,12 @@ async fn bad_sector_without_data_stops_no_replica() {
             .env("LD_PRELOAD", &library_path)
             .env("BAD_INODE", inode.to_string())
             .env("BAD_OFFSET", offset.to_string());
-        expect_success(command.output().unwrap());
+        match block_distance {
+            0 => assert_failure(command.output().unwrap(), "the log is kept"),
+            _ => _ = expect_success(command.output().unwrap()),
+        }
     }
+    cluster.run_pavane(&["start", &names[1]]);
     commit_value(&client, 1).await;
 }
 

@@ -16,6 +16,8 @@ A second cut covers the shard's entries on the same keys before the trim point. 
 | The shard commits its part as a new transaction | It gets another version, and a read at an earlier cut sees one half |
 | Cover all entries of that shard | Those after the part may be uncommitted, and must get new versions |
 
+The first version tested only the shard's own last recovery. A model that wrote none of the code started the shards twice before the sequencer, and the transaction was split. A durable flag now lasts until the next session.
+
 **Limits.** The histories have the ids of requests, not of attempts. A found transaction must therefore follow every position that the shard knows, and exceed the version of each key of the part, which excludes a retry of an applied request.
 Only its home also compares the content. A shard that lost its part, or that lagged by more than `min_retained_bytes`, still lacks its half.
 

@@ -195,6 +195,8 @@ choreography! {
         recovery_id: RecoveryId,
         /// The transactions that were undecided at the start, until the histories are compared.
         recovered_transactions: TransactionIds,
+        /// Whether the source had prepared transactions at an accepted loss, and has had no session since.
+        durable is_resolution_due: Cell<bool>,
         /// Whether the claim waits for [`Source::end_resolution`].
         is_resolving: bool,
         /// The decisions of those transactions at other sources, after an accepted loss.

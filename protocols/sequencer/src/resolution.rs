@@ -30,11 +30,12 @@ pub struct Resolution {
 }
 
 impl Source {
-    /// Withholds the claim until [`Self::end_resolution`], if an operator has just accepted a loss. A role that can find
+    /// Withholds the claim until [`Self::end_resolution`], if an operator has accepted a loss since the last session. A role that can find
     /// the decisions of other sources calls it after [`Self::restore_transactions`].
     pub fn begin_resolution(&mut self, context: &Context) {
-        self.is_resolving =
-            self.has_prepared && self.is_recovering() && context.get_recovery().accepts_loss;
+        let is_due = *self.is_resolution_due || context.get_recovery().accepts_loss;
+        self.is_resolving = self.has_prepared && self.is_recovering() && is_due;
+        self.is_resolution_due.set(self.is_resolving);
     }
 
     /// Returns the lowest position that a prepared transaction can have. Slices arrive in order.

@@ -284,6 +284,7 @@ impl Source {
         if !self.is_uncompared() {
             self.recovered_transactions = TransactionIds::default();
             self.resolution = Resolution::default();
+            self.is_resolution_due.set(false);
         }
     }
 

@@ -1,14 +1,14 @@
 //! An operator accepts the loss of the sequencer's disks, while one shard has missed the slice of a transaction.
 
 use crate::restores::create_commit;
-use crate::{Cluster, GATEWAY, SEQUENCER};
+use crate::{Cluster, GATEWAY, SEQUENCER, SHARD};
 use metastore::{CommitResponse, commit, read, read_log};
 use pavane_simulation::Records;
 
 const LAGGING_SHARD: usize = GATEWAY + 1;
 
 /// Pauses the second shard `tick_count` after a put on it and a transaction. Returns whether that was acknowledged.
-fn verify_atomicity(tick_count: u32, keeps_old_disks: bool) -> bool {
+fn verify_atomicity(tick_count: u32, keeps_old_disks: bool, restarts_shards: bool) -> bool {
     let mut cluster = Cluster::start_with_groups(&[("shard", 1)]);
     cluster.commit_until_answered(&create_commit(1, 2));
     let old_disks = cluster.copy_disks();
@@ -30,6 +30,15 @@ fn verify_atomicity(tick_count: u32, keeps_old_disks: bool) -> bool {
     }
     cluster.simulation.machines[LAGGING_SHARD].is_paused = false;
     cluster.restore_disks(disks, None, true);
+    if restarts_shards {
+        SEQUENCER.for_each(|index| cluster.simulation.kill_node(index));
+        cluster.run_ticks(4000);
+        let indices = || SHARD.chain([LAGGING_SHARD]);
+        indices().for_each(|index| cluster.simulation.kill_node(index));
+        indices()
+            .for_each(|index| cluster.simulation.machines[index].recovery.accepts_loss = false);
+        (indices().chain(SEQUENCER)).for_each(|index| cluster.simulation.start_node(index));
+    }
     cluster.run_ticks(8000);
     let keys = Vec::from_iter(transaction.writes.iter().map(|write| write.key.clone()));
     let items = cluster.call_gateway(&read::Request { keys }).items;
@@ -60,8 +69,9 @@ fn verify_atomicity(tick_count: u32, keeps_old_disks: bool) -> bool {
 
 #[test]
 fn accepted_loss_of_the_sequencer_completes_a_transaction_that_one_shard_has_applied() {
-    for keeps_old_disks in [false, true] {
-        let results = (0..10).map(|tick_count| verify_atomicity(tick_count, keeps_old_disks));
+    for (keeps_old_disks, restarts_shards) in [(false, false), (true, false), (false, true)] {
+        let results = (0..10)
+            .map(|tick_count| verify_atomicity(tick_count, keeps_old_disks, restarts_shards));
         let results = Vec::from_iter(results);
         assert!(!results[0] && results[9], "{results:?}");
     }

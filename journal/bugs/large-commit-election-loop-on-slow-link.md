@@ -10,13 +10,16 @@
 the progress every 100 ms. A leader does not step down while a majority confirms, up to the ten `quorum_timeout`s that a slow disk already gets. No timeout is longer: a sender that stops in the middle of a message is suspected
 at most 175 ms later than after a heartbeat. A leader that cannot commit sends only its window of long messages, so it cannot suppress elections for longer than those take.
 
+The first version always kept such a leader. A tester then slowed only the leader's link to 10 Mbit/s: elections had been what replaced it, and short puts now took 11 s. So a follower counts partial input
+only if its link to another replica has also been slow within a minute. One election thus tries a second leader, and at most about one a minute recurs where all links are slow.
+
 | Option | Result |
 |---|---|
 | Split entries into fragments of 128 KiB | Rejected by argument: a batch is taken once for each interval of up to 21 ms, which would cap the throughput, and a split record cannot be undone |
 | Let heartbeats overtake | Rejected by argument: the kernel's buffer holds megabytes before them, and each would start a catch-up of the entry that is arriving |
 | Count any bytes from the leader's node | Rejected: the probes of a hung leader would suppress elections |
 
-**Test.** `longest_commit_causes_no_election_as_root` in `crates/metastore-cli/tests/cluster/slow_machines.rs`, at 40 Mbit/s. Before, the term rose from 1 to 3.
+**Test.** `longest_commits_cause_no_election_loop_as_root` and `leader_with_the_only_slow_link_is_replaced_as_root` in `crates/metastore-cli/tests/cluster/slow_machines.rs`, at 40 Mbit/s. Before, one such commit raised the term from 1 to 3.
 A first version allowed two elections, and passed without the fix: with only the senders' rates limited, one follower gets the entry first, and commits it as the next leader.
 
 **Remains.** Small commits of that group wait behind the long entry, since the log is ordered.

@@ -7,12 +7,12 @@ use metastore::{Write, scan};
 use tokio::runtime::Runtime;
 
 use crate::namespaces::{Network, get_host};
-use crate::support::{Cluster, EXECUTABLE_DIRECTORY, wait_until};
+use crate::support::{Cluster, EXECUTABLE_DIRECTORY};
 
 const REPLICA_COUNT: usize = 3;
 
-/// Runs `test` on a shard whose replicas send at `rate_mbit`. A further machine has the other nodes.
-fn run_on_slow_links(rate_mbit: u32, test: impl FnOnce(&Cluster) + Send + 'static) {
+/// Runs `test` on a shard whose replicas have a machine each, and equal ranks. A further machine has the other nodes.
+fn run_on_machines(test: impl FnOnce(&Cluster, &Network) + Send + 'static) {
     // The build may need the network.
     let executable_directory = &*EXECUTABLE_DIRECTORY;
     let run_test = move || {
@@ -21,6 +21,7 @@ fn run_on_slow_links(rate_mbit: u32, test: impl FnOnce(&Cluster) + Send + 'stati
         let mut topology = format!(
             "group = [{{ kind = 'shard', replicas = {REPLICA_COUNT} }}, {{ kind = 'sequencer', replicas = 1 }}, {{ kind = 'gateway' }}]\n"
         );
+        topology += "parameters = { election_rank = 0 }\n";
         for index in 0..=REPLICA_COUNT {
             let kinds = if index < REPLICA_COUNT {
                 "'shard'"
@@ -46,8 +47,7 @@ fn run_on_slow_links(rate_mbit: u32, test: impl FnOnce(&Cluster) + Send + 'stati
             network.run_command(index, &command);
         }
         cluster.run_pavane(&["status", "--wait"]);
-        (0..REPLICA_COUNT).for_each(|index| network.limit_rate(index, rate_mbit));
-        test(&cluster);
+        test(&cluster, &network);
     };
     std::thread::spawn(run_test).join().unwrap();
 }
@@ -74,22 +74,41 @@ fn get_shard_term(cluster: &Cluster) -> u64 {
         .unwrap()
 }
 
+fn commit_longest_writes(cluster: &Cluster) {
+    let (client, writes) = (cluster.create_client(), create_writes("large", 64, 65_000));
+    (Runtime::new()
+        .unwrap()
+        .block_on(client.commit_writes(Vec::new(), writes)))
+    .unwrap();
+}
+
 /// The two copies take 1.7 s, which exceeds both `election_timeout` and `quorum_timeout`.
 #[test]
 #[ignore = "needs root"]
-fn longest_commit_causes_no_election_as_root() {
-    run_on_slow_links(40, |cluster| {
-        wait_until(|| cluster.wait_for_leader("shard-0") == "shard-0-0");
+fn longest_commits_cause_no_election_loop_as_root() {
+    run_on_machines(|cluster, network| {
+        (0..REPLICA_COUNT).for_each(|index| network.limit_rate(index, 40));
+        // The first one may cause an election, which shows that another leader is no faster.
+        commit_longest_writes(cluster);
         let first_term = get_shard_term(cluster);
-        Runtime::new().unwrap().block_on(async {
-            let writes = create_writes("large", 64, 65_000);
-            cluster
-                .create_client()
-                .commit_writes(Vec::new(), writes)
-                .await
-                .unwrap();
-        });
-        assert_eq!(get_shard_term(cluster), first_term);
+        (0..3).for_each(|_| commit_longest_writes(cluster));
+        let election_count = get_shard_term(cluster) - first_term;
+        assert!(election_count <= 1, "{election_count} elections");
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn leader_with_the_only_slow_link_is_replaced_as_root() {
+    run_on_machines(|cluster, network| {
+        let leader = cluster.wait_for_leader("shard-0");
+        let address = cluster
+            .list_nodes("http_address", |node| node["name"] == *leader)
+            .remove(0);
+        let index = (0..REPLICA_COUNT).find(|&index| address.starts_with(&get_host(index)));
+        network.limit_rate(index.unwrap(), 10);
+        commit_longest_writes(cluster);
+        assert_ne!(cluster.wait_for_leader("shard-0"), leader);
     });
 }
 
@@ -98,7 +117,8 @@ fn longest_commit_causes_no_election_as_root() {
 #[ignore = "needs root"]
 fn scans_that_exceed_a_link_leave_it_to_short_requests_as_root() {
     const SCANNER_COUNT: usize = 100;
-    run_on_slow_links(100, |cluster| {
+    run_on_machines(|cluster, network| {
+        (0..REPLICA_COUNT).for_each(|index| network.limit_rate(index, 100));
         Runtime::new().unwrap().block_on(async {
             let client = cluster.create_client();
             for index in 0..10 {

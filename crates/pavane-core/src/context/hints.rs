@@ -121,7 +121,8 @@ impl Context<'_> {
     }
 
     /// Whether a part of a long message from `member`, a node of this group, has arrived within `max_age`.
-    /// Its later messages wait behind that one.
+    /// Its later messages wait behind that one. It is false until the link to another node of the group, if
+    /// there is one, has been slow too.
     pub fn is_receiving_from(&self, member: Member, max_age: Duration) -> bool {
         let times = &self.environment.hints.receive_times;
         let time = member.get_node_index().and_then(|index| times.get(&index));

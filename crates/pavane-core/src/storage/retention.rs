@@ -87,10 +87,13 @@ impl Retention {
     }
 
     /// Lowers the free bytes of a file system so that what no deletion frees can still be rewritten once
-    /// they are used up, beside half of its reserve.
+    /// they are used up, beside its margin and half of its reserve.
     pub fn reserve_unphased_bytes(&self, space: DiskSpace) -> u64 {
         let limit_bytes = space.free_bytes.midpoint(space.available_bytes);
-        (space.free_bytes).min(limit_bytes.saturating_sub(self.unphased_bytes))
+        (space.free_bytes).min(
+            limit_bytes
+                .saturating_sub(self.unphased_bytes + self.unphased_bytes.min(MAX_MARGIN_BYTES)),
+        )
     }
 
     /// Whether so little space is free that this node retains no entry behind the checkpoint.
@@ -288,7 +291,7 @@ mod tests {
             );
         }
         let space = create_space(300, 500).unwrap();
-        assert_eq!(retention.reserve_unphased_bytes(space), 200 << 20);
+        assert_eq!(retention.reserve_unphased_bytes(space), 168 << 20);
     }
 
     #[test]

@@ -25,7 +25,7 @@ const MAX_BYTES_PER_SECOND: u64 = 4 << 30;
 pub(crate) struct LogDisk {
     reader: Reader,
     path: PathBuf,
-    /// The nodes with a log on this host, which are presumed to share the file system.
+    /// The nodes with a log on this host that may share the file system.
     sharing_count: u64,
     scrubber: Scrubber,
     read_ahead: RefCell<ReadAhead>,

@@ -15,6 +15,8 @@ use crate::wire::Packet;
 const MIN_PARTIAL_BYTES: usize = 32 << 10;
 /// The time for which a receiver has incomplete packets before it confirms them, and between two confirmations.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
+/// The time for which a link counts as slow after such a confirmation.
+const SLOW_LINK_LIFETIME: Duration = Duration::from_secs(60);
 /// The queued output at which a peer counts as congested.
 const CONGESTED_BYTES: usize = 1 << 20;
 /// A shorter payload does not make a peer count as congested.
@@ -26,8 +28,13 @@ pub(super) struct PartialInput {
     confirmation_time: Duration,
 }
 
-/// By node index.
-pub(super) type PartialInputs = BTreeMap<usize, PartialInput>;
+/// The long messages between this node and the other replicas, by node index.
+#[derive(Default)]
+pub(super) struct LongMessages {
+    partial_inputs: BTreeMap<usize, PartialInput>,
+    /// When a message from or to each was last in progress for [`CONFIRMATION_INTERVAL`].
+    slow_times: BTreeMap<usize, Duration>,
+}
 
 impl Server {
     /// Follows the queuing of a payload of `byte_count` bytes for the peer `node_index`.
@@ -55,13 +62,14 @@ impl Server {
     /// Follows a read from the peer `node_index`, which has left an incomplete packet of `byte_count` bytes.
     pub(super) fn record_partial_input(&mut self, node_index: usize, byte_count: usize) {
         if byte_count < MIN_PARTIAL_BYTES {
-            self.partial_inputs.remove(&node_index);
+            self.long_messages.partial_inputs.remove(&node_index);
             return;
         } else if self.membership.get_group_index(node_index) != self.group_index {
             return;
         }
         let next_time = self.now + CONFIRMATION_INTERVAL;
         let input = self
+            .long_messages
             .partial_inputs
             .entry(node_index)
             .or_insert(PartialInput {
@@ -72,10 +80,28 @@ impl Server {
         if std::mem::replace(&mut input.byte_count, byte_count) == byte_count {
             return;
         }
-        self.node.record_partial_input(node_index);
         if self.now >= input.confirmation_time {
             input.confirmation_time = next_time;
+            self.long_messages.slow_times.insert(node_index, self.now);
             self.send_packet(node_index, Packet::PartialDelivery, Bytes::new());
         }
+        if !self.may_have_faster_link(node_index) {
+            self.node.record_partial_input(node_index);
+        }
+    }
+
+    /// Whether the group has other peers than `node_index`, and none has recently been slow too. An election
+    /// then replaces a leader whose own link is slow.
+    fn may_have_faster_link(&self, node_index: usize) -> bool {
+        let mut times = self.long_messages.slow_times.iter();
+        self.membership.list_groups()[self.group_index].nodes.len() > 2
+            && !times
+                .any(|(&index, &time)| index != node_index && self.now < time + SLOW_LINK_LIFETIME)
+    }
+
+    /// Handles a [`Packet::PartialDelivery`] of the peer `node_index`.
+    pub(super) fn record_partial_delivery(&mut self, node_index: usize) {
+        self.long_messages.slow_times.insert(node_index, self.now);
+        self.node.record_partial_delivery(node_index);
     }
 }

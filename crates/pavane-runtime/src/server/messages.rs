@@ -234,7 +234,7 @@ impl Server {
             Packet::PartialDelivery
                 if self.membership.get_group_index(source) == self.group_index =>
             {
-                self.node.record_partial_delivery(source)
+                self.record_partial_delivery(source)
             }
             Packet::Shortage(shortage, storage) => (self.shortage_monitor.as_mut())
                 .filter(|_| self.membership.get_group_index(source) == self.group_index)

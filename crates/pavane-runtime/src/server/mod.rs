@@ -116,7 +116,7 @@ pub(crate) struct Server {
     /// The nodes that are told when this node starts or stops leading, by index.
     subscribers: HashMap<usize, Subscriber>,
     rounds: pacing::Rounds,
-    partial_inputs: long_messages::PartialInputs,
+    long_messages: long_messages::LongMessages,
     start_time: Instant,
     /// The start of the current turn, since `start_time`.
     now: Duration,

@@ -71,8 +71,11 @@ impl Server {
         };
         let mut history = DiskHistory::load(directory, &manifest, &entry, durability)?;
         let suspension_file = SuspensionFile::load(&path)?;
-        let sharing_count = (manifest.nodes.iter())
-            .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())
+        let local_replicas = (manifest.nodes.iter())
+            .filter(|other| other.group.is_some() && other.get_host() == entry.get_host());
+        let sharing_count = local_replicas.clone().count();
+        let disk_sharing_count = local_replicas
+            .filter(|other| may_share_file_system(&path, &path.with_file_name(&other.name)))
             .count();
         let local_nodes = manifest
             .nodes
@@ -100,7 +103,7 @@ impl Server {
                 log_directory,
                 replica_group.clone(),
                 settings.allow_lost_disk,
-                sharing_count,
+                disk_sharing_count,
                 &mut history,
                 create_node,
             )
@@ -189,7 +192,7 @@ impl Server {
             leadership: None,
             subscribers: Default::default(),
             rounds: Default::default(),
-            partial_inputs: Default::default(),
+            long_messages: Default::default(),
             start_time: Instant::now(),
             now: Duration::ZERO,
             stop_time: None,
@@ -200,6 +203,14 @@ impl Server {
             warning_count: (0, 0),
             input_buffer: Vec::new(),
         })
+    }
+}
+
+/// Compares sizes and not devices, since the subvolumes of one file system have different ones.
+fn may_share_file_system(first: &std::path::Path, second: &std::path::Path) -> bool {
+    match [first, second].map(rustix::fs::statvfs) {
+        [Ok(first), Ok(second)] => first.f_blocks == second.f_blocks,
+        _ => true,
     }
 }
 

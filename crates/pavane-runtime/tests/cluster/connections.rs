@@ -177,7 +177,8 @@ pub async fn new_responses_displace_no_client_that_reads() {
         length: RESPONSE_BYTES as _,
     });
     let mut reader = open_stream(&cluster, FRONT, &input).await;
-    let (mut buffer, mut read_bytes) = (vec![0; 1 << 20], 0);
+    let (mut buffer, mut read_bytes) = (vec![0; 128 << 10], 0);
+    // These reads are too short for the poller to report the socket, so its client is the least recently active.
     let mut other_streams = Vec::new();
     while read_bytes < RESPONSE_BYTES {
         reader
@@ -185,7 +186,7 @@ pub async fn new_responses_displace_no_client_that_reads() {
             .await
             .expect("the node keeps the connection of the first reader");
         read_bytes += buffer.len();
-        if other_streams.len() < 6 {
+        if other_streams.len() < 4 {
             let mut stream = open_stream(&cluster, FRONT, &input).await;
             // This is beyond the answer to the handshake, and within both a response and its refusal.
             stream.read_exact(&mut [0; 48]).await.unwrap();

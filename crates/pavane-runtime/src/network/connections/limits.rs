@@ -376,7 +376,9 @@ impl Connections {
                 .into_iter();
             let stalled =
                 clients.filter(|(_, client)| client.usage.output_time + STALL_TIMEOUT <= self.now);
-            self.close_readers(stalled.map(|(id, _)| id).collect(), max_bytes);
+            let mut ids = Vec::from_iter(stalled.map(|(id, _)| id));
+            ids.retain(|&id| !self.probe_reader(id));
+            self.close_readers(ids, max_bytes);
         }
         let has_room = self.limits.output_bytes <= max_bytes;
         if !has_room {
@@ -384,6 +386,20 @@ impl Connections {
             self.limits.schedule_expiry(self.now);
         }
         has_room
+    }
+
+    /// Returns whether the socket of `id` accepts more output. The poller reports that only once a third
+    /// of its buffer is free, which takes a slow reader longer than [`STALL_TIMEOUT`].
+    fn probe_reader(&mut self, id: ConnectionId) -> bool {
+        let Some(connection) = find_slot(&mut self.slots, id).filter(|slot| slot.is_write_blocked)
+        else {
+            return true;
+        };
+        let queued_bytes = connection.channel.get_queued_bytes();
+        let has_written = connection.channel.flush_output().is_ok()
+            && connection.channel.get_queued_bytes() < queued_bytes;
+        self.record_output(id, has_written);
+        has_written
     }
 
     /// Closes `ids` in order, while the unread output exceeds `max_bytes`.

@@ -8,6 +8,7 @@
 
 **Fix.** At each start until it votes, the runtime exports the entries after the last damage, up to 256 MiB, and passes them to the replica. That keeps them in memory, and raises its term to theirs.
 If the disks allow no recovery, the candidate adopts them like those of a witness. They only extend its log, from a position that both have. The ordinary rule then counts the corrupt replica, whose end is covered.
+They also answer repairs, which the first version omitted (`corrupt_log_supplies_the_payload_that_the_only_other_holder_has_damaged`).
 
 | Rejected | Reason |
 |---|---|

@@ -393,6 +393,15 @@ async fn majority_with_corrupt_logs_supplies_the_commit_that_the_intact_replica_
     }
 }
 
+#[tokio::test]
+async fn corrupt_log_supplies_the_payload_that_the_only_other_holder_has_damaged() {
+    let (cluster, client) = stop_with_lagging_replica().await;
+    corrupt_log(&cluster, SHARD_REPLICAS[0], 2);
+    damage_value(&cluster, SHARD_REPLICAS[1], 5);
+    cluster.run_pavane(&["up"]);
+    verify_log_entry(&client, 5).await;
+}
+
 /// An open bug. Each entry is intact somewhere, but a corrupt log supplies only those after its damage.
 #[tokio::test]
 #[should_panic(expected = "its stored data is lost")]

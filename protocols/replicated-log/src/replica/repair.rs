@@ -249,8 +249,10 @@ impl Replica {
         for &entry in &request.entries {
             if byte_count < REPLY_BYTES
                 && !timer.is_expired(payloads.len(), byte_count, context)
-                && self.contains_entry(entry)
-                && let Some(payload) = self.read_entry(entry.index, context)
+                && let Some(payload) = match self.contains_entry(entry) {
+                    true => self.read_entry(entry.index, context),
+                    false => self.salvaged_entries.find_payload(entry),
+                }
             {
                 byte_count += get_entry_bytes(&payload);
                 payloads.push((entry, payload));

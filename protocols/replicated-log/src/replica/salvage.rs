@@ -24,6 +24,12 @@ impl SalvagedEntries {
         Some(EntryId { term, index })
     }
 
+    pub(super) fn find_payload(&self, position: EntryId) -> Option<Bytes> {
+        let offset = position.index.checked_sub(self.previous.index + 1)?;
+        let entry = self.entries.get(offset as usize)?;
+        (entry.term == position.term).then(|| entry.payload.clone())
+    }
+
     /// Whether they continue the log that ends at `last`.
     fn can_extend(&self, last: EntryId) -> bool {
         self.get_position(last.index) == Some(last) && self.get_position(last.index + 1).is_some()

@@ -31,4 +31,4 @@ In the simulation's `moves/outcomes.rs`, before the fix:
 - `outcomes_expire_although_their_shard_keeps_moving`: `[100, 100]` outcomes after 200 s.
 - `a_group_without_commits_keeps_imported_outcomes_within_its_limits`: `left: 32`, `right: 2`.
 
-Scenario `retry-below-floor-of-target`, mutation `floor-drops-recent-outcome`. A chunk has one more byte for each outcome. An idle group now drops its expired outcomes beyond `min_outcome_count`, as a busy one did.
+Scenarios `retry-below-floor-of-target` and `routed-retry-below-floor`, mutation `floor-drops-recent-outcome`. A chunk has one more byte for each outcome. An idle group now drops its expired outcomes beyond `min_outcome_count`, as a busy one did.

@@ -306,18 +306,23 @@ fn create_request_after_cancellation() -> Scenario {
 }
 
 /// The target has dropped higher request ids of the client than that of the moved outcome.
-fn create_retry_below_floor() -> Scenario {
+fn create_retry_below_floor(name: &str) -> Scenario {
     let add_commit = |scenario: Scenario, (request_id, key_index)| {
         let request = create_commit(request_id, &[], &[key_index]);
         scenario.add_setup(Setup::request("gateway", request))
     };
-    let store = create_store("retry-below-floor-of-target", 1).set_parameter("outcome_window", 2);
+    let store = create_store(name, 1).set_parameter("outcome_window", 2);
     [(2, 1), (3, 1), (4, 1), (5, 1), (1, 0)]
         .into_iter()
         .fold(store, add_commit)
         .add_setup(Setup::request("gateway", create_move(1)))
-        .add_setup(Setup::request("gateway", list_shards::Request {}))
         .add_request("gateway", create_commit(1, &[], &[0]))
+}
+
+/// A refusal as `Expired` counts as progress. With the current map and without timeouts, no refusal is correct.
+fn create_routed_retry_below_floor() -> Scenario {
+    create_retry_below_floor("routed-retry-below-floor")
+        .add_setup(Setup::request("gateway", list_shards::Request {}))
         .add_monitor(
             "the retry is not refused",
             forbid_refusal::<commit::Request>,
@@ -493,7 +498,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_commit(8, &[], &[0])),
             )
             .require_progress(&[]),
-        create_retry_below_floor(),
+        create_retry_below_floor("retry-below-floor-of-target").require_progress(&[]),
+        create_routed_retry_below_floor(),
         create_listing_with_timeouts(),
         create_repeated_cancellation(),
         create_split_retry(),

@@ -136,7 +136,7 @@ fn refuse_as_busy(group_index: u32) -> Refusal {
 
 impl Shard {
     /// Returns the moves of this group, unless old disks could still undo one of them unnoticed.
-    pub(crate) fn get_covered_reassignments(&self) -> Option<Reassignments> {
+    fn get_covered_reassignments(&self) -> Option<Reassignments> {
         let participant = self.get_participant();
         (participant.can_move() && participant.is_ownership_covered().is_ready())
             .then(|| participant.moves.reassignments.clone())

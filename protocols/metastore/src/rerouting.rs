@@ -7,8 +7,8 @@ use crate::responses::{refuse_as_unavailable, send_outcome};
 use crate::{CommitResponse, Gateway, ReadResponse, Shard};
 use pavane::prelude::*;
 use two_phase_commit::{
-    Action, Attempt, Commit, HashInterval, Item, Key, Outcome, Plan, Reassignments, RequestError,
-    ShardMap,
+    Action, Attempt, Commit, HashInterval, Item, Key, MovePhase, Outcome, Plan, Reassignments,
+    RequestError, ShardMap,
 };
 
 /// The first pause of a request, and the least time between two fetches.
@@ -29,7 +29,7 @@ pub(crate) enum MisroutedRequest {
 pub(crate) struct OwnershipReport {
     group_index: u32,
     reassignments: Reassignments,
-    /// The shards that it may be about to take.
+    /// The shards that it may be about to take, or whose release has no position.
     awaited_intervals: Vec<HashInterval>,
 }
 
@@ -163,12 +163,23 @@ choreography! {
 }
 
 impl Shard {
+    /// Omits a release that old disks could still undo unnoticed. The release of a gained shard has its position.
     fn report_ownership(&self) -> Option<OwnershipReport> {
-        Some(OwnershipReport {
-            reassignments: self.get_covered_reassignments()?,
-            group_index: self.get_participant().owned_shards.group_index,
-            awaited_intervals: self.get_participant().list_awaited_intervals(),
-        })
+        let participant = self.get_participant();
+        let mut report = participant.can_move().then(|| OwnershipReport {
+            reassignments: participant.moves.reassignments.clone(),
+            group_index: participant.owned_shards.group_index,
+            awaited_intervals: participant.list_awaited_intervals(),
+        })?;
+        if let Some(outgoing) = participant.moves.outgoing
+            && outgoing.phase == MovePhase::Released
+            && !participant.is_ownership_covered().is_ready()
+        {
+            let interval = outgoing.reassignment.interval;
+            (report.reassignments).retain_reassignments(|shard| !shard.interval.overlaps(interval));
+            report.awaited_intervals.push(interval);
+        }
+        Some(report)
     }
 }
 

@@ -19,6 +19,7 @@ mod growth;
 mod legacy_outcomes;
 mod locks;
 mod outcome_ages;
+mod outcome_surplus;
 mod ownership;
 mod participant;
 mod reads;
@@ -163,7 +164,7 @@ choreography! {
         undo_queue: UndoQueue,
         /// The versions of the log's last entries, which may have no position yet.
         uncovered_versions: VecDeque<u64>,
-        /// No transaction has one of those versions above this.
+        /// No transaction and no imported key has one of those versions above this.
         max_shared_version: u64,
         /// The size of each of those entries, and their sum.
         uncovered_sizes: Sizes,

@@ -3,6 +3,7 @@
 //! A step of a move appends a *marker*, an entry without writes, and no other role learns of the step until that has a
 //! position. So the sequencer's comparison of histories also detects disks that have lost a step. See journal/shard-moves.md.
 
+use crate::outcome_surplus::OutcomeSurplus;
 use crate::shard_export::OutgoingMove;
 use crate::shard_import::IncomingMove;
 use crate::{
@@ -50,6 +51,9 @@ pub struct Moves {
     /// The shards that had written this group's log at its last release, and the end of that log.
     #[pavane(added)]
     pub(crate) former_log: (u64, u64),
+    /// The outcomes that moves have left here, beyond those of this group's shards.
+    #[pavane(added)]
+    pub(crate) outcome_surplus: OutcomeSurplus,
 }
 
 impl Moves {

@@ -303,17 +303,11 @@ impl Participant {
 
     pub(crate) fn get_retry_limits(&self) -> RetryLimits {
         let expired_mark = self.outcome_marks.get(OUTCOME_MARK_COUNT as usize);
-        // A shard's outcomes arrive before it is owned.
-        let shard_count = self.owned_shards.count_shards() + self.count_imported_shards();
-        let scale = |count: u32| {
-            count
-                .saturating_mul(shard_count as u32)
-                .min(MAX_OUTCOME_COUNT)
-        };
+        let scale = |count: u32, factor: u32| count.saturating_mul(factor).min(MAX_OUTCOME_COUNT);
         RetryLimits {
             expired_end: expired_mark.copied().unwrap_or(0),
-            min_outcome_count: scale(self.min_outcome_count),
-            outcome_window: scale(self.outcome_window),
+            min_outcome_count: scale(self.min_outcome_count, self.count_held_shards()),
+            outcome_window: scale(self.outcome_window, self.count_outcome_windows()),
             idle_client_limit: self.idle_client_limit,
         }
     }

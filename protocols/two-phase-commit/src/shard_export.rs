@@ -64,6 +64,8 @@ pub struct Chunk {
     pub(crate) delta: Delta,
     /// The age of each outcome of `delta`.
     pub(crate) outcome_ages: Vec<u8>,
+    /// The source keeps this multiple of `outcome_window`, and the copy has all its outcomes.
+    pub(crate) window_count: u32,
 }
 
 /// The target's answer to a [`Chunk`].
@@ -394,6 +396,7 @@ impl Participant {
             may_have_legacy_outcomes: self.may_have_legacy_outcomes(),
             delta,
             outcome_ages,
+            window_count: self.count_outcome_windows(),
         })
     }
 
@@ -451,6 +454,7 @@ impl Participant {
         if chunk.is_last && export.stage != Stage::Streaming {
             let (phase, version) = (MovePhase::Released, self.counters.version);
             self.keep_log_limit();
+            self.set_outcome_surplus(self.get_outcome_surplus(), context);
             let marker_id = self.change_ownership(outgoing.reassignment);
             self.moves.outgoing = Some(OutgoingMove {
                 phase,

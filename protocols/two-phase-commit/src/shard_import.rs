@@ -17,6 +17,9 @@ pub struct IncomingMove {
     /// Whether the source may have released the shard.
     #[pavane(added)]
     has_last_chunk: bool,
+    /// The highest [`Chunk::window_count`] of this copy.
+    #[pavane(added)]
+    window_count: u32,
 }
 
 impl Participant {
@@ -107,12 +110,17 @@ impl Participant {
             return ChunkReply::Full;
         }
         let (interval, chunk_count) = (Some(chunk.interval), chunk.index + 1);
+        let window_count = incoming.window_count.max(chunk.window_count);
+        let mut surplus = self.get_outcome_surplus();
+        // The window of the moving shard is not a surplus.
+        surplus.foreign_count += window_count.saturating_sub(incoming.window_count.max(1));
         self.moves.incoming.insert(
             source,
             IncomingMove {
                 interval,
                 chunk_count,
                 has_last_chunk: chunk.is_last,
+                window_count,
                 ..incoming
             },
         );
@@ -120,7 +128,9 @@ impl Participant {
         if chunk.may_have_legacy_outcomes {
             self.lacks_legacy_outcomes.set(false);
         }
+        self.set_outcome_surplus(surplus, context);
         self.import_aged_delta(chunk.delta, chunk.outcome_ages);
+        self.set_outcome_surplus(surplus, context);
         if chunk.is_last {
             self.append_marker();
         }
@@ -135,6 +145,8 @@ impl Participant {
         };
         if has_copy && outgoing.phase == MovePhase::Released {
             self.counters.version = self.counters.version.max(outgoing.version);
+            // The source has chosen the versions of the keys, so an entry of this group may have them too.
+            self.max_shared_version = self.max_shared_version.max(outgoing.version);
             self.change_ownership(outgoing.reassignment);
             self.has_gained_keys = true;
             return;

@@ -83,7 +83,7 @@ impl Participant {
             None if deletions.is_empty() => 0,
             None => deletions.get(&xxh3_64(entry.key)).copied().unwrap_or(0),
             Some(version) if versions.front().is_none_or(|&oldest| oldest > version) => 0,
-            // Any other write is that of a transaction, which has its position.
+            // Any other write is that of a transaction or of a former owner, and has its position.
             Some(version) => (self.find_uncovered_index(version))
                 .filter(|&index| {
                     version > self.max_shared_version || self.has_write(index, entry.key)
@@ -157,7 +157,7 @@ impl Participant {
             }
             *budget -= 1;
             self.uncovered_versions.push_back(version);
-            if self.counters.transaction_position > 0 {
+            if self.counters.transaction_position > 0 || !self.moves.reassignments.is_empty() {
                 self.max_shared_version = version;
             }
             let entries = Vec::from_iter(entries);

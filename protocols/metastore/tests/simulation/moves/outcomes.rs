@@ -1,8 +1,9 @@
 //! The outcomes that a move copies to its target.
 
 use super::run_move;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, SHARD_COUNT};
 use crate::{create_put, find_key};
+use metastore::compute_shard_index;
 use std::ops::Range;
 use std::time::Duration;
 use two_phase_commit::Participant;
@@ -81,4 +82,46 @@ fn a_group_without_commits_keeps_imported_outcomes_within_its_limits() {
     }
     cluster.run_for(Duration::from_secs(60));
     assert_eq!(count_outcomes(&mut cluster, 3), 2);
+}
+
+/// Fills `outcome_window` at each of the 16 shards, and repeats every commit after the `moves` of a shard to a group.
+fn verify_retries_after(moves: &[(u32, u32)]) {
+    let mut cluster = Cluster::start(0, &[("outcome_window", 8), ("shards_per_group", 4)]);
+    let shard_count = 4 * SHARD_COUNT;
+    let create_request = |request_id: u64| {
+        let shard_index = request_id as usize % shard_count;
+        let mut keys = (0..).map(|number| format!("key{number}"));
+        let key = keys.find(|key| compute_shard_index(key.as_bytes(), shard_count) == shard_index);
+        create_put(request_id, &[(&key.unwrap(), "1")])
+    };
+    let requests = Vec::from_iter((0..8 * shard_count as u64).map(create_request));
+    let outcomes = Vec::from_iter(
+        requests
+            .iter()
+            .map(|request| cluster.call(request).unwrap()),
+    );
+    for &(shard, group) in moves {
+        run_move(&mut cluster, shard, group);
+    }
+    for (request, outcome) in requests.iter().zip(outcomes) {
+        let request_id = request.request_id;
+        assert_eq!(cluster.call(request), Ok(outcome), "request {request_id}");
+    }
+}
+
+#[test]
+fn a_target_keeps_its_outcomes_although_its_source_has_several_shards() {
+    verify_retries_after(&[(0, 1)]);
+}
+
+#[test]
+fn outcomes_outlast_moves_from_several_sources_and_a_further_move() {
+    verify_retries_after(&[(0, 1), (8, 1), (0, 3), (12, 1)]);
+}
+
+/// An open bug: an import reuses the window of a shard that has left, whose outcomes are still in the queue.
+#[test]
+#[should_panic(expected = "kind: Expired")]
+fn a_target_keeps_its_outcomes_although_a_shard_has_just_passed_through_it() {
+    verify_retries_after(&[(0, 1), (0, 0), (8, 1)]);
 }

@@ -1,0 +1,22 @@
+# A move dropped recent outcomes of shards that were within `outcome_window`
+
+Found by a model that wrote none of the code, reviewing the fixes of moves.
+
+## Symptom and cause
+
+Two groups had 4 shards each, with about 80% of `outcome_window` for each shard. After one move, about 1,400 of 6,400 retries got `expired`. An outcome does not name its keys, so the target
+imports those of all shards of the source. Its limit grew by the window of only one, and it dropped its own outcomes first.
+
+## Fix
+
+A chunk carries the source's multiple of `outcome_window`. The target adds it to its own until the imported outcomes have left its queue, up to one window for each shard of the store.
+A group also keeps the window of a released shard, or of a cancelled copy, for that time. `outcome_retention` and `min_outcome_count` drop outcomes as before.
+
+The next import reuses the window of a shard that has left. So a group that gains a shard, releases it and gains another within `outcome_retention` can still drop outcomes early, if its shards are near
+`outcome_window`. `a_group_without_commits_keeps_imported_outcomes_within_its_limits` requires that bound on memory. Both at once need the shard of each outcome.
+`a_target_keeps_its_outcomes_although_a_shard_has_just_passed_through_it` shows this case, and is expected to fail.
+
+## Tests and cost
+
+In the simulation's `moves/outcomes.rs`, `a_target_keeps_its_outcomes_although_its_source_has_several_shards` and `outcomes_outlast_moves_from_several_sources_and_a_further_move`
+got a refusal for a retry. For `outcome_retention` after a move, the target can hold as many outcomes as it and its sources together.

@@ -18,3 +18,17 @@ The first version also changed the ids of `legacy_types`, so the store refused t
 **Cost.** A role with a custom type writes one checkpoint pass after the upgrade. A deliberate edit needs a migration to a field with another name.
 
 **Test.** `build_with_another_default_refuses_the_stored_value`, which failed with "the stored value has changed".
+
+## A default that the chunks omit
+
+**Open. Found by** a model that wrote none of the code, reviewing this fix. `another_default_without_chunks_does_not_change_a_stored_value` is expected to fail.
+
+A type may write no chunk for a value that equals its default. The hash of the chunks is then the same for each default, so a build with another one is accepted: a confirmed balance of 15 became 505.
+
+The encoding differs and the chunks are equal. The same holds for a valid edit: a type gains a variant of its records, and a field that is empty by default. The two hashes cannot tell these apart. None of these was built:
+
+| Option | Fails because |
+|---|---|
+| Require an equal encoding | It refuses the valid edit, for which the manual requires no migration. The store's `Archive` has this check too |
+| Require it only if the chunks are empty | It refuses the same edit of an empty map, and misses a type that omits only one of its fields |
+| Store the encoding, and decode it in the new build | No schema describes it, so after the valid edit it does not decode |

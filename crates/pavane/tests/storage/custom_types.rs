@@ -17,6 +17,8 @@ const SNAPSHOT: u8 = 2;
 const WRONG_INVERSE: u8 = 3;
 /// Its chunks omit each row after their first.
 const WRONG_CHUNKS: u8 = 4;
+/// It has the default of `PENDING_DEFAULT`, and writes no chunk for that value.
+const OMITTED_DEFAULT: u8 = 5;
 
 /// A key, and its value or its removal.
 type Change = (u8, Option<u8>);
@@ -35,7 +37,7 @@ pub struct Rows<const VARIANT: u8> {
 impl<const VARIANT: u8> Default for Rows<VARIANT> {
     fn default() -> Self {
         let mut rows = Self::from_values(BTreeMap::new());
-        if VARIANT == PENDING_DEFAULT {
+        if matches!(VARIANT, PENDING_DEFAULT | OMITTED_DEFAULT) {
             rows.put_row((0, Some(10)));
         }
         rows
@@ -76,6 +78,9 @@ impl<const VARIANT: u8> Durable for Rows<VARIANT> {
     }
 
     fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
+        if VARIANT == OMITTED_DEFAULT && self.values == Self::default().values {
+            return true;
+        }
         let start = (cursor.first().copied()).map_or(Bound::Unbounded, Bound::Excluded);
         let (start_length, mut rows) = (output.len(), self.values.range((start, Bound::Unbounded)));
         while output.len() < start_length + byte_limit {
@@ -167,6 +172,7 @@ macro_rules! define_registry {
 
 define_registry!(plain, Rows<PLAIN>);
 define_registry!(pending_default, Rows<PENDING_DEFAULT>);
+define_registry!(omitted_default, Rows<OMITTED_DEFAULT>);
 define_registry!(snapshot, Rows<SNAPSHOT>);
 define_registry!(wrong_inverse, Rows<WRONG_INVERSE>);
 define_registry!(wrong_chunks, Rows<WRONG_CHUNKS>);
@@ -229,6 +235,22 @@ fn build_with_another_default_refuses_the_stored_value() {
         same_default.list_storage_conflicts(&old.describe_storage()),
         []
     );
+}
+
+#[test]
+#[should_panic(expected = "the stored value has changed")]
+fn another_default_without_chunks_does_not_change_a_stored_value() {
+    let mut cluster = omitted_default::start_node(Log::new());
+    cluster.send_request(0, omitted_default::put::Request { change: (1, None) });
+    let (system, kind) = (plain::describe_system(), plain::nodes::single());
+    match Cluster::recover(system, kind, cluster.logs) {
+        Ok(mut cluster) => assert_eq!(
+            plain::get_rows(&mut cluster).values,
+            [(0, 10)].into(),
+            "the stored value has changed"
+        ),
+        Err(error) => assert!(error.to_string().contains("another `Default`"), "{error}"),
+    }
 }
 
 define_build!(replaced { use super::{PLAIN, Rows}; } {

@@ -83,7 +83,7 @@ fn have_same_counter(first: FrameId, second: FrameId) -> bool {
 }
 
 /// Returns whether each start of its role runs `part`.
-pub(super) fn is_start_part(part: &PartInfo) -> bool {
+fn is_start_part(part: &PartInfo) -> bool {
     (part.trigger.as_ref()).is_some_and(|trigger| matches!(trigger.kind, TriggerKind::Start))
 }
 
@@ -107,8 +107,8 @@ impl Suspension {
         // The trigger may be on another node, which knows no suspension. Version 0.5.0 stored no tags.
         let has_same_tag =
             id.get_trigger_tag() != 0 && id.get_trigger_tag() == entry.id.get_trigger_tag();
-        let is_started_by_trigger = (has_same_tag || entry.part.procedure.is_recurring)
-            && (entry.part.trigger.is_none() || is_start_part(entry.part));
+        let is_started_by_trigger = is_start_part(entry.part)
+            || (has_same_tag || entry.part.procedure.is_recurring) && entry.part.trigger.is_none();
         if is_started_by_trigger && self.resolution.is_none() {
             return true;
         }
@@ -408,8 +408,9 @@ impl RoleExecutor {
         false
     }
 
-    /// Ties the durable `child` to the timer, condition or start behind its creator at `slot`, which would create it
+    /// Ties the durable `child` to the timer or condition behind its creator at `slot`, which would create it
     /// again after a panic. If that is a volatile timer or condition, `attribution` blames it for the first step.
+    /// A start procedure passes on no tag, since its loop may spawn independent instances.
     pub(super) fn inherit_trigger(
         &self,
         slot: usize,
@@ -420,8 +421,6 @@ impl RoleExecutor {
         let outermost = &self.entries.slots[outermost_slot.unwrap_or(slot)];
         if outermost.id.is_durable() {
             child.id = child.id.add_trigger_tag(outermost.id.get_trigger_tag());
-        } else if is_start_part(outermost.part) {
-            child.id = child.id.add_trigger_tag(outermost.id.compute_trigger_tag());
         } else if outermost.part.procedure.is_recurring {
             child.id = child.id.add_trigger_tag(outermost.id.compute_trigger_tag());
             if attribution.is_none() && outermost.trigger_index.is_some() {

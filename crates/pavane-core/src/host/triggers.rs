@@ -1,7 +1,6 @@
 //! The start of instances: on start, on requests, on conditions and on timers.
 
 use super::step::FrameStart;
-use super::suspension::is_start_part;
 use super::{RoleExecutor, StepContext};
 use crate::{
     Context, FrameId, HeaderExpression, Output, PartInfo, Refusal, RefusalKind, TriggerInfo,
@@ -206,10 +205,7 @@ impl RoleExecutor {
         let Trigger { part, info, .. } = self.triggers[index];
         let frame = (info.create)(arguments)?;
         let mut id = self.services.allocate_root(part, part.procedure.is_durable);
-        if part.procedure.is_durable
-            && (part.procedure.is_recurring
-                || is_start_part(part) && !step_context.environment.is_checked())
-        {
+        if part.procedure.is_durable && part.procedure.is_recurring {
             id = id.add_trigger_tag(id.compute_trigger_tag());
         }
         let start = FrameStart {

@@ -11,7 +11,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 choreography! {
     protocol Division;
 
-    role Gateway { addend: u64, durable timer_index: Cell<u8>, durable quotients: Cell<Vec<u64>>, durable cleanup_count: Cell<u32>, durable mean: Cell<f64> }
+    role Gateway { addend: u64, divisors: Vec<u64>, durable timer_index: Cell<u8>, durable quotients: Cell<Vec<u64>>, durable cleanup_count: Cell<u32>, durable mean: Cell<f64> }
     role Worker { addend: u64 }
     node server { Gateway, Worker }
 
@@ -159,6 +159,31 @@ choreography! {
     on start spawn_at_start at gateway: Gateway {
         if gateway.(*self.timer_index == 12) { spawn divide_later() at gateway; }
     }
+
+    durable procedure run_job(divisor: u64) at gateway: Gateway { call divide_locally(divisor) at gateway; }
+
+    durable procedure dispatch_jobs() at gateway: Gateway {
+        loop {
+            wait gateway.(!self.divisors.is_empty());
+            let divisor: u64 = gateway.(self.divisors.remove(0));
+            spawn run_job(divisor) at gateway;
+        }
+    }
+
+    on start dispatch_at_start at gateway: Gateway {
+        if gateway.(*self.timer_index == 13) { call dispatch_jobs() at gateway key (0_u8); }
+        while gateway.(*self.timer_index == 14) {
+            wait gateway.(!self.divisors.is_empty());
+            let divisor: u64 = gateway.(self.divisors.remove(0));
+            spawn run_job(divisor) at gateway;
+        }
+    }
+
+    durable on start dispatch_durably at gateway: Gateway {
+        if gateway.(*self.timer_index == 15) { call dispatch_jobs() at gateway; }
+    }
+
+    on request enqueue_job(divisor: u64) at gateway: Gateway { gateway.{ self.divisors.push(divisor); } }
 
     durable on request spawn_in_loop() at gateway: Gateway {
         loop {
@@ -376,17 +401,48 @@ fn a_timer_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
     }
 }
 
+/// Returns a node whose start procedures have read `index` from `timer_index`.
+fn start_with_index(index: u8) -> Cluster {
+    let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
+    cluster.send_request(0, select_timer::Request { index });
+    Cluster::recover(describe_system(), nodes::server(), cluster.logs).unwrap()
+}
+
+fn assert_start_does_not_repeat_panic(index: u8) {
+    let mut node = RestartedNode::run_until_restart(start_with_index(index));
+    node.run_request(first_caller::Request { divisor: 5 });
+    node.retry_after_repair();
+    assert_eq!(*node.get_gateway().quotients, [20, 100, 100]);
+}
+
 #[test]
 fn a_start_procedure_does_not_repeat_the_panic_of_its_last_instance() {
-    for index in [10, 11, 12] {
-        let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
-        cluster.send_request(0, select_timer::Request { index });
-        let cluster = Cluster::recover(describe_system(), nodes::server(), cluster.logs).unwrap();
+    assert_start_does_not_repeat_panic(10);
+}
+
+#[test]
+#[should_panic(expected = "the node has panicked again")]
+fn a_durable_start_procedure_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
+    assert_start_does_not_repeat_panic(11);
+}
+
+#[test]
+#[should_panic(expected = "the node has panicked again")]
+fn a_volatile_start_procedure_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
+    assert_start_does_not_repeat_panic(12);
+}
+
+#[test]
+fn a_suspended_job_pauses_no_other_job_of_a_start_procedure() {
+    let quotients = [13, 14, 15].map(|index| {
+        let mut cluster = start_with_index(index);
+        cluster.send_request(0, enqueue_job::Request { divisor: 0 });
         let mut node = RestartedNode::run_until_restart(cluster);
-        node.run_request(first_caller::Request { divisor: 5 });
+        node.run_request(enqueue_job::Request { divisor: 5 });
         node.retry_after_repair();
-        assert_eq!(*node.get_gateway().quotients, [20, 100, 100]);
-    }
+        node.get_gateway().quotients.to_vec()
+    });
+    assert_eq!(quotients, [[20, 100]; 3], "the valid job was paused");
 }
 
 #[test]

@@ -38,4 +38,4 @@ A rollback of the sequencer together with the witness is one of several groups, 
 
 **Tests.** `rollback_of_an_acknowledged_cut_is_refused_after_all_nodes_are_killed` in the store's `forked_rollbacks/announcements.rs`, and the scenario `witnessed-cut` with two mutations.
 
-**Cost.** A commit, and a snapshot read under load, takes a third majority round. Each cut has one more write at a shard, and one more message to each gateway.
+**Cost.** A commit takes a third majority round. For a snapshot read, it overlaps with the query. Each cut has one more write at a shard, and one more message to each gateway.

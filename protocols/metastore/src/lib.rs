@@ -276,7 +276,11 @@ choreography! {
             let awaited_count: u64 = gateway.(count);
             gateway.{ self.watch_lost_cut(context); }
             wait gateway.(self.coordinator.subscriber.is_covered(shard, reply.session, awaited_count))
-                timeout (self.coordinator.subscriber.cut_timeout) else { break; }
+                timeout (self.coordinator.subscriber.cut_timeout) else {
+                    call sequencer::await_held_cuts() at gateway;
+                    gateway.{ self.answer_requests(shard, &mut requests, &mut reply, context); }
+                    break;
+                }
         }
         if gateway.(!requests.is_answered()) {
             spawn retry_batches(shard, requests.take_unanswered_requests(Some(&reply))) at gateway;
@@ -363,7 +367,14 @@ choreography! {
                 let needs_new_snapshot: bool = call wait_for_turn(ticket) at gateway;
                 if gateway.(needs_new_snapshot) { continue; }
             }
+            let watermark: pavane::Watermark = gateway.(snapshot.watermark);
             let attempt: (bool, Option<Answers>) = call query_shards(snapshot, parts, query.get_page_kind(), failures) at gateway?;
+            // Before the query, this wait would let the shards drop the versions of the snapshot.
+            let is_stored: bool = call sequencer::await_witness(watermark) at gateway;
+            if gateway.(!is_stored) {
+                gateway.{ failures.count_missing_reply(); is_second_pass = false; }
+                continue;
+            }
             if gateway.(attempt.1.as_ref().is_some_and(|answers| answers.collect_refusing_groups(&mut self.coordinator.refusing_groups))) {
                 gateway.{ misrouted_count += 1; }
                 let can_attempt: bool = call rerouting::pause_request(misrouted_count) at gateway;

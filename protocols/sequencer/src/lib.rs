@@ -70,6 +70,8 @@ const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 const SOURCES_PER_CLAIM_INTERVAL: usize = 64;
 /// The longest wait for one message of such an attempt.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait for a witness is this multiple of `cut_timeout`, which by default equals a retry's wait for a source.
+const WITNESS_TIMEOUT_FACTOR: u32 = 8;
 /// The longest wait of a new leader for the watermarks of all members, apart from the time of their syncs.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -322,6 +324,17 @@ choreography! {
         receivers.{ self.confirm_cut(stored, context); }
     }
 
+    /// Waits until a source has stored the cuts that have already arrived. Call it after a timeout that allows only for the sequencer.
+    procedure await_held_cuts() at subscriber: Subscriber {
+        let _is_stored: bool = call await_witness(self.unstored_cuts.awaited) at subscriber;
+    }
+
+    /// Returns whether a source has stored the received cut of `watermark` in time.
+    procedure await_witness(watermark: Watermark) -> bool at subscriber: Subscriber {
+        wait subscriber.(self.is_stored(watermark)) timeout (self.cut_timeout * WITNESS_TIMEOUT_FACTOR) else {}
+        return subscriber.(self.is_stored(watermark).is_ready());
+    }
+
     /// Asks other sources to store a cut whose witness has not answered.
     on timer forward_cut at subscriber: Subscriber from self.forward_timer {
         let sources: [Source] = subscriber.(self.begin_forwarding(context));
@@ -369,7 +382,9 @@ choreography! {
     procedure decide(transactions: Vec<Transaction>) -> Vec<Verdict> at subscriber: Subscriber {
         let ids: Vec<TransactionId> = subscriber.(self.add_proposals(transactions));
         subscriber.{ self.watch_sequencer(context); }
-        wait subscriber.(self.has_verdicts(&ids)) timeout (self.cut_timeout) else {}
+        wait subscriber.(self.has_verdicts(&ids)) timeout (self.cut_timeout) else {
+            call await_held_cuts() at subscriber;
+        }
         return subscriber.(ids.iter().map(|&id| self.take_verdict(id, context)).collect());
     }
 
@@ -388,6 +403,7 @@ choreography! {
 
     /// Returns the end of the global log at some time after the call, or `None` after a timeout, which is
     /// three times as long if the fetch `is_slow`. A sequencer's rounds can exceed `cut_timeout`.
+    /// Call `await_witness` before revealing what was read at it.
     procedure fetch_snapshot(is_slow: bool) -> Option<Snapshot> at subscriber: Subscriber {
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
         subscriber.(()) -> sequencer._: () when (self.is_serving());
@@ -399,13 +415,8 @@ choreography! {
             return subscriber.(None);
         }
         let is_verified: bool = call await_verification(snapshot.watermark) at subscriber;
-        if subscriber.(!is_verified) { return subscriber.(None); }
-        subscriber.{ self.expect_cut(snapshot.watermark, context); }
-        wait subscriber.(self.is_stored(snapshot.watermark)) timeout (self.cut_timeout * if is_slow { 3 } else { 1 }) else {
-            return subscriber.(None);
-        }
-        subscriber.{ context.raise_watermark(snapshot.watermark); }
-        return subscriber.(Some(snapshot));
+        subscriber.{ if is_verified { self.expect_cut(snapshot.watermark, context); } }
+        return subscriber.(is_verified.then_some(snapshot));
     }
 
     /// Returns whether the history contains `watermarks`, or `None` after a timeout.

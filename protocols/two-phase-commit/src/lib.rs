@@ -409,7 +409,9 @@ choreography! {
             if coordinator.(direct_header.is_some()) {
                 // The caller has sent the parts to `exchange_batch`, and the shards vote in their reports.
                 coordinator.{ self.watch_leaders(&plan, context); }
-                wait coordinator.(self.subscriber.has_verdict(header.id)) timeout (self.reply_timeout) else {}
+                wait coordinator.(self.subscriber.has_verdict(header.id)) timeout (self.reply_timeout) else {
+                    call sequencer::await_held_cuts() at coordinator;
+                }
                 coordinator.{ (verdict, vote) = self.end_direct_attempt(header.id, context); }
             } else {
                 coordinator.{ self.open_attempts.insert(header.id); }

@@ -146,3 +146,30 @@ fn the_retry_of_a_dead_gateway_expires_early() {
         "duration is {duration:?}"
     );
 }
+
+#[test]
+fn slow_witnesses_fail_no_read_of_several_keys() {
+    let mut cluster = Cluster::start(0, &[]);
+    for machine in &mut cluster.machines[..SEQUENCER] {
+        machine.sync_latency = Duration::from_millis(1700);
+    }
+    let read = metastore::read::Request {
+        keys: Vec::from_iter((0..2).map(|index| find_key("marker", index).into())),
+    };
+    let tokens = Vec::from_iter((0..60).map(|request_id| {
+        cluster.run_for(Duration::from_millis(300));
+        cluster.send_request(&create_put(
+            request_id,
+            &[(&format!("key{request_id}"), "1")],
+        ));
+        cluster.send_request(&read)
+    }));
+    for token in tokens {
+        assert_eq!(
+            cluster
+                .wait_for_response::<metastore::read::Request>(token)
+                .err(),
+            None
+        );
+    }
+}

@@ -1,0 +1,11 @@
+# `accept-loss` on intact disks changed an acknowledged version
+
+**Found by** a model that wrote none of the code, testing the operator's commands.
+
+**How it showed.** The cluster stopped before any shard had received an acknowledged cut. After `accept-loss`, that transaction had another version, and an earlier intact watermark was `discarded`.
+
+**Cause.** The sequencer gives new versions to the cuts that no shard has seen, and did not know the term of each earlier cut.
+
+**Fix.** An acknowledged cut now has [a witness](sequencer-rollback.md), which proves it, and the sequencer stores [the counts of each term](sequencer-leader-lacks-cuts.md).
+
+**Test.** `surviving_gateway_acknowledges_a_replaced_version_only_with_a_discarded_watermark` in the store's `forked_rollbacks/restores.rs` requires that intact disks replace no version.

@@ -126,7 +126,7 @@ fn failed_start_names_its_cause() {
         (
             "write_timeout = \"120s\"",
             "write_timeout = true",
-            "local.toml:11: parameter `write_timeout` has another type",
+            "local.toml:11: parameter `write_timeout` must be a duration with a unit",
         ),
     ] {
         project.replace_text("topologies/local.toml", valid, invalid);

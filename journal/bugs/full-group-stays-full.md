@@ -23,7 +23,7 @@ Unit tests in `storage/retention.rs` and `memory_limits.rs` cover the thresholds
 **Cost.** A group with batches below 4 KiB writes checkpoints more often, at most in proportion to its padded log. A group with less free disk than its state writes up to four bytes of checkpoints for each byte of changes,
 and sixteen at level 2. A forced checkpoint can exceed `disk_limit_bytes` by its own size. These follow from the thresholds, and were not measured.
 
-**A second round.** A tester found an emptied group full on real file systems of 200 MiB and 1 GiB. The reserve lacked the margin that a forced pass requires, and the free space was divided by all replicas
+**A second round.** A model that wrote none of the code found an emptied group full on real file systems of 200 MiB and 1 GiB. The reserve lacked the margin that a forced pass requires, and the free space was divided by all replicas
 of the host, even those on other file systems.
 
 **Remains.** A follower with a smaller disk that was stopped during overwrites fills it in its catch-up, since its report has expired (`tests/open-bugs/moves/catch-up-fills-smaller-disk`). No fix was tried.

@@ -10,7 +10,7 @@
 the progress every 100 ms. A leader does not step down while a majority confirms, up to the ten `quorum_timeout`s that a slow disk already gets. No timeout is longer: a sender that stops in the middle of a message is suspected
 at most 175 ms later than after a heartbeat. A leader that cannot commit sends only its window of long messages, so it cannot suppress elections for longer than those take.
 
-The first version always kept such a leader. A tester then slowed only the leader's link to 10 Mbit/s: elections had been what replaced it, and short puts now took 11 s. So a follower counts partial input
+The first version always kept such a leader. A model that wrote none of the code then slowed only the leader's link to 10 Mbit/s: elections had been what replaced it, and short puts now took 11 s. So a follower counts partial input
 only if its link to another replica has also been slow within a minute. One election thus tries a second leader, and at most about one a minute recurs where all links are slow.
 
 | Option | Result |

@@ -171,6 +171,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Probing the stricter checker](checker-probes.md)
 - [A trial as a new user](newcomer-trial.md)
 - [Tests that changed after 0.4.0](changed-tests.md)
+- [Checks that are weaker than they were](weaker-checks.md)
 - [The regression tests on release 0.4.0](tests-on-0.4.0.md)
 - [Suspected bugs of the checker](leads-checker.md)
 - [Leads in the language](leads-language.md)

@@ -1,13 +1,29 @@
 # What the fixes after 0.6.0 cost on the commit path
 
-Three fixes touch it: the sequencer encodes its ledger for each cut, each append names its group's admissions, and each sync writes a longer restart proof. They were measured together, not one by one.
+Four fixes touch it: the sequencer encodes its ledger for each cut, each append names its group's admissions, each sync writes a longer restart proof, and a shard stores each cut before its position is revealed, which takes a third round.
 
-7c595ee2 and f3965ed2 ran alternately, three times each, on one otherwise idle AMD EPYC virtual machine with 32 cores and one virtual disk. Each run offered 206,000 commits a second of the reference workload for 30 s:
+Each pair of commits ran alternately, three times each, on one otherwise idle AMD EPYC virtual machine with 32 cores and one virtual disk. Each run offered 206,000 commits a second of the reference workload for 30 s:
 
 ```sh
 bench/measure_cluster.py --brief --executables target/pavane/metastore/bin \
   --topology protocols/metastore/topologies/$layout.toml --rates 206000 --duration 30
 ```
+
+In every run no commit failed, every answer was verified, and none was wrong. No fault was injected, so the further rounds of a failover are unmeasured.
+
+## All four
+
+| Layout | Commit | p50 in ms | p99 in ms | Cores that the host stole | p99 of a bare sync in ms |
+|---|---|---|---|---|---|
+| `fleet-packed` | 7c595ee2 | 16.0, 16.9, 17.5 | 71.9, 37.9, 41.1 | 0, 0.1, 0.3 | 5, 4, 4 |
+| | 304ab303 | 24.3, 54.5, 23.3 | 55.9, 242.4, 49.4 | 0.2, 0, 0.1 | 5, 37, 4 |
+| `fleet` | 7c595ee2 | 248.2, 36.6, 36.5 | 2,037, 76.0, 73.6 | 3.6, 0.1, 0.1 | 33, 13, 11 |
+| | 304ab303 | 52.7, 66.2, 51.8 | 94.1, 380.9, 102.4 | 0, 0.5, 0 | 12, 19, 12 |
+
+**The median p50 is 1.44 times that of 0.6.0 on both layouts,** about what three rounds in place of two predict. Both commits sustained the offered rate.
+The third run of 304ab303 on `fleet` had one election, whose cause was not examined.
+
+## The first three, without the third round
 
 | Layout | Commit | p50 in ms | p99 in ms | Cores that the host stole |
 |---|---|---|---|---|
@@ -16,5 +32,4 @@ bench/measure_cluster.py --brief --executables target/pavane/metastore/bin \
 | `fleet` | 7c595ee2 | 268.3, 38.6, 37.8 | 1,339, 163, 333 | 5.3, 0.5, 0.2 |
 | | f3965ed2 | 35.7, 42.7, 44.8 | 69, 214, 215 | 0.2, 0.1, 0.3 |
 
-No commit failed, every answer was verified, and none was wrong. Each median of the new code lies within the old one's range. Three runs cannot exclude a few milliseconds in the p50 of `fleet`, and its lower p99 is no evidence of a gain.
-No run had a failover, so the further round of a shard's new leader is unmeasured.
+Each median of the new code lies within the old one's range. Three runs cannot exclude a few milliseconds in the p50 of `fleet`, and its lower p99 is no evidence of a gain.

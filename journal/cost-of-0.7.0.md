@@ -23,6 +23,19 @@ In every run no commit failed, every answer was verified, and none was wrong. No
 **The median p50 is 1.44 times that of 0.6.0 on both layouts,** about what three rounds in place of two predict. Both commits sustained the offered rate.
 The third run of 304ab303 on `fleet` had one election, whose cause was not examined.
 
+## The third round alone
+
+On `fleet-packed`, 2f8588c4 against its parent. The lower rate followed the higher one on the same cluster.
+
+| Commits a second | Commit | p50 in ms | p99 in ms |
+|---|---|---|---|
+| 206,000 | 815fb125 | 18.7, 16.2, 16.9 | 38.4, 33.2, 34.6 |
+| | 2f8588c4 | 25.4, 23.2, 23.9 | 46.1, 48.7, 95.0 |
+| 10,000 | 815fb125 | 13.1, 12.0, 11.6 | 24.2, 18.1, 21.0 |
+| | 2f8588c4 | 14.7, 17.5, 14.2 | 27.3, 28.4, 22.4 |
+
+It adds 7.0 ms to the median p50 at the higher rate, of the 7.4 ms above, and 2.7 ms at the lower one. The saturated throughput is unmeasured.
+
 ## The first three, without the third round
 
 | Layout | Commit | p50 in ms | p99 in ms | Cores that the host stole |

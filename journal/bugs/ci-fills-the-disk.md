@@ -17,4 +17,5 @@ With the builds for the open bugs' scripts beside the package stage, the peak wa
 
 **Test.** None. Each run prints how far the free space fell.
 
-**Result.** The free space falls by 27 GB, of which 25.4 are in the checkout. That misses the aim of 25, and `STAGES_GB` is about 3 too low. Fewer lanes should meet it, but would lengthen the run of 21 minutes.
+**Result.** With nine lanes the free space fell by 27 GB, which missed the aim of 25. With six the run took 1,791 s, because the last lanes started late. Seven more now start once the tests have deleted their projects:
+the free space falls by 24 GB, and the run takes 1,488 s.

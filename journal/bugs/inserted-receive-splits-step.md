@@ -64,5 +64,13 @@ or change procedures that nothing interrupts. No block of `protocols/`, `example
 
 A further model broke both fixes with `par`. Another name's earlier statement in a block made two blocks differ, which lost 285 of 400 deposits; such statements no longer count. A block of a callee exported no flags; it does now.
 
-**Still open.** A statement that all arms share moves before the label, although a send follows it in each arm. If a region of the chooser then skips the label, the send never follows. Keeping every such statement in its arms would change
-the fingerprints of durable procedures and refuse some, and was not tried. A region in one choreography, around a call to a second that calls a third, is not verified against the third. The constants with the flags would be cyclic if two choreographies call each other.
+**A third choreography.** The flags of a procedure covered only the callees of its own block, because constants that name each other are cyclic. Statics are not, so each participant now exports a `SplitInfo` with
+an edge for each call, and the assertion of the outermost caller searches that graph at compile time. The edges also replace the inheritance inside one block, which had missed a write in the relaying procedure
+with the send in its callee. Assuming an access before each procedure would have been simpler, but refuses a bare relay, so each edge has a flag for both cases.
+`a_region_cannot_split_a_step_at_any_depth_of_calls_in_other_choreographies` and `a_relayed_call_continues_the_step_of_the_outermost_caller` failed before.
+
+**A region of another name.** A write that began all arms moved before the label, although a send followed it in each arm. If a region then interrupted the chooser, or a name that it awaited, the send never followed.
+Such a statement now stays in its arms inside a region of any name, also one of a caller; a caller in another choreography is refused. Keeping it there everywhere was rejected: it changes or refuses procedures in which
+only a lost message skips the label, and the send could be lost as well. `a_merged_statement_stays_with_a_send_that_the_region_of_the_chooser_can_skip` failed before.
+
+Both changes leave the fingerprints and diagnostics of all 217 blocks in the repository as they were. A procedure with that shape gets another fingerprint, or an error if an access also precedes the branch.

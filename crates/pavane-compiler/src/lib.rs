@@ -87,7 +87,6 @@ pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilatio
         if diagnostics.get_error_count() > 0 {
             projections.clear();
         }
-        project::inherit_split_flags(&mut projections);
         let mut attributes = choreography.attributes.iter();
         let is_broadcast = options.broadcast_labels
             || attributes.any(|attribute| attribute.path().is_ident(BROADCAST_ATTRIBUTE));

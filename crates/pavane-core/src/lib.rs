@@ -48,6 +48,7 @@ mod settings;
 mod shortage;
 mod signal;
 mod slots;
+mod split_info;
 mod storage;
 mod system;
 mod system_names;
@@ -115,6 +116,8 @@ pub use shortage::{DiskSpace, Shortage, ShortageLevel, StorageReport};
 pub use signal::{Condition, Signal};
 #[doc(hidden)]
 pub use slots::Slots;
+#[doc(hidden)]
+pub use split_info::SplitInfo;
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use system_names::Declaration;
 pub use timer::{Timer, TimerSource, Timers, evaluate_early_timeout_without_effects};

@@ -27,6 +27,7 @@ mod naming;
 mod procedure;
 mod role;
 mod schema;
+mod splits;
 mod step;
 mod type_check;
 

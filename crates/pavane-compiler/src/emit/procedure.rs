@@ -408,26 +408,6 @@ impl<'a> ProcedureEmitter<'a> {
         assertions.collect()
     }
 
-    /// Refuses each call of another choreography that waits for a label or binding inside the caller's step.
-    fn emit_atomicity_assertions(&self) -> TokenStream {
-        let procedure = &self.projection.procedure;
-        let assertions = (self.projection.external_calls.iter()).filter_map(|(&action, flag)| {
-            let ActionKind::Call(Call { path, index, .. }) = &procedure[action].kind else {
-                return None;
-            };
-            let name = procedure[action].name;
-            let message = format!(
-                "{} must wait for a label or binding inside this procedure, which would split the atomic step around the call; write `yield {};` before and after the call, if other steps may run in between",
-                procedure.describe_name(name),
-                procedure[name].ident,
-            );
-            let constant = Ident::new(&format!("SPLIT_FLAGS_{index}"), super::locate_at(path));
-            let location = Ident::new("call", procedure[procedure[action].site].span);
-            Some(code!(@location => const _: () = ::core::assert!(#path::#constant & #flag == 0, #message);))
-        });
-        assertions.collect()
-    }
-
     /// Returns the statements that register the parts of `HostedRole`.
     pub fn emit_registrations(&self) -> TokenStream {
         let mut parts_by_role = BTreeMap::<_, (_, Vec<_>)>::new();
@@ -468,11 +448,10 @@ impl<'a> ProcedureEmitter<'a> {
             // A path that names this procedure would make the constant cyclic.
             callees.retain(|_, (path, _)| !is_own_path(path, &procedure.header.name));
             let (flags_constant, flags) = (create_ident(&format!("TIMEOUT_FLAGS_{index}")), emit_timeout_flags(own_flags, &callees));
-            let split_constant = create_ident(&format!("SPLIT_FLAGS_{index}"));
-            let split_flags = self.projection.split_flags.get(&name).unwrap_or(&0);
+            let split_info = self.emit_split_info(index, name);
             code! {
                 pub const #flags_constant: u8 = #flags;
-                pub const #split_constant: u8 = #split_flags;
+                #split_info
                 pub const #role_constant: pavane_core::RoleId = <#role as pavane_core::Role>::INFO.id;
 
                 pub fn #function(

@@ -3,6 +3,7 @@
 //! Whether a position near the start or the end of a `procedure` is critical depends on its callers.
 //! Those of its own choreography count here. For the others, which a macro cannot see, it exports
 //! the [`OuterAccesses`] that it would split as flags, and each such call asserts that its flag is clear.
+//! A region of such a caller also concerns the callees, to which the procedure relays a flag.
 
 use super::graph::{Graph, Insertions};
 use super::interruptible_parts::InterruptibleParts;
@@ -14,6 +15,18 @@ use crate::program::{ActionId, ActionKind, BodyId, Call, MessageId, NameId, Proc
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
+
+/// The flag of a call inside a region of any name, beside those of [`OuterAccesses`]. It concerns all names
+/// of the callee, whose first participant exports it.
+pub(crate) const ENCLOSED_FLAG: u8 = 1 << OuterAccesses::CASES.len();
+
+/// If `participant` has a caller with `caller_flag`, the callee of `action` has one with `callee_flag`.
+pub(crate) struct RelayedFlag {
+    pub participant: NameId,
+    pub caller_flag: u8,
+    pub action: ActionId,
+    pub callee_flag: u8,
+}
 
 /// An inserted receive that directly follows a critical position.
 pub(super) struct Split {
@@ -85,9 +98,12 @@ impl<'a> Verifier<'a> {
                 continue;
             }
             let forms = self.list_steps(body, name);
-            let list_splits = |outer| {
+            let list_enclosed_splits = |outer, is_enclosed: &dyn Fn(ActionId) -> bool| {
                 let list_positions = |exempt_receiver| {
-                    self.list_critical_positions(moves, &forms, outer, exempt_receiver)
+                    let mut positions =
+                        self.list_critical_positions(moves, &forms, outer, exempt_receiver);
+                    positions.extend(list_moved_positions(moves, &forms.0, is_enclosed));
+                    positions
                 };
                 let (positions, mut positions_by_sender) =
                     (Rc::new(list_positions(None)), BTreeMap::new());
@@ -107,17 +123,24 @@ impl<'a> Verifier<'a> {
                     }
                 }))
             };
+            let list_splits = |outer| list_enclosed_splits(outer, &|_| false);
             // The callers are analyzed only if they make a difference.
             let possible = self.get_possible_accesses(body, name);
-            if list_splits(possible.with_interruption(self.has_caller(body, name))).is_empty() {
+            let possible = possible.with_interruption(self.has_caller(body, name));
+            if list_enclosed_splits(possible, &|_| true).is_empty() {
                 continue;
             }
-            (verification.splits).extend(list_splits(self.find_outer_accesses(body, name)));
+            let enclosed_actions = &self.get_interruptible_parts().enclosed_actions;
+            (verification.splits).extend(list_enclosed_splits(
+                self.find_outer_accesses(body, name),
+                &|action| enclosed_actions.contains(&action),
+            ));
+            let mut flags = 0;
             if body == Procedure::ROOT_BODY {
                 let cases = OuterAccesses::CASES.into_iter();
                 let cases = cases
                     .filter(|&case| list_splits(case).iter().any(|split| !split.is_round_trip));
-                (verification.split_flags).insert(name, cases.map(OuterAccesses::get_flag).sum());
+                flags = cases.map(OuterAccesses::get_flag).sum();
             } else if self.has_caller(Procedure::ROOT_BODY, name) {
                 // A region of a caller in another choreography cancels the block too.
                 let outer = self.find_outer_accesses(body, name).with_interruption(true);
@@ -125,28 +148,71 @@ impl<'a> Verifier<'a> {
                     let cases = OuterAccesses::CASES
                         .into_iter()
                         .filter(|case| case.is_interruptible);
-                    (verification.split_flags)
-                        .insert(name, cases.map(OuterAccesses::get_flag).sum());
+                    flags = cases.map(OuterAccesses::get_flag).sum();
                 }
+            }
+            *verification.split_flags.entry(name).or_default() |= flags;
+            let moved_positions = list_moved_positions(moves, &forms.0, &|_| true);
+            if (receives.iter()).any(|(position, _)| moved_positions.contains(position)) {
+                *(verification.split_flags.entry(Procedure::INITIATOR)).or_default() |=
+                    ENCLOSED_FLAG;
             }
         }
         verification
     }
 
-    /// Returns the flag of the accesses around each call of another choreography that has any.
-    pub fn list_external_calls(&self) -> BTreeMap<ActionId, u8> {
+    /// Returns the calls of other choreographies, each with a flag that its callee must not have.
+    pub fn list_external_calls(&self) -> Vec<(ActionId, u8)> {
         let is_external =
             |call: &Call| !(self.procedures.iter()).any(|callee| is_call_of(call, callee));
         let calls = self
             .list_call_accesses(|kind| matches!(kind, ActionKind::Call(call) if is_external(call)));
-        let flags = calls.into_iter().map(|(action, accesses)| {
-            let is_interruptible = self.get_interruptible_parts().calls.contains(&action);
-            (
+        let mut flags = Vec::new();
+        for (action, accesses) in calls {
+            let parts = self.get_interruptible_parts();
+            let flag = accesses
+                .with_interruption(parts.calls.contains(&action))
+                .get_flag();
+            flags.extend((flag != 0).then_some((action, flag)));
+            if parts.enclosed_actions.contains(&action)
+                && is_first_call_action(&self.source[action].kind)
+            {
+                flags.push((action, ENCLOSED_FLAG));
+            }
+        }
+        flags
+    }
+
+    /// Lists what a region of a caller in another choreography means for each callee.
+    pub fn list_relayed_flags(&self) -> Vec<RelayedFlag> {
+        let (source, mut flags) = (self.source, Vec::new());
+        if !self.has_caller(Procedure::ROOT_BODY, Procedure::INITIATOR) {
+            return flags;
+        }
+        for outer in (OuterAccesses::CASES.into_iter()).filter(|case| case.is_interruptible) {
+            let calls = self.list_call_accesses_with(
+                |kind| get_unkeyed_call(kind).is_some(),
+                |body, name| match body {
+                    Procedure::ROOT_BODY if self.has_caller(body, name) => outer,
+                    _ => self.get_possible_accesses(body, name),
+                },
+            );
+            flags.extend(calls.into_iter().map(|(action, accesses)| RelayedFlag {
+                participant: source[action].name,
+                caller_flag: outer.get_flag(),
                 action,
-                accesses.with_interruption(is_interruptible).get_flag(),
-            )
-        });
-        flags.filter(|&(_, flag)| flag != 0).collect()
+                callee_flag: accesses.with_interruption(true).get_flag(),
+            }));
+        }
+        let actions = (0..source.actions.len()).map(ActionId);
+        let calls = actions.filter(|&action| is_first_call_action(&source[action].kind));
+        flags.extend(calls.map(|action| RelayedFlag {
+            participant: Procedure::INITIATOR,
+            caller_flag: ENCLOSED_FLAG,
+            action,
+            callee_flag: ENCLOSED_FLAG,
+        }));
+        flags
     }
 
     fn get_interruptible_parts(&self) -> &InterruptibleParts {
@@ -258,6 +324,17 @@ impl<'a> Verifier<'a> {
         &self,
         is_selected: impl Fn(&ActionKind) -> bool,
     ) -> BTreeMap<ActionId, OuterAccesses> {
+        self.list_call_accesses_with(is_selected, |body, name| {
+            self.get_possible_accesses(body, name)
+        })
+    }
+
+    /// Like [`Self::list_call_accesses`], with the accesses of `get_outer` around each part.
+    fn list_call_accesses_with(
+        &self,
+        is_selected: impl Fn(&ActionKind) -> bool,
+        get_outer: impl Fn(BodyId, NameId) -> OuterAccesses,
+    ) -> BTreeMap<ActionId, OuterAccesses> {
         let (source, mut result) = (self.source, BTreeMap::new());
         if !source
             .actions
@@ -280,7 +357,7 @@ impl<'a> Verifier<'a> {
                 let (source_steps, merged_steps) = self.list_steps(body, name);
                 let [source_calls, merged_calls] =
                     [Some(source_steps), merged_steps].map(|steps| {
-                        let outer = self.get_possible_accesses(body, name);
+                        let outer = get_outer(body, name);
                         steps
                             .map(|steps| steps.list_call_accesses(outer))
                             .unwrap_or_default()
@@ -328,6 +405,36 @@ impl<'a> Verifier<'a> {
         let positions = positions.into_iter();
         BTreeSet::from_iter(positions.map(|position| resolve_position(moves, position)))
     }
+}
+
+/// Lists the positions after actions that have moved before a branch, on the way from one that accesses the
+/// state to a send, by their ids after `moves`. If the action `is_enclosed` by a region, the label may never come.
+fn list_moved_positions(
+    moves: &Moves,
+    source_steps: &Steps,
+    is_enclosed: &dyn Fn(ActionId) -> bool,
+) -> BTreeSet<Position> {
+    let is_selected = |action| moves.has_moved(action) && is_enclosed(action);
+    let positions = source_steps
+        .list_positions_before_sends(is_selected)
+        .into_iter();
+    positions
+        .filter(|&position| matches!(position, Position::Action(action) if is_selected(action)))
+        .map(|position| resolve_position(moves, position))
+        .collect()
+}
+
+/// Returns the call of `kind`, unless it starts a keyed instance, which outlives its callers.
+fn get_unkeyed_call(kind: &ActionKind) -> Option<&Call> {
+    match kind {
+        ActionKind::Call(call) if call.key.is_none() => Some(call),
+        _ => None,
+    }
+}
+
+/// Returns whether `kind` is the one action that stands for its call in the search for [`ENCLOSED_FLAG`].
+fn is_first_call_action(kind: &ActionKind) -> bool {
+    get_unkeyed_call(kind).is_some_and(|call| call.index == 0)
 }
 
 pub(super) fn is_call_of(call: &Call, callee: &Procedure) -> bool {

@@ -1,9 +1,7 @@
 //! The calls and `par` blocks that a `within` or `scope` of their name can cancel, at any depth of
-//! calls in one choreography.
+//! calls in one choreography, and the actions inside a region of any name.
 
-use super::Projection;
 use super::atomicity::is_call_of;
-use super::steps::OuterAccesses;
 use crate::program::{ActionId, ActionKind, BodyId, NameId, Procedure, Statement};
 use std::collections::BTreeSet;
 
@@ -12,6 +10,10 @@ use std::collections::BTreeSet;
 pub(super) struct InterruptibleParts {
     pub parts: BTreeSet<(BodyId, NameId)>,
     pub calls: BTreeSet<ActionId>,
+    /// The actions inside a region of any name. Its owner may stop before it has sent them a message.
+    pub enclosed_actions: BTreeSet<ActionId>,
+    /// Whether a call of the procedure is such an action.
+    is_enclosed: bool,
 }
 
 impl InterruptibleParts {
@@ -24,14 +26,24 @@ impl InterruptibleParts {
             let mut names = Vec::from_iter(root_parts.map(|part| part.1));
             result.visit_block(caller, &caller[Procedure::ROOT_BODY].statements, &mut names);
             let calls = result.calls.clone();
+            let enclosed_actions = result.enclosed_actions.clone();
             results[index] = result;
-            for action in calls {
-                if let ActionKind::Call(call) = &caller[action].kind
-                    && let Some(callee) =
-                        procedures.iter().position(|other| is_call_of(call, other))
-                    && let Some(&name) = procedures[callee][Procedure::ROOT_BODY]
-                        .participants
-                        .get(call.index)
+            let find_callee = |action: ActionId| match &caller[action].kind {
+                ActionKind::Call(call) if call.key.is_none() => {
+                    let callee = procedures.iter().position(|other| is_call_of(call, other));
+                    Some((callee?, call.index))
+                }
+                _ => None,
+            };
+            for (callee, _) in enclosed_actions.into_iter().filter_map(find_callee) {
+                if !std::mem::replace(&mut results[callee].is_enclosed, true) {
+                    pending.insert(callee);
+                }
+            }
+            for (callee, participant_index) in calls.into_iter().filter_map(find_callee) {
+                if let Some(&name) = procedures[callee][Procedure::ROOT_BODY]
+                    .participants
+                    .get(participant_index)
                     && results[callee].parts.insert((Procedure::ROOT_BODY, name))
                 {
                     pending.insert(callee);
@@ -45,6 +57,9 @@ impl InterruptibleParts {
     /// A region encloses `block` for each of `names`.
     fn visit_block(&mut self, procedure: &Procedure, block: &[Statement], names: &mut Vec<NameId>) {
         for statement in block {
+            if self.is_enclosed || !names.is_empty() {
+                self.enclosed_actions.extend(statement.get_action());
+            }
             if let Statement::Region {
                 action,
                 body,
@@ -79,44 +94,6 @@ impl InterruptibleParts {
             }
             for inner in statement.list_blocks() {
                 self.visit_block(procedure, inner, names);
-            }
-        }
-    }
-}
-
-/// A region of a caller in another choreography also interrupts the callees of the procedure that it calls.
-pub(crate) fn inherit_split_flags(projections: &mut [Projection]) {
-    let get_flag = |has_earlier| {
-        OuterAccesses::new(has_earlier, true)
-            .with_interruption(true)
-            .get_flag()
-    };
-    let mut pending = Vec::new();
-    for (index, projection) in projections.iter().enumerate() {
-        let parts = projection
-            .split_flags
-            .iter()
-            .filter(|(_, flags)| *flags & get_flag(false) != 0);
-        pending.extend(parts.map(|(&name, _)| (index, name)));
-    }
-    while let Some((callee, callee_name)) = pending.pop() {
-        for caller in 0..projections.len() {
-            let (procedure, callee) = (
-                &projections[caller].procedure,
-                &projections[callee].procedure,
-            );
-            let calls = procedure.actions.iter().filter(|action| {
-                matches!(&action.kind, ActionKind::Call(call) if call.key.is_none()
-                    && is_call_of(call, callee)
-                    && callee[Procedure::ROOT_BODY].participants[call.index] == callee_name)
-                    && procedure[Procedure::ROOT_BODY]
-                        .participants
-                        .contains(&action.name)
-            });
-            for name in Vec::from_iter(calls.map(|action| action.name)) {
-                let flags = projections[caller].split_flags.entry(name).or_default();
-                pending.extend((*flags & get_flag(false) == 0).then_some((caller, name)));
-                *flags |= get_flag(false) | get_flag(true);
             }
         }
     }

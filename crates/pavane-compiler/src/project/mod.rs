@@ -38,6 +38,7 @@ mod steps;
 mod timeout_paths;
 mod view;
 
+pub(crate) use atomicity::ENCLOSED_FLAG;
 pub use budget::MAX_PROJECTION_STEP_COUNT;
 pub(crate) use choice::BranchNotification;
 pub(crate) use early_timeout::{can_hold_removed_timeout, describe_conflict};
@@ -46,14 +47,13 @@ pub(crate) use fingerprint::{LEGACY_ATTRIBUTE, MASK_ATTRIBUTE};
 pub(crate) use flow::{Flow, Instruction};
 pub(crate) use graph::{Graph, NodeKind};
 pub(crate) use inner_timeout::find_inner_timeouts;
-pub(crate) use interruptible_parts::inherit_split_flags;
 pub(crate) use knowledge::Fact;
 pub(crate) use liveness::{list_cleanups, list_published, list_results};
 pub(crate) use machine::{Alternative, Local, State, Update, Vertex, VertexKind, Wake};
 
 use crate::diagnostic::{Diagnostic, Diagnostics};
 use crate::program::{ActionId, BodyId, MAX_PART_COUNT, MessageId, MessageKind, NameId, Procedure};
-use atomicity::{Verification, Verifier};
+use atomicity::{RelayedFlag, Verification, Verifier};
 use budget::Budget;
 use knowledge::Holders;
 use liveness::Dataflow;
@@ -80,8 +80,9 @@ pub(crate) struct Projection {
     pub outline: serde_json::Value,
     /// For each participant, the flags of the accesses around a call that its part would split.
     pub split_flags: BTreeMap<NameId, u8>,
-    /// The flag of the accesses around each call of another choreography that has any.
-    pub external_calls: BTreeMap<ActionId, u8>,
+    /// The calls of other choreographies, each with a flag that its callee must not have.
+    pub external_calls: Vec<(ActionId, u8)>,
+    pub relayed_flags: Vec<RelayedFlag>,
 }
 
 /// The projection of one body to one name.
@@ -297,7 +298,8 @@ fn run_passes(
         fingerprint: 0,
         outline,
         split_flags: BTreeMap::new(),
-        external_calls: BTreeMap::new(),
+        external_calls: Vec::new(),
+        relayed_flags: Vec::new(),
     };
     // A `par` needs the values that are live at the entry of its blocks, which have greater ids.
     for body in (0..projection.procedure.bodies.len()).rev().map(BodyId) {
@@ -348,6 +350,7 @@ fn run_passes(
     }
     projection.parts.sort_by_key(|part| (part.body, part.name));
     projection.external_calls = verifier.list_external_calls();
+    projection.relayed_flags = verifier.list_relayed_flags();
     projection.layout_hash = fingerprint::hash_layout(&projection);
     projection.fingerprint = fingerprint::compute_fingerprint(&projection);
     Ok(projection)

@@ -189,6 +189,21 @@ impl<'a> Steps<'a> {
         self.list_positions_between(accesses, later_accesses)
     }
 
+    /// Lists the positions between an access or send that `is_selected` and a later send of its step.
+    pub fn list_positions_before_sends(
+        &self,
+        is_selected: impl Fn(ActionId) -> bool,
+    ) -> BTreeSet<Position> {
+        let [mut accesses, _] = self.list_accesses(OuterAccesses::default(), &BTreeSet::new());
+        accesses.retain(
+            |&position| matches!(position, Position::Action(action) if is_selected(action)),
+        );
+        let sends = self.select_actions(|action| {
+            matches!(self.procedure[action].kind, ActionKind::Send { .. })
+        });
+        self.list_positions_between(accesses, sends)
+    }
+
     /// Returns the accesses around each call and `par`, of which `outer` are around the part.
     pub fn list_call_accesses(&self, outer: OuterAccesses) -> BTreeMap<Position, OuterAccesses> {
         let calls = self.select_actions(|action| {

@@ -238,6 +238,12 @@ fn a_split_without_a_repair_is_an_error_until_a_yield_ends_the_step() {
     }
 }
 
+/// Returns the flags that the first participant of the first procedure in `items` exports.
+fn get_first_flags(items: &str) -> &str {
+    let (_, suffix) = items.split_once("u64 , flags : ").unwrap();
+    suffix.split_once(" ,").unwrap().0
+}
+
 #[test]
 fn a_procedure_exports_which_steps_of_other_callers_it_would_split() {
     let binding = "let c: C = b.(member);";
@@ -254,8 +260,8 @@ fn a_procedure_exports_which_steps_of_other_callers_it_would_split() {
         (format!("yield a; {binding} a.(1) -> c._: u32;"), 0),
     ] {
         let items = compile_body(PROCEDURE_HEADER, &body).items.to_string();
-        let expected = format!("SPLIT_FLAGS_0 : u8 = {expected_flags}u8");
-        assert!(items.contains(&expected), "{body}");
+        let expected = format!("{expected_flags}u8");
+        assert_eq!(get_first_flags(&items), expected, "{body}");
     }
     let call = "call other::run() at a;";
     for (body, expected_flag) in [
@@ -269,7 +275,7 @@ fn a_procedure_exports_which_steps_of_other_callers_it_would_split() {
         (format!("a.{{ read(); }} yield a; {call}"), None),
     ] {
         let items = compile_body(REQUEST_HEADER, &body).items.to_string();
-        let suffix = items.split_once("run :: SPLIT_FLAGS_0 & ");
+        let suffix = items.split_once("run :: get_split_info_0 () . has_split (");
         assert_eq!(suffix.map(|(_, text)| &text[..3]), expected_flag, "{body}");
     }
 }
@@ -366,47 +372,63 @@ fn a_region_of_a_caller_cannot_interrupt_a_step_of_its_callee() {
     assert_refused("on request run() at a: A {", &body);
 }
 
-/// Returns the flags that `relay` exports, whose only statement after a `yield` is `call`.
-fn get_relayed_flags(call: &str) -> String {
-    let header =
-        format!("procedure relay() at a: A with b: B {{ yield a; {call} }} {PROCEDURE_HEADER}");
-    let body = "yield a; a.{ debit(); } let c: C = b.(member); a.(1) -> c._: u32; yield a;";
-    let items = compile_body(&header, body).items.to_string();
-    let (_, suffix) = items.split_once("SPLIT_FLAGS_0 : u8 = ").unwrap();
-    suffix.split_once(" ;").unwrap().0.to_owned()
-}
-
-#[test]
-fn a_procedure_exports_the_steps_of_its_callees_that_a_region_would_interrupt() {
-    assert_eq!(get_relayed_flags("call run() at a with b;"), "24u8");
-}
-
 #[test]
 fn a_procedure_exports_the_steps_of_its_blocks_that_a_region_would_interrupt() {
     let block = "yield a; a.{ debit(); } let c: C = b.(member); a.(1) -> c._: u32; yield a;";
-    assert_eq!(
-        get_relayed_flags(&format!("par {{ {block} }} and {{ b.{{ log(); }} }}")),
-        "24u8"
-    );
+    let body = format!("yield a; par {{ {block} }} and {{ b.{{ log(); }} }}");
+    let items = compile_body(PROCEDURE_HEADER, &body).items.to_string();
+    assert_eq!(get_first_flags(&items), "24u8");
 }
 
-/// An open bug: the debit moves before the label, which a timeout of the chooser skips.
+/// Without a region, `debit` moves before the label.
+const DEBIT_BRANCH: &str =
+    "let a: A = b.(member); b.(1) -> a._: u32; let c: C = a.(member); wait b.(is_open);
+    if b.(y) { a.{ debit(); } a.(1) -> c._: u32; } else { a.{ debit(); } a.(2) -> c._: u32; }";
+
 #[test]
-#[should_panic(expected = "end step in Receive")]
 fn a_merged_statement_stays_with_a_send_that_the_region_of_the_chooser_can_skip() {
-    let body = "within b.(DELAY) {
-        let a: A = b.(member); b.(1) -> a._: u32; let c: C = a.(member); wait b.(is_open);
-        if b.(y) { a.{ debit(); } a.(1) -> c._: u32; } else { a.{ debit(); } a.(2) -> c._: u32; }
-    }";
-    assert_atomic("on request run() at b: B {", body, "debit(", "send _");
+    for (header, body) in [
+        ("on request run() at b: B {", "within b.(DELAY) { BRANCH }"),
+        (
+            "on request run() at b: B {",
+            "scope b.(is_open) { par { BRANCH } and { b.{ log(); } } }",
+        ),
+        // The chooser waits for the name that is interrupted.
+        (
+            "on request run() at d: B {",
+            "within d.(DELAY) { let b: B = d.(member); wait d.(is_open); d.(1) -> b._: u32; BRANCH }",
+        ),
+        (
+            "on request start() at b: B { within b.(DELAY) { call relay() at b; } }
+            procedure relay() at b: B { call run() at b; } procedure run() at b: B {",
+            "BRANCH",
+        ),
+    ] {
+        assert_atomic(
+            header,
+            &body.replace("BRANCH", DEBIT_BRANCH),
+            "debit(",
+            "send _",
+        );
+    }
+    let states = list_states("on request run() at b: B {", DEBIT_BRANCH);
+    assert_eq!(states.concat().matches("debit(").count(), 1);
 }
 
-/// An open bug: a constant that named the callee's would be cyclic if two choreographies call each other.
 #[test]
-#[should_panic(expected = "the flags omit the callee")]
-fn a_procedure_exports_the_steps_of_a_callee_in_a_third_choreography() {
-    let flags = get_relayed_flags("call other::run() at a with b;");
-    assert!(flags.contains("other"), "the flags omit the callee");
+fn a_merged_statement_between_an_access_and_a_send_that_a_region_can_skip_is_an_error() {
+    let branch = DEBIT_BRANCH.replace("wait b.", "a.{ read(); } YIELD wait b.");
+    let (header, body) = (
+        "on request run() at b: B {",
+        format!("within b.(DELAY) {{ {branch} }}"),
+    );
+    assert_refused(header, &body.replace("YIELD", ""));
+    assert_atomic(
+        header,
+        &body.replace("YIELD", "yield a;"),
+        "debit(",
+        "send _",
+    );
 }
 
 #[test]

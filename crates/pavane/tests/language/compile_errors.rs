@@ -377,3 +377,87 @@ fn the_duration_of_an_early_timeout_has_no_effect() {
         ""
     );
 }
+
+/// Returns rustc's errors for a request with the body `caller`. `relay` is in a second choreography, and `run`
+/// in that or a third one.
+fn compile_call_chain(caller: &str, relay: &str, run: &str, is_third: bool) -> String {
+    let run = format!("procedure run() at a: Peer {{ {run} }}");
+    let (second, third) = match is_third {
+        true => ("", run.as_str()),
+        false => (run.as_str(), ""),
+    };
+    let source = format!(
+        "use pavane::prelude::*;
+        choreography! {{
+            protocol Third; role Peer[] {{ count: u32 }}
+            {third}
+        }}
+        choreography! {{
+            protocol Second; use protocol Third; use role Peer;
+            procedure relay() at a: Peer {{ {relay} }}
+            {second}
+        }}
+        choreography! {{
+            protocol First; use protocol Second; use role Peer;
+            on request start() at a: Peer {{ {caller} }}
+        }}"
+    );
+    compile_source(&source.replace("MEMBER", "context.get_member()"))
+}
+
+#[test]
+fn a_region_cannot_split_a_step_at_any_depth_of_calls_in_other_choreographies() {
+    let (call, debit) = ("call run() at a;", "a.{ self.count -= 1; }");
+    let send = "let c: Peer = b.(MEMBER); a.(1) -> c._: u32; yield a;";
+    let branch = format!(
+        "let b: Peer = a.(MEMBER); a.(1) -> b._: u32; let c: Peer = b.(MEMBER); wait a.(self.count > 0);
+        if a.(self.count > 1) {{ b.{{ self.count -= 1; }} b.(1) -> c._: u32; }}
+        else {{ b.{{ self.count -= 1; }} b.(2) -> c._: u32; }}"
+    );
+    let bind = "let b: Peer = a.(MEMBER);";
+    for is_third in [false, true] {
+        for (relay, run, expected) in [
+            (
+                format!("yield a; {call}"),
+                format!("{bind} {debit} {send}"),
+                "must wait for a label",
+            ),
+            (
+                format!("{debit} {call} yield a;"),
+                format!("{bind} {send}"),
+                "must wait for a label",
+            ),
+            (call.to_owned(), branch.clone(), "begins all arms"),
+        ] {
+            let errors = compile_call_chain("call relay() at a;", &relay, &run, is_third);
+            assert_eq!(errors, "", "{run}");
+            let caller = "within a.(Duration::ZERO) { call relay() at a; }";
+            let errors = compile_call_chain(caller, &relay, &run, is_third);
+            assert_eq!(errors.matches("error[").count(), 1, "{run}: {errors}");
+            assert!(errors.contains(expected), "{errors}");
+        }
+    }
+}
+
+#[test]
+fn a_relayed_call_continues_the_step_of_the_outermost_caller() {
+    let run = "let b: Peer = a.(MEMBER); let c: Peer = b.(MEMBER); a.(1) -> c._: u32; yield a;";
+    for (statement, is_refused) in [("", false), ("a.{ self.count -= 1; }", true)] {
+        let caller = format!("within a.(Duration::ZERO) {{ {statement} call relay() at a; }}");
+        let errors = compile_call_chain(&caller, "call run() at a;", run, true);
+        assert_eq!(
+            errors.contains("must wait for a label"),
+            is_refused,
+            "{errors}"
+        );
+        assert_eq!(errors.is_empty(), !is_refused, "{errors}");
+    }
+}
+
+#[test]
+fn a_region_can_enclose_procedures_that_call_each_other_by_their_paths() {
+    let caller = "within a.(Duration::ZERO) { call relay() at a; }";
+    let relay = "yield a; wait a.(self.count > 0); call self::run() at a;";
+    let run = "yield a; wait a.(self.count > 0); call self::relay() at a;";
+    assert_eq!(compile_call_chain(caller, relay, run, false), "");
+}

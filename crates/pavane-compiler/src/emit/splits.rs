@@ -1,0 +1,68 @@
+//! The compile-time checks that a call of another choreography splits no atomic step.
+
+use super::naming::create_ident;
+use super::procedure::ProcedureEmitter;
+use crate::program::{ActionId, ActionKind, Call, NameId};
+use crate::project::ENCLOSED_FLAG;
+use crate::source_text::format_tokens;
+use proc_macro2::TokenStream;
+use std::collections::BTreeMap;
+use syn::Ident;
+use syn::ext::IdentExt;
+
+impl ProcedureEmitter<'_> {
+    /// Returns the `SplitInfo` of the part that the call `action` starts.
+    fn emit_callee_info(&self, action: ActionId) -> TokenStream {
+        let ActionKind::Call(Call { path, index, .. }) = &self.projection.procedure[action].kind
+        else {
+            unreachable!("only a call has a callee");
+        };
+        let function = Ident::new(&format!("get_split_info_{index}"), super::locate_at(path));
+        code!(@path => #path::#function())
+    }
+
+    /// Returns the function that exports the `SplitInfo` of `name`, the participant `index`.
+    pub(super) fn emit_split_info(&self, index: usize, name: NameId) -> TokenStream {
+        let projection = self.projection;
+        let procedure_name = projection.procedure.header.name.unraw();
+        let id = xxhash_rust::xxh3::xxh3_64(
+            format!("{}::{procedure_name} {index}", self.protocol).as_bytes(),
+        );
+        let flags = projection.split_flags.get(&name).unwrap_or(&0);
+        let calls = projection.relayed_flags.iter();
+        let calls = calls.filter(|call| call.participant == name).map(|call| {
+            let (caller_flag, callee_flag) = (call.caller_flag, call.callee_flag);
+            let callee = self.emit_callee_info(call.action);
+            let tuple = code!((#caller_flag, #callee, #callee_flag));
+            (format_tokens(&tuple), tuple)
+        });
+        let calls = BTreeMap::from_iter(calls).into_values();
+        let function = create_ident(&format!("get_split_info_{index}"));
+        code! {
+            pub const fn #function() -> &'static pavane_core::SplitInfo {
+                static __SPLIT_INFO: pavane_core::SplitInfo = pavane_core::SplitInfo { id: #id, flags: #flags, calls: &[#(#calls),*] };
+                &__SPLIT_INFO
+            }
+        }
+    }
+
+    /// Refuses each call of another choreography that waits for a label or binding inside a step.
+    pub(super) fn emit_atomicity_assertions(&self) -> TokenStream {
+        let procedure = &self.projection.procedure;
+        let assertions = (self.projection.external_calls.iter()).map(|&(action, flag)| {
+            let name = procedure[action].name;
+            let message = match flag {
+                ENCLOSED_FLAG => "this procedure or one of its callees runs a statement that begins all arms of a branch before the label, so the `within` or `scope` around this call could split its atomic step from a later send; in the callee, write `yield` after that statement, or move it before the branch".to_owned(),
+                _ => format!(
+                    "{} must wait for a label or binding inside this procedure or one of its callees, which would split an atomic step; write `yield {};` before and after the call, or before that wait inside a `within` or `scope`, if other steps may run in between",
+                    procedure.describe_name(name),
+                    procedure[name].ident,
+                ),
+            };
+            let callee = self.emit_callee_info(action);
+            let location = Ident::new("call", procedure[procedure[action].site].span);
+            code!(@location => const _: () = ::core::assert!(!#callee.has_split(#flag), #message);)
+        });
+        assertions.collect()
+    }
+}

@@ -74,3 +74,13 @@ Such a statement now stays in its arms inside a region of any name, also one of 
 only a lost message skips the label, and the send could be lost as well. `a_merged_statement_stays_with_a_send_that_the_region_of_the_chooser_can_skip` failed before.
 
 Both changes leave the fingerprints and diagnostics of all 217 blocks in the repository as they were. A procedure with that shape gets another fingerprint, or an error if an access also precedes the branch.
+
+**Further gaps.** A model that wrote none of the code, testing the language, lost about half of 400 deposits and broke a total of two fields, without a fault:
+
+| Gap | Change | Test, which failed before |
+|---|---|---|
+| Two `par`s were compared by the name's whole first statement, so a difference after the write hid the split | Only its first action counts, also in a nested `par`, in a later block if the earlier ones block at once, and against an arm without a `par` | `only_the_first_action_in_a_par_decides_whether_a_choice_ends_the_step` |
+| Identical bindings in two arms made different names | They are compared by their text | `identical_bindings_of_the_chooser_do_not_hide_a_split` |
+| The `cleanup` of a callee or `par` block runs in the step of the `else` block | The interruption of a region around a call or `par` is an access. A macro cannot see whether the callee has a `cleanup` | `an_interruption_runs_the_cleanups_of_calls_and_blocks_in_the_step_of_its_else` |
+
+Counting any two `par`s as identical was rejected, since it refuses arms in which the choice does decide the next action. So it does if only one arm enters a `within`, which stays accepted.

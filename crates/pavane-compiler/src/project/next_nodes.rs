@@ -4,7 +4,7 @@ use super::graph::NodeKind;
 use super::signature::Signature;
 use super::steps::{accesses_state, ends_step};
 use super::view::{END, View};
-use crate::program::{ActionId, ActionKind};
+use crate::program::{ActionId, ActionKind, BodyId, Statement};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// The actions, ends of loops or `END` that follow a node in all arms of the choices on the way.
@@ -52,9 +52,10 @@ impl NextNodes {
         }
         let procedure = view.procedure;
         let (mut joins, mut visited, mut are_identical) = (BTreeSet::new(), HashSet::new(), true);
-        let mut pending = vec![Vec::from_iter(
-            arms.iter().map(|&arm| (arm, Signature::new(procedure))),
-        )];
+        let mut pending =
+            vec![Vec::from_iter(arms.iter().map(|&arm| {
+                (arm, Signature::new(procedure).compare_bindings())
+            }))];
         let mut next = None;
         while let Some(paths) = pending.pop() {
             let Some(mut paths) = self.advance_paths(view, paths) else {
@@ -124,33 +125,70 @@ impl NextNodes {
 /// A node, and the declarations on the way to it.
 type Path<'a> = (usize, Signature<'a>);
 
-/// Returns the action of the first of `paths` if all have a copy of it, and it continues the step.
+/// Returns the action of one of `paths` if all have a copy of it, and it continues the step. A `par` stands for
+/// the first actions of the name in it, and is the result.
 fn find_common_action(view: &View, paths: &mut [Path]) -> Option<ActionId> {
     let procedure = view.procedure;
-    for (node, signature) in &mut *paths {
+    let (mut result, mut common_texts) = (None, None::<Vec<Vec<String>>>);
+    for (node, signature) in paths {
         let action = (*node != END).then(|| view.get_own_action(*node))??;
         signature.parts.clear();
         signature.actions.clear();
-        // A `par` never merges, so its signature ends before its blocks. Only the name's first statement there is next.
-        _ = signature.add_action(action);
+        let mut texts = Vec::new();
         if let ActionKind::Par(bodies) = &procedure[action].kind {
-            let mut blocks = bodies.iter().map(|&body| &procedure[body]);
-            for statement in &blocks
-                .find(|body| body.participants.contains(&view.name))?
-                .statements
-            {
-                let (part_count, action_count) = (signature.parts.len(), signature.actions.len());
-                _ = signature.add_statement(statement);
-                let mut actions = signature.actions[action_count..].iter();
-                if actions.any(|&action| procedure[action].name == view.name) {
-                    break;
-                }
-                signature.parts.truncate(part_count);
+            result = Some(action);
+            for first in list_first_actions(view, bodies) {
+                let mut signature = signature.clone();
+                _ = signature.add_action(first);
+                texts.push(signature.parts);
             }
+        } else if !ends_step(&procedure[action].kind) {
+            result.get_or_insert(action);
+            _ = signature.add_action(action);
+            texts.push(std::mem::take(&mut signature.parts));
+        }
+        texts.retain(|text| {
+            common_texts
+                .as_ref()
+                .is_none_or(|common| common.contains(text))
+        });
+        common_texts = Some(texts);
+    }
+    result.filter(|_| common_texts.is_some_and(|texts| !texts.is_empty()))
+}
+
+/// Lists the actions of the name that can come first in the step that starts the `par` of `bodies`.
+fn list_first_actions(view: &View, bodies: &[BodyId]) -> Vec<ActionId> {
+    let (procedure, mut result) = (view.procedure, Vec::new());
+    for &body in bodies {
+        let mut actions = Vec::new();
+        let mut has_action = collect_first_actions(view, &procedure[body].statements, &mut actions);
+        for action in actions {
+            let count = result.len();
+            match &procedure[action].kind {
+                ActionKind::Par(inner) => result.extend(list_first_actions(view, inner)),
+                kind => result.extend((!ends_step(kind)).then_some(action)),
+            }
+            // The next block starts once this one has blocked.
+            has_action &= result.len() > count;
+        }
+        if has_action {
+            break;
         }
     }
-    let action = view.get_own_action(paths[0].0)?;
-    (paths.iter().all(|path| path.1.parts == paths[0].1.parts)
-        && !ends_step(&procedure[action].kind))
-    .then_some(action)
+    result
+}
+
+/// Adds the first action of the name on each path through `block`. Returns whether every path has one.
+fn collect_first_actions(view: &View, block: &[Statement], actions: &mut Vec<ActionId>) -> bool {
+    block.iter().any(|statement| {
+        let action = statement.get_action();
+        if let Some(action) = action.filter(|&action| view.procedure[action].name == view.name) {
+            actions.push(action);
+            return true;
+        }
+        let blocks = statement.list_blocks();
+        let is_complete = |inner: &&&[Statement]| collect_first_actions(view, inner, actions);
+        !blocks.is_empty() && blocks.iter().filter(is_complete).count() == blocks.len()
+    })
 }

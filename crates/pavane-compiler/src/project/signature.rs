@@ -15,6 +15,8 @@ pub(super) struct Signature<'a> {
     procedure: &'a Procedure,
     /// The number of each declared id, by its `Debug` text, which includes its type.
     declared: HashMap<String, usize>,
+    /// Whether two names with identical bindings are equal.
+    compares_bindings: bool,
     pub parts: Vec<String>,
     /// The actions of the statement, in order.
     pub actions: Vec<ActionId>,
@@ -25,8 +27,16 @@ impl<'a> Signature<'a> {
         Self {
             procedure,
             declared: HashMap::new(),
+            compares_bindings: false,
             parts: Vec::new(),
             actions: Vec::new(),
+        }
+    }
+
+    pub fn compare_bindings(self) -> Self {
+        Self {
+            compares_bindings: true,
+            ..self
         }
     }
 
@@ -46,6 +56,21 @@ impl<'a> Signature<'a> {
         let text = format!("{id:?}");
         self.parts
             .push(self.declared.get(&text).map_or(text, usize::to_string));
+    }
+
+    fn add_name_id(&mut self, id: NameId) {
+        if self.compares_bindings && !self.is_declared(id) {
+            for action in &self.procedure.actions {
+                if let ActionKind::Bind { name, value, .. } = &action.kind
+                    && *name == id
+                {
+                    self.add_name(id);
+                    self.add_name(action.name);
+                    return self.add_text(format_tokens(&value.expression));
+                }
+            }
+        }
+        self.add_id(id);
     }
 
     fn declare_variable(&mut self, id: VariableId) {
@@ -68,7 +93,7 @@ impl<'a> Signature<'a> {
         );
         variables.sort_by_key(|&id| &self.procedure[id].ident);
         variables.into_iter().for_each(|id| self.add_id(id));
-        code.names.iter().for_each(|name| self.add_id(name));
+        code.names.iter().for_each(|&name| self.add_name_id(name));
     }
 
     fn add_name(&mut self, id: NameId) {
@@ -108,7 +133,7 @@ impl<'a> Signature<'a> {
                 let message = &procedure[*id];
                 let (ty, member) = (format_tokens(&message.ty), format_tokens(member));
                 self.add_text(format!("{:?} {ty} {member} {is_optional}", message.kind));
-                self.add_id(message.receiver);
+                self.add_name_id(message.receiver);
                 self.declare_id(id);
             }
             ActionKind::Receive { message, guard, .. } => {
@@ -145,7 +170,9 @@ impl<'a> Signature<'a> {
                     format_tokens(&call.path),
                     call.key.is_some()
                 ));
-                call.participants.iter().for_each(|name| self.add_id(name));
+                call.participants
+                    .iter()
+                    .for_each(|&name| self.add_name_id(name));
             }
             ActionKind::Spawn { path, .. } => self.add_text(format_tokens(path)),
             &ActionKind::Enter(region) => {

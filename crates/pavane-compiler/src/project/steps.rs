@@ -9,7 +9,9 @@ use super::graph::NodeKind;
 use super::next_nodes::NextNodes;
 use super::view::{END, View};
 use crate::local_code::analyze_code;
-use crate::program::{ActionId, ActionKind, Effect, NameId, Procedure, RegionKind, VariableId};
+use crate::program::{
+    ActionId, ActionKind, Call, Effect, NameId, Procedure, RegionKind, VariableId,
+};
 use crate::source_text::format_tokens;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -97,7 +99,8 @@ pub(super) struct Steps<'a> {
     pub edges: BTreeMap<Position, Vec<Position>>,
     /// The actions inside a `within` or `scope` of the name.
     interruptible_actions: BTreeSet<ActionId>,
-    /// The arms that follow a failed condition of a `scope`, or an interruption that may run a `cleanup`.
+    /// The arms that follow a failed condition of a `scope`, or an interruption that may run a `cleanup`,
+    /// also one of a callee or a `par` block.
     scope_failures: BTreeSet<ActionId>,
 }
 
@@ -122,14 +125,22 @@ impl<'a> Steps<'a> {
         let edges = list_continuations(view)
             .map(|(position, nodes)| (position, nodes.iter().flat_map(list_positions).collect()));
         let (mut interruptible_actions, mut scope_failures) = (BTreeSet::new(), BTreeSet::new());
-        let mut region_end = 0;
+        // The end and the interrupted arm of each region around the node.
+        let mut regions = Vec::new();
         for (&node, entry) in &view.nodes {
             let Some(action) = view.get_own_action(node) else {
                 continue;
             };
-            interruptible_actions.extend((node < region_end).then_some(action));
+            regions.retain(|&(end, _)| node < end);
+            interruptible_actions.extend((!regions.is_empty()).then_some(action));
+            if matches!(
+                procedure[action].kind,
+                ActionKind::Par(_) | ActionKind::Call(Call { key: None, .. })
+            ) {
+                scope_failures.extend(regions.iter().map(|&(_, arm)| arm));
+            }
             if let ActionKind::Enter(region) = procedure[action].kind {
-                region_end = region_end.max(entry.successors[1]);
+                regions.push((entry.successors[1], procedure[region].exits[0]));
                 let is_scope = matches!(procedure[region].kind, RegionKind::Scope { .. });
                 scope_failures.extend(is_scope.then_some(procedure[region].exits[0]));
                 if let RegionKind::Scope {

@@ -447,3 +447,58 @@ fn identical_jumps_out_of_a_region_do_not_hide_a_split() {
     } a.{ write(); }";
     assert_refused(REQUEST_HEADER, body);
 }
+
+#[test]
+fn only_the_first_action_in_a_par_decides_whether_a_choice_ends_the_step() {
+    let write = "if let Some(y) = a.(x.checked_add(1)) { a.{ write(y); } }";
+    let create_par = |block: &str| format!("par {{ {block} }} and {{ b.{{ log(); }} }}");
+    let create_body = |first: &str, second: &str| {
+        format!("let x: u32 = a.(self.read()); if b.(z) {{ {first} }} else {{ {second} }}")
+    };
+    for first_arm in [
+        create_par(&write.replace("write(y); }", "write(y); } a.{ count(); }")),
+        create_par(&format!("let w: u32 = b.(1); b.{{ keep(w); }} {write}")),
+        create_par(&create_par(write)),
+        format!("par {{ b.(1) -> a._: u32; }} and {{ {write} }}"),
+        write.to_owned(),
+    ] {
+        assert_refused(REQUEST_HEADER, &create_body(&first_arm, &create_par(write)));
+    }
+    for [first, second] in [
+        ["a.{ one(x); }", "a.{ two(x); }"],
+        [
+            "b.(1) -> a._: u32; a.{ one(x); }",
+            "b.(2) -> a._: u32; a.{ one(x); }",
+        ],
+    ] {
+        list_states(
+            REQUEST_HEADER,
+            &create_body(&create_par(first), &create_par(second)),
+        );
+    }
+}
+
+#[test]
+fn identical_bindings_of_the_chooser_do_not_hide_a_split() {
+    for rest in ["a.(1) -> c._: u32; a.{ write(x); }", "a.{ write(x, c); }"] {
+        let arm = format!("let c: C = b.(member); {rest}");
+        let body = format!("let x: u32 = a.(self.read()); if b.(z) {{ {arm} }} else {{ {arm} }}");
+        assert_refused(REQUEST_HEADER, &body);
+        list_states(REQUEST_HEADER, &body.replacen("b.(member)", "b.(other)", 1));
+    }
+}
+
+#[test]
+fn an_interruption_runs_the_cleanups_of_calls_and_blocks_in_the_step_of_its_else() {
+    let rest = "let c: C = b.(member); a.(1) -> c._: u32; a.{ write(); }";
+    let create_body = |statement| format!("within a.(DELAY) {{ {statement} }} else {{ {rest} }}");
+    for statement in [
+        "call other::hold() at a;",
+        "par { scope a.(true) { wait a.(false); } cleanup { release(); } } and { yield a; }",
+    ] {
+        assert_refused(REQUEST_HEADER, &create_body(statement));
+    }
+    for statement in ["call other::hold() at a key (0_u8);", "wait a.(false);"] {
+        list_states(REQUEST_HEADER, &create_body(statement));
+    }
+}

@@ -80,6 +80,8 @@ Both changes leave the fingerprints and diagnostics of all 217 blocks in the rep
 | Gap | Change | Test, which failed before |
 |---|---|---|
 | Two `par`s were compared by the name's whole first statement, so a difference after the write hid the split | Only its first action counts, also in a nested `par`, in a later block if the earlier ones block at once, and against an arm without a `par` | `only_the_first_action_in_a_par_decides_whether_a_choice_ends_the_step` |
+| A read in the argument of a call was no access before the callee | It is one | `an_argument_that_reads_the_state_is_an_access_before_the_callee` |
+| A send to the other participant of a call or `par` was exempt even if a third name sends the binding | The flags have cases for such a send | `a_send_to_the_other_participant_is_an_access_before_the_binding_of_a_third_name` |
 | Identical bindings in two arms made different names | They are compared by their text | `identical_bindings_of_the_chooser_do_not_hide_a_split` |
 | The `cleanup` of a callee or `par` block runs in the step of the `else` block | The interruption of a region around a call or `par` is an access. A macro cannot see whether the callee has a `cleanup` | `an_interruption_runs_the_cleanups_of_calls_and_blocks_in_the_step_of_its_else` |
 

@@ -12,14 +12,14 @@ pub struct SplitInfo {
     /// A hash of the qualified name of the procedure and the index of the participant.
     pub id: u64,
     /// The callers for which the procedure's own statements split a step.
-    pub flags: u8,
+    pub flags: u16,
     /// The flag of a caller, a callee, and the flag that this procedure then has as its caller.
-    pub calls: &'static [(u8, &'static SplitInfo, u8)],
+    pub calls: &'static [(u16, &'static SplitInfo, u16)],
 }
 
 impl SplitInfo {
     /// Returns whether the part or one of its callees, at any depth, splits a step of a caller with `flag`.
-    pub const fn has_split(&'static self, flag: u8) -> bool {
+    pub const fn has_split(&'static self, flag: u16) -> bool {
         let mut queue = [(self, flag); MAX_VISIT_COUNT];
         let (mut index, mut count) = (0, 1);
         while index < count {
@@ -46,7 +46,7 @@ impl SplitInfo {
     }
 }
 
-const fn contains(mut visits: &[(&SplitInfo, u8)], info: &SplitInfo, flag: u8) -> bool {
+const fn contains(mut visits: &[(&SplitInfo, u16)], info: &SplitInfo, flag: u16) -> bool {
     while let [(visited_info, visited_flag), rest @ ..] = visits {
         if visited_info.id == info.id && *visited_flag == flag {
             return true;

@@ -18,14 +18,14 @@ use std::rc::Rc;
 
 /// The flag of a call inside a region of any name, beside those of [`OuterAccesses`]. It concerns all names
 /// of the callee, whose first participant exports it.
-pub(crate) const ENCLOSED_FLAG: u8 = 1 << OuterAccesses::CASES.len();
+pub(crate) const ENCLOSED_FLAG: u16 = 1 << OuterAccesses::CASES.len();
 
 /// If `participant` has a caller with `caller_flag`, the callee of `action` has one with `callee_flag`.
 pub(crate) struct RelayedFlag {
     pub participant: NameId,
-    pub caller_flag: u8,
+    pub caller_flag: u16,
     pub action: ActionId,
-    pub callee_flag: u8,
+    pub callee_flag: u16,
 }
 
 /// An inserted receive that directly follows a critical position.
@@ -46,7 +46,7 @@ pub(super) struct Split {
 pub(super) struct Verification {
     pub splits: Vec<Split>,
     /// The flags of the callers' accesses that the part of each participant would split.
-    pub split_flags: BTreeMap<NameId, u8>,
+    pub split_flags: BTreeMap<NameId, u16>,
 }
 
 /// Finds the splits in the projections of one procedure.
@@ -98,7 +98,7 @@ impl<'a> Verifier<'a> {
                 continue;
             }
             let forms = self.list_steps(body, name);
-            let list_enclosed_splits = |outer, is_enclosed: &dyn Fn(ActionId) -> bool| {
+            let list_exact_splits = |outer, is_enclosed: &dyn Fn(ActionId) -> bool| {
                 let list_positions = |exempt_receiver| {
                     let mut positions =
                         self.list_critical_positions(moves, &forms, outer, exempt_receiver);
@@ -123,6 +123,24 @@ impl<'a> Verifier<'a> {
                     }
                 }))
             };
+            let list_enclosed_splits =
+                |outer: OuterAccesses, is_enclosed: &dyn Fn(ActionId) -> bool| {
+                    let mut splits = list_exact_splits(outer, is_enclosed);
+                    if outer.has_earlier_send {
+                        let is_from_participant = |split: &Split| {
+                            (procedure[body].participants)
+                                .contains(&procedure[split.message].sender)
+                        };
+                        splits.retain(is_from_participant);
+                        let others = list_exact_splits(outer.count_earlier_send(), is_enclosed);
+                        splits.extend(
+                            others
+                                .into_iter()
+                                .filter(|split| !is_from_participant(split)),
+                        );
+                    }
+                    splits
+                };
             let list_splits = |outer| list_enclosed_splits(outer, &|_| false);
             // The callers are analyzed only if they make a difference.
             let possible = self.get_possible_accesses(body, name);
@@ -162,7 +180,7 @@ impl<'a> Verifier<'a> {
     }
 
     /// Returns the calls of other choreographies, each with a flag that its callee must not have.
-    pub fn list_external_calls(&self) -> Vec<(ActionId, u8)> {
+    pub fn list_external_calls(&self) -> Vec<(ActionId, u16)> {
         let is_external =
             |call: &Call| !(self.procedures.iter()).any(|callee| is_call_of(call, callee));
         let calls = self
@@ -193,7 +211,9 @@ impl<'a> Verifier<'a> {
             let calls = self.list_call_accesses_with(
                 |kind| get_unkeyed_call(kind).is_some(),
                 |body, name| match body {
-                    Procedure::ROOT_BODY if self.has_caller(body, name) => outer,
+                    Procedure::ROOT_BODY if self.has_caller(body, name) => {
+                        outer.count_earlier_send()
+                    }
                     _ => self.get_possible_accesses(body, name),
                 },
             );

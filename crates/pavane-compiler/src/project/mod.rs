@@ -79,9 +79,9 @@ pub(crate) struct Projection {
     /// The procedure before any pass changed it, for `pavane check --conformance`.
     pub outline: serde_json::Value,
     /// For each participant, the flags of the accesses around a call that its part would split.
-    pub split_flags: BTreeMap<NameId, u8>,
+    pub split_flags: BTreeMap<NameId, u16>,
     /// The calls of other choreographies, each with a flag that its callee must not have.
-    pub external_calls: Vec<(ActionId, u8)>,
+    pub external_calls: Vec<(ActionId, u16)>,
     pub relayed_flags: Vec<RelayedFlag>,
 }
 

@@ -28,6 +28,9 @@ pub(super) enum Position {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct OuterAccesses {
     pub has_earlier: bool,
+    /// Without `has_earlier`, whether a send to the only other participant precedes the part. It is an
+    /// access unless that participant sends the label or binding, for which it may need the message.
+    pub has_earlier_send: bool,
     pub has_later: bool,
     /// Whether a `within` or `scope` of a caller can skip each action of the part. It implies `has_later`.
     pub is_interruptible: bool,
@@ -36,17 +39,23 @@ pub(super) struct OuterAccesses {
 impl OuterAccesses {
     pub const BOTH: Self = Self::new(true, true);
     /// The values with an access.
-    pub const CASES: [Self; 5] = [
+    pub const CASES: [Self; 8] = [
         Self::new(true, false),
         Self::new(false, true),
         Self::BOTH,
         Self::new(false, true).with_interruption(true),
         Self::BOTH.with_interruption(true),
+        Self::new(false, false).with_earlier_send(true),
+        Self::new(false, true).with_earlier_send(true),
+        Self::new(false, true)
+            .with_earlier_send(true)
+            .with_interruption(true),
     ];
 
     pub const fn new(has_earlier: bool, has_later: bool) -> Self {
         Self {
             has_earlier,
+            has_earlier_send: false,
             has_later,
             is_interruptible: false,
         }
@@ -54,10 +63,23 @@ impl OuterAccesses {
 
     pub const fn with_interruption(self, is_interruptible: bool) -> Self {
         Self {
-            has_earlier: self.has_earlier,
             has_later: self.has_later || is_interruptible,
             is_interruptible,
+            ..self
         }
+    }
+
+    const fn with_earlier_send(self, has_earlier_send: bool) -> Self {
+        Self {
+            has_earlier_send: has_earlier_send && !self.has_earlier,
+            ..self
+        }
+    }
+
+    /// Counts the send of `has_earlier_send` as an access.
+    pub fn count_earlier_send(self) -> Self {
+        Self::new(self.has_earlier || self.has_earlier_send, self.has_later)
+            .with_interruption(self.is_interruptible)
     }
 
     pub fn join(self, other: Self) -> Self {
@@ -65,10 +87,11 @@ impl OuterAccesses {
             self.has_earlier | other.has_earlier,
             self.has_later | other.has_later,
         )
+        .with_earlier_send(self.has_earlier_send | other.has_earlier_send)
     }
 
     /// Returns the bit of the value in a set of [`Self::CASES`], or 0.
-    pub fn get_flag(self) -> u8 {
+    pub fn get_flag(self) -> u16 {
         let index = Self::CASES.iter().position(|&case| case == self);
         index.map_or(0, |index| 1 << index)
     }
@@ -239,15 +262,17 @@ impl<'a> Steps<'a> {
         for (participants, calls) in calls_by_participants {
             // A participant may need the message before it can send a label or binding.
             let [accesses, later_accesses] = self.list_accesses(outer, &participants);
-            let earlier = self.list_positions_between(accesses, calls.clone());
-            let preceded =
-                BTreeSet::from_iter(earlier.iter().flat_map(|position| &self.edges[position]));
+            let [accesses_with_sends, _] = self.list_accesses(outer, &BTreeSet::new());
+            let [preceded, preceded_by_send] = [accesses, accesses_with_sends].map(|accesses| {
+                let earlier = self.list_positions_between(accesses, calls.clone());
+                BTreeSet::from_iter(earlier.iter().flat_map(|position| &self.edges[position]))
+            });
             let followed = self.list_positions_between(calls.clone(), later_accesses);
             result.extend(calls.into_iter().map(|call| {
-                (
-                    call,
-                    OuterAccesses::new(preceded.contains(&call), followed.contains(&call)),
-                )
+                let has_earlier = preceded.contains(&call)
+                    || matches!(call, Position::Action(action) if mentions_state(&self.procedure[action].kind));
+                let accesses = OuterAccesses::new(has_earlier, followed.contains(&call));
+(call, accesses.with_earlier_send(preceded_by_send.contains(&call)))
             }));
         }
         result
@@ -330,16 +355,20 @@ pub(super) fn ends_step(kind: &ActionKind) -> bool {
 
 /// Returns whether `action` can read or change something that other frames can observe or change.
 pub(super) fn accesses_state(procedure: &Procedure, action: ActionId) -> bool {
-    let kind = &procedure[action].kind;
-    let receivers: &[&str] = match kind {
+    match &procedure[action].kind {
         ActionKind::Local(Effect::Run | Effect::Emit | Effect::Defer, _)
         | ActionKind::Wait { .. }
         | ActionKind::Call(_)
         | ActionKind::Spawn { .. }
-        | ActionKind::Par(_) => return true,
-        &ActionKind::Enter(region) => {
-            return matches!(procedure[region].kind, RegionKind::Scope { .. });
-        }
+        | ActionKind::Par(_) => true,
+        &ActionKind::Enter(region) => matches!(procedure[region].kind, RegionKind::Scope { .. }),
+        kind => mentions_state(kind),
+    }
+}
+
+/// Returns whether the expressions of an action, such as the arguments of a call, can access the state.
+fn mentions_state(kind: &ActionKind) -> bool {
+    let receivers: &[&str] = match kind {
         // A binding reads the topology from `context`.
         ActionKind::Bind { .. } => &["self"],
         _ => &["self", "context"],

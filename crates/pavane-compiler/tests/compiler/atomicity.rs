@@ -254,29 +254,29 @@ fn a_procedure_exports_which_steps_of_other_callers_it_would_split() {
         ),
         (
             format!("yield a; a.{{ read(); }} {binding} a.(1) -> c._: u32;"),
-            0b1_1110,
+            0b1101_1110,
         ),
         (format!("{binding} a.(1) -> c._: u32;"), 0b1_0100),
         (format!("yield a; {binding} a.(1) -> c._: u32;"), 0),
     ] {
         let items = compile_body(PROCEDURE_HEADER, &body).items.to_string();
-        let expected = format!("{expected_flags}u8");
+        let expected = format!("{expected_flags}u16");
         assert_eq!(get_first_flags(&items), expected, "{body}");
     }
     let call = "call other::run() at a;";
     for (body, expected_flag) in [
-        (format!("a.{{ read(); }} {call}"), Some("1u8")),
-        (format!("within a.(DELAY) {{ {call} }}"), Some("8u8")),
-        (format!("{call} a.{{ write(); }}"), Some("2u8")),
+        (format!("a.{{ read(); }} {call}"), Some("1u16")),
+        (format!("within a.(DELAY) {{ {call} }}"), Some("8u16")),
+        (format!("{call} a.{{ write(); }}"), Some("2u16")),
         (
             format!("a.{{ read(); }} {call} a.{{ write(); }}"),
-            Some("4u8"),
+            Some("4u16"),
         ),
         (format!("a.{{ read(); }} yield a; {call}"), None),
     ] {
         let items = compile_body(REQUEST_HEADER, &body).items.to_string();
         let suffix = items.split_once("run :: get_split_info_0 () . has_split (");
-        assert_eq!(suffix.map(|(_, text)| &text[..3]), expected_flag, "{body}");
+        assert_eq!(suffix.map(|(_, text)| &text[..4]), expected_flag, "{body}");
     }
 }
 
@@ -377,7 +377,7 @@ fn a_procedure_exports_the_steps_of_its_blocks_that_a_region_would_interrupt() {
     let block = "yield a; a.{ debit(); } let c: C = b.(member); a.(1) -> c._: u32; yield a;";
     let body = format!("yield a; par {{ {block} }} and {{ b.{{ log(); }} }}");
     let items = compile_body(PROCEDURE_HEADER, &body).items.to_string();
-    assert_eq!(get_first_flags(&items), "24u8");
+    assert_eq!(get_first_flags(&items), "152u16");
 }
 
 /// Without a region, `debit` moves before the label.
@@ -501,4 +501,35 @@ fn an_interruption_runs_the_cleanups_of_calls_and_blocks_in_the_step_of_its_else
     for statement in ["call other::hold() at a key (0_u8);", "wait a.(false);"] {
         list_states(REQUEST_HEADER, &create_body(statement));
     }
+}
+
+#[test]
+fn an_argument_that_reads_the_state_is_an_access_before_the_callee() {
+    let body = "let c: C = b.(member); a.(1) -> c._: u32; a.{ write(x); }";
+    let create_header = |argument| {
+        format!(
+            "on request start() at a: A {{ let b: B = a.(member); call run({argument}) at a with b; }}
+            procedure run(x: u32) at a: A with b: B {{"
+        )
+    };
+    assert_refused(&create_header("self.read()"), body);
+    list_states(&create_header("1"), body);
+    let items = compile_body(REQUEST_HEADER, "call other::run(self.read()) at a;").items;
+    assert!(items.to_string().contains("has_split (1u16)"));
+}
+
+#[test]
+fn a_send_to_the_other_participant_is_an_access_before_the_binding_of_a_third_name() {
+    let create_body = |binder| {
+        format!(
+            "let d: B = a.(member); let c: C = {binder}.(member); a.(self.read()) -> c._: u32; yield a;"
+        )
+    };
+    let start = "on request start() at a: A { let b: B = a.(member); a.(1) -> b._: u32;";
+    let callee_header = format!("{start} call run() at a with b; }} {PROCEDURE_HEADER}");
+    let create_par = |binder| format!("par {{ {} }} and {{ b.{{ log(); }} }}", create_body(binder));
+    assert_refused(&callee_header, &create_body("d"));
+    assert_refused(start, &create_par("d"));
+    list_states(&callee_header, &create_body("b"));
+    list_states(start, &create_par("b"));
 }

@@ -409,10 +409,10 @@ fn compile_call_chain(caller: &str, relay: &str, run: &str, is_third: bool) -> S
 fn a_region_cannot_split_a_step_at_any_depth_of_calls_in_other_choreographies() {
     let (call, debit) = ("call run() at a;", "a.{ self.count -= 1; }");
     let send = "let c: Peer = b.(MEMBER); a.(1) -> c._: u32; yield a;";
-    let branch = format!(
+    let branch = String::from(
         "let b: Peer = a.(MEMBER); a.(1) -> b._: u32; let c: Peer = b.(MEMBER); wait a.(self.count > 0);
-        if a.(self.count > 1) {{ b.{{ self.count -= 1; }} b.(1) -> c._: u32; }}
-        else {{ b.{{ self.count -= 1; }} b.(2) -> c._: u32; }}"
+        if a.(self.count > 1) { b.{ self.count -= 1; } b.(1) -> c._: u32; }
+        else { b.{ self.count -= 1; } b.(2) -> c._: u32; }"
     );
     let bind = "let b: Peer = a.(MEMBER);";
     for is_third in [false, true] {

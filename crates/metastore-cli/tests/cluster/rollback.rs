@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use metastore::{CommitResponse, Condition, Write, read_log, renew_lease};
 use metastore_client::{StoreClient, StoreError};
@@ -10,7 +11,9 @@ use pavane::runtime::config::erase_restart_proof;
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::support::{Cluster, call_gateway, expect_success, list_keys_by_shard};
+use crate::support::{
+    Cluster, call_gateway, expect_success, list_keys_by_shard, post_json, wait_until,
+};
 
 fn copy_directory(source: &Path, destination: &Path) {
     let mut command = Command::new("cp");
@@ -146,16 +149,19 @@ async fn new_client_is_not_served_after_a_rollback_of_every_disk() {
     );
 }
 
-fn wait_for_stopped_sequencer(cluster: &Cluster, evidence_holder: &str) {
+/// Sends reads and commits without a watermark, until both are refused with the name of `evidence_holder`.
+fn assert_rollback_is_refused(cluster: &Cluster, evidence_holder: &str) {
     let expected = format!("the sequencer is behind {evidence_holder}");
-    crate::support::wait_until(|| {
-        let is_refusing = |node: &serde_json::Value| {
-            node["kind"] == "gateway"
-                && node["problem"]
-                    .as_str()
-                    .is_some_and(|problem| problem.contains(&expected))
-        };
-        !cluster.list_nodes("name", is_refusing).is_empty()
+    let gateway = &cluster.list_gateways()[0];
+    let commit = json!({"client_id": "other", "request_id": 1, "writes": [{"key": "other", "value": "value"}]});
+    let requests = [("read", json!({"keys": ["key"]})), ("commit", commit)];
+    wait_until(|| {
+        let results = requests.each_ref().map(|(procedure, request)| {
+            let (status, response) = post_json(gateway, procedure, request);
+            assert!(status >= 500, "{procedure} got {status}: {response}");
+            response.to_string().contains(&expected)
+        });
+        results == [true; 2]
     });
 }
 
@@ -171,7 +177,12 @@ async fn running_gateway_stops_the_store_after_a_rollback_of_every_disk() {
         .iter()
         .for_each(|name| return_to_snapshot(&cluster, name));
     cluster.apply_action("start", &replicas);
-    wait_for_stopped_sequencer(&cluster, "gateway-");
+    assert_rollback_is_refused(&cluster, "gateway-");
+    // The client's connection has survived.
+    let client = client.with_timeout(Duration::from_secs(1));
+    let result = client.read_keys(vec!["key".into()]).await;
+    assert!(result.is_err(), "{result:?}");
+    let client = client.with_timeout(crate::support::TIMEOUT);
     for command in ["down", "accept-loss", "up"] {
         cluster.run_pavane(&[command]);
     }
@@ -342,5 +353,5 @@ async fn shard_detects_a_sequencer_that_has_lost_an_acknowledged_cut() {
         return_to_snapshot(&cluster, name);
     }
     cluster.apply_action("start", &cluster.list_nodes("name", |_| true));
-    wait_for_stopped_sequencer(&cluster, "shard-0");
+    assert_rollback_is_refused(&cluster, "shard-0");
 }

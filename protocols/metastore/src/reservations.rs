@@ -81,9 +81,11 @@ fn create_id(ticket: u64, context: &Context) -> ReservationId {
 }
 
 impl Shard {
-    fn queue_reservation(&mut self, reservation: Reservation, context: &Context) {
+    fn queue_reservation(&mut self, reservation: Reservation, context: &mut Context) {
         if !self.reservations.contains(&reservation) {
             self.reservations.push(reservation);
+            // An earlier call may still wait, although its reservation has expired.
+            context.notify(GRANTED.with(&reservation.id));
         }
         let lifetime = self.grantor.participant.wait_timeout * EXPIRY_FACTOR;
         self.reservation_timers

@@ -1,11 +1,13 @@
 //! Requests that wait at a limit of a shard, or for a shard that does not answer.
 
-use super::{create_commit, create_plain_store, create_read, create_scan};
+use super::outages::create_nodes;
+use super::{apply_commit, create_commit, create_plain_store, create_read, create_scan};
 use crate::admission::STALLED_PAGES;
 use crate::{commit, read_log, scan};
 use pavane::RefusalKind;
 use pavane::checker::prelude::*;
 use two_phase_commit::Participant;
+use two_phase_commit::scenarios::Model;
 
 /// The size from which a value counts toward `reply_bytes_per_second`.
 const LARGE_VALUE_BYTES: usize = 4 << 10;
@@ -104,7 +106,17 @@ fn create_heavy_transaction(request_id: u64) -> commit::Request {
 /// One log read fills the queue of spans, and another starts behind them. The disk supplies one batch.
 fn create_full_archive_queue() -> Scenario {
     let create_read = |from, limit| read_log::Request { from, limit };
-    let scenario = create_plain_store("full-archive-queue", 1, 1)
+    // A timeout at the shard shortens the page.
+    let model = SequentialModel::new(Model::default())
+        .add_operation(apply_commit)
+        .add_operation(|model, request: &read_log::Request, response| {
+            response.is_none_or(|page| {
+                !page.entries.is_empty()
+                    && model.has_log_page(request.from, &page.entries, page.next_position)
+            })
+        });
+    let scenario = create_nodes("full-archive-queue", 1)
+        .require_linearizability(model)
         .allow_archived_entries()
         .set_parameter("min_retained_bytes", 1)
         .add_request("gateway", create_read(1, 1000))

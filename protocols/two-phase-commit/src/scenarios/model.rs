@@ -104,8 +104,15 @@ impl Model {
 
     /// Whether `entries` are the whole log from position `from`.
     pub fn has_log(&self, from: u64, entries: &[LogEntry]) -> bool {
+        entries.len() == self.log.len().saturating_sub(from as usize - 1)
+            && self.has_log_page(from, entries, self.log.len() as u64 + 1)
+    }
+
+    /// Whether the log ends before `next_position`, and begins with `entries` at position `from`.
+    pub fn has_log_page(&self, from: u64, entries: &[LogEntry], next_position: u64) -> bool {
         let expected = self.log.iter().zip(1..).skip(from as usize - 1);
-        entries.len() == expected.clone().count()
+        next_position == self.log.len() as u64 + 1
+            && entries.len() <= expected.clone().count()
             && entries
                 .iter()
                 .zip(expected)

@@ -13,9 +13,7 @@ fn create_failure_scenario(name: &str, kind_name: &str) -> Scenario {
     whole_store::create_groups(&format!("{name}-with-failed-{kind_name}"), 3, 10)
         .set_parameter("always_suspect_leader", false)
         .set_engine(Engine::Stateful)
-        .limit_abandonments(0)
         .limit_timeouts(0)
-        .limit_starts("catch_up", 0)
         .allow_losses(0)
         .allow_permanent_failures(kind_name, 1)
         .require_progress_with_all_procedures()
@@ -41,12 +39,19 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let transaction = create_commit(1, &[0], &[0, 1]);
     let list_for_kind = |kind_name| {
         let create = |name| create_failure_scenario(name, kind_name);
+        let put = || create_commit(1, &[], &[0]);
         [
-            create("put").add_request("gateway", create_commit(1, &[], &[0])),
-            create("transaction").add_request("gateway", transaction.clone()),
+            create("put").add_request("gateway", put()),
+            create("put-and-losses")
+                .allow_losses(2)
+                .add_request("gateway", put()),
+            create("transaction")
+                .limit_abandonments(0)
+                .limit_starts("catch_up", 0)
+                .add_request("gateway", transaction.clone()),
             create("read")
                 .add_setup(Setup::request("gateway", transaction.clone()))
-                .add_request("gateway", create_read(&[1])),
+                .add_request("gateway", create_read(&[0, 1])),
             create("handoff")
                 .add_setup(Setup::request("gateway", acquisition.clone()))
                 .add_request("gateway", handoff.clone())

@@ -181,6 +181,11 @@ fn create_reconciled_move(name: &str) -> Scenario {
     .map_recoveries("shard", mark_operator_action)
 }
 
+/// Restores the default budget of losses, with which only decoupled search completes `scenario`.
+fn add_losses(scenario: Scenario) -> Scenario {
+    (scenario.allow_losses(2).set_engine(Engine::Decoupled)).set_suite(Suite::Nightly)
+}
+
 fn mark_operator_action(restart_count: u32, recovery: Recovery) -> Vec<Recovery> {
     vec![Recovery {
         operator_time_ms: restart_count.into(),
@@ -195,8 +200,6 @@ fn create_undone_move() -> Scenario {
         .add_setup(Setup::request("gateway", create_move(1)))
         .add_setup(Setup::request("gateway", list_shards::Request {}))
         .allow_restarts_per_node("shard", 1, &[Disk::Empty])
-        .allow_losses(0)
-        .limit_timeouts(0)
         .map_recoveries("shard", mark_operator_action)
         .add_request("gateway", create_read(&[0]))
         // As after that command, no group reconciles before all have restarted.
@@ -273,7 +276,6 @@ fn create_cancellation_with_old_disk() -> Scenario {
         .add_setup(Setup::request("gateway", create_move(1)))
         .add_setup(Setup::request("gateway", create_move(0)))
         .allow_restarts("shard", 1, &[Disk::Old])
-        .allow_losses(0)
         .add_global_invariant(
             "a target that serves knows of the cancellation that its source has ended",
             |node| {
@@ -319,7 +321,7 @@ fn create_retry_below_floor(name: &str) -> Scenario {
         .add_request("gateway", create_commit(1, &[], &[0]))
 }
 
-/// A refusal as `Expired` counts as progress. With the current map and without timeouts, no refusal is correct.
+/// A refusal as `Expired` counts as progress. With the current map, no refusal is correct.
 fn create_routed_retry_below_floor() -> Scenario {
     create_retry_below_floor("routed-retry-below-floor")
         .add_setup(Setup::request("gateway", list_shards::Request {}))
@@ -327,7 +329,6 @@ fn create_routed_retry_below_floor() -> Scenario {
             "the retry is not refused",
             forbid_refusal::<commit::Request>,
         )
-        .limit_timeouts(0)
 }
 
 fn forbid_refusal<C: pavane::Call>((): &mut (), observation: &Observation) -> Result<(), String> {
@@ -504,6 +505,17 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_repeated_cancellation(),
         create_split_retry(),
         create_move_with_old_disk("move-with-old-shard", "shard"),
+        add_losses(create_move_with_old_disk(
+            "move-with-old-shard-and-losses",
+            "shard",
+        )),
+        add_losses(create_move_with_old_disk(
+            "move-with-old-sequencer-and-losses",
+            "sequencer",
+        )),
+        add_losses(require_key_at_owner(create_reconciled_move(
+            "move-with-restore-and-losses",
+        ))),
         // A store that has detected the loss gives no marker a position.
         ["continue_move", "copy_shard", "end_move"]
             .into_iter()
@@ -518,7 +530,6 @@ pub fn list_scenarios() -> Vec<Scenario> {
         require_one_owner(create_nodes("accepted-loss-after-move", 1))
             .add_setup(Setup::request("gateway", create_move(1)))
             .allow_restarts("shard", 1, &[Disk::Empty])
-            .allow_losses(0)
             .map_recoveries("shard", mark_operator_action),
         create_random_move(),
         create_leased_move("lease-after-move")

@@ -4,7 +4,7 @@ use super::{
     INTACT, add_plain_nodes, create_commit, create_deletion, create_log_read, create_plain_store,
     create_read, create_scenario, find_key,
 };
-use crate::admission::{COMMITS, INSTANCES};
+use crate::admission::{COMMITS, INSTANCES, READS};
 use crate::{
     Gateway, Key, LeaseResponse, Storage, acquire_lease, assign_leases, commit, get_lease,
     get_lease_key, hand_off_lease, nodes, read, release_lease, renew_lease,
@@ -149,9 +149,15 @@ fn list_share_scenarios() -> Vec<Scenario> {
         .limit_starts("probe", 2)
         .limit_timeouts_in("probe_sequencer", 2)
         .limit_timeouts_in("exchange_batch", 1)
+        .expect_node("the read is admitted beside the transaction", |node| {
+            node.get_load(READS).count > 0 && node.get_load(COMMITS).count > 0
+        })
         .expect_refusal(
-            "the read of a locked key is refused",
-            |_: &read::Request, refusal| refusal.kind == RefusalKind::Overloaded,
+            "the retry of the read of a locked key is refused",
+            |_: &read::Request, refusal| {
+                refusal.kind == RefusalKind::Overloaded
+                    && refusal.message.contains("requests wait for the shard")
+            },
         ),
         create_nodes("transaction-at-stalled-shard", 1)
             .add_request("gateway", create_commit(1, &[], &[0, 1]))

@@ -19,7 +19,12 @@ pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         add_requests(create_whole_store("whole-store", 5, 1)),
         add_dependent_read(create_whole_store("transaction-with-failover", 3, 1)),
-        add_dependent_read(create_whole_store("pipelined-transaction", 3, 0))
+        add_dependent_read(create_verified_store(
+            "verified-transaction-with-failover",
+            1,
+        ))
+        .set_suite(Suite::Nightly),
+        add_dependent_read(create_verified_store("pipelined-transaction", 0))
             .set_parameter("window_size", 16),
         add_dependent_read(create_whole_store(
             "pipelined-transaction-with-failover",
@@ -114,6 +119,13 @@ fn create_whole_store(name: &str, shard_size: usize, election_count: usize) -> S
         .limit_starts("rejoin", 0)
         .allow_restarts_per_node("shard", 1, disks)
         .allow_restarts_per_node("sequencer", 1, disks)
+}
+
+/// Includes the round that stores a cut, and the checks for rollbacks.
+fn create_verified_store(name: &str, election_count: usize) -> Scenario {
+    create_whole_store(name, 3, election_count)
+        .set_parameter("skips_evidence", false)
+        .set_parameter("skips_inherited_term", false)
 }
 
 /// Reads a global log whose first commit only the entries of the shards' logs still hold.

@@ -93,8 +93,6 @@ fn create_resumed_snapshot(name: &str) -> Scenario {
         .limit_starts("elect", 1)
         .limit_starts("send_heartbeat", 1)
         .limit_starts("report_divergence", 1)
-        .limit_abandonments(0)
-        .limit_timeouts(0)
 }
 
 fn is_stopped(node: &NodeView) -> bool {

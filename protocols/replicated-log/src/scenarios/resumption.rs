@@ -87,7 +87,6 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let disks = &[Disk::Proven, Disk::Old, Disk::Empty];
     let failover = Bounds { elections: 1, writes: 1, can_all_restart: true, use_pre_vote: false, disks, ..NONE };
     let proven = Bounds { disks: &[Disk::Proven], ..failover };
-    let omit_timeouts = |scenario: Scenario| scenario.limit_abandonments(0).limit_timeouts(0).set_suite(Suite::Nightly);
     vec![
         expect_resumed_leader(create_lost_majority("resumption", 3, failover)),
         expect_resumed_leader(create_scenario("resumption-between-votes", 3, Bounds { elections: 2, writes: 0, ..proven })),
@@ -107,8 +106,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_outdated_proof(Bounds { restarts: 1, disks: &[Disk::Old], ..NONE }),
         create_proof_before_recovery(Bounds { restarts: 1, disks: &[Disk::Old], ..NONE }),
         create_registered_admission(Bounds { restarts: 1, rejoins: 1, disks, ..NONE }),
-        omit_timeouts(create_lost_majority("resumption-and-rejoin", 3, Bounds { rejoins: 1, ..failover })),
-        omit_timeouts(create_lost_majority("resumption-and-recovery", 3, Bounds { recoveries: 1, disks: &[Disk::Proven, Disk::Empty], ..failover }))
+        create_lost_majority("resumption-and-rejoin", 3, Bounds { rejoins: 1, ..failover }).set_suite(Suite::Nightly),
+        create_lost_majority("resumption-and-recovery", 3, Bounds { recoveries: 1, disks: &[Disk::Proven, Disk::Empty], ..failover })
+            .set_suite(Suite::Nightly)
             .add_node_invariant("no replica diverges", |node| !has_diverged(node)),
         expect_resumed_leader(create_lost_majority("resumption", 13, failover)).set_suite(Suite::Nightly),
     ]

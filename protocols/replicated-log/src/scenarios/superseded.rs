@@ -60,8 +60,6 @@ fn create_takeover(name: &str, size: usize, bounds: Bounds) -> Scenario {
                 ..recovery
             }]
         })
-        .limit_abandonments(0)
-        .limit_timeouts(0)
         .add_global_invariant(
             "no election counts a superseded process",
             get_quorum_view,

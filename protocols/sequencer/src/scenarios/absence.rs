@@ -49,9 +49,6 @@ fn create_group(name: &str, size: usize) -> Scenario {
         .limit_starts("omit_absent_sources", 1)
         .limit_starts("catch_up", 0)
         .limit_starts("rejoin", 0)
-        .limit_timeouts(0)
-        .limit_abandonments(0)
-        .allow_losses(0)
         .set_engine(Engine::Decoupled)
         .expect_event("the writer is omitted", |_: &SourcesOmitted| true)
 }
@@ -156,6 +153,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_rolled_back_cut("absent-writer-3", 3, &[Disk::Intact, Disk::Empty]),
         create_rolled_back_cut("absent-writer-5", 5, &[Disk::Old]).set_suite(Suite::Extended),
         create_late_evidence("absent-writer-returns", 2),
+        create_late_evidence("absent-writer-with-catch-up", 2)
+            .limit_starts("catch_up", 1)
+            .set_suite(Suite::Nightly),
         create_late_evidence("absent-writer-of-three-returns", 3).set_suite(Suite::Nightly),
         create_power_loss(),
         create_late_evidence("absent-writer-with-timeout", 2)

@@ -51,7 +51,7 @@ choreography! {
     on start restore at writer: Writer {
         writer.{
             // The leader of term 1 cannot have replaced an entry of its own.
-            let is_own_entry = self.source.terms.source > 0 && *self.count == 0;
+            let is_own_entry = self.source.terms.source == 1 && *self.count == 0;
             if self.has_forked_disks && self.source.session.number > 0 && !is_own_entry {
                 self.forked_index = Some(*self.count);
                 *self.count += 1;

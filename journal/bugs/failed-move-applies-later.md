@@ -35,3 +35,10 @@ The exchange is code of the command and the runtime, so it is not model-checked.
 
 **Open.** If a command is killed between steps 2 and 3, and another replica of a group of three then fails for good, no command can tell whether that one has the placement.
 The group keeps serving, and the operator has to [delete the proposals](../../docs/operations/grow.md#replacing-a-machine).
+`lost_replica_is_replaced_after_a_move_that_was_killed_before_its_publication` is expected to fail. The two survivors have the same files whether or not the lost replica has published the move.
+
+| Considered | Reason against it |
+|---|---|
+| Publish to the moved replica first, with its token | The same kill then leaves it replaced, and the second loss stops a group that now keeps serving |
+| Cancel the move with a higher generation at the old address | A merge keeps the highest `min_data_generation`, so the move would still outdate that directory whenever it surfaced. The replica must also restart for a generation, beside a dead one |
+| Let `replace` ignore the proposal | The lost machine may return while its successor still copies, which leaves one replica with the data |

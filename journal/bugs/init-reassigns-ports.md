@@ -14,3 +14,6 @@ Any remaining change of a running node's address is [refused](pending-host-chang
 **Test.** `current_topology_changes_no_address_in_a_manifest_with_outdated_machines` in `crates/pavane-runtime/tests/placement_history.rs`.
 
 **Cost.** None.
+
+**After the node with the first port had left,** the lowest port no longer showed the edit, and `init` refused the current topology on every machine. A node's entry now has the `first_port` from which its port was assigned,
+an optional field that travels with the placement (`current_topology_changes_no_address_after_the_node_with_the_first_port_has_left`).

@@ -24,4 +24,6 @@ An addition with a fixed port needs an answering node, a node's current director
 
 **Cost.** While a cluster on several machines is down, nodes are added in a machine's directory.
 
-**Open.** A node that a service manager starts makes no such check. A machine that was down during a move has a stale manifest too.
+**A node that a service manager started** made no such check. Each node now makes it before it listens, if its manifest has changes that its directory has not recorded (`former_processes.rs`).
+It asks one node on each of up to 16 machines, and stops asking once the changes are known to one. A host that does not respond can delay that one start by 3 s.
+A check in the receiver was rejected: the first peer that adopts the edit already loses the former process. `node_that_a_service_manager_starts_refuses_new_ports_of_running_nodes` failed before.

@@ -16,8 +16,13 @@
 | Read the format from the log's manifest | A start rewrites that before it stores the superblock |
 
 **A copy without `lineage.json` and its progress record** also looked like a directory of 0.3.0. One of 0.5.0 is now recognized by the version of its records, which costs a directory of 0.3.0 further reads of its log at the upgrade
-(`copy_of_release_0_5_0_without_its_lineage_does_not_pass_as_a_directory_of_0_3_0`). One of 0.4.0 still passes: it has the same files and format versions as a copy of 0.3.0.
-The stamp in the marker would tell both copies from an original, but 0.3.0 served copies, and its data must still open.
+(`copy_of_release_0_5_0_without_its_lineage_does_not_pass_as_a_directory_of_0_3_0`). One of 0.4.0 has the same files and format versions as a copy of 0.3.0.
+The stamp in the marker tells both copies from an original, but 0.3.0 served copies, and its data must still open. The manifests differ, however: 0.4.0 writes `bootstrap_deadline_ms` into the node's copy,
+and `bootstrapped_groups` into both, and 0.3.0 drops those keys. A copy with either is now lost (`copy_of_0_4_0_or_0_5_0_without_its_lineage_and_its_record_is_lost`).
+So is a copy of 0.3.0 in a group that 0.4.0 has since seen with data, which may be outdated as well.
+
+The first test of that version read the first byte of a record, which is the length of a role's name, and its unit test forged records of that shape. So no real copy of 0.5.0 was recognized, and a directory of 0.3.0
+with a role of four letters counted as lost. It showed when the same code found no old record in a real log. The tests now use real logs, and records with such a role.
 
 **Tests.** `earlier_copy_with_hard_links_is_lost`, `log_without_a_superblock_or_a_record_is_trusted_only_with_a_file_of_release_0_3_0` and
 `record_with_any_flipped_bit_is_ignored_and_one_of_version_3_is_read`. Three tests that forge a record now renew or omit its checksum.

@@ -15,5 +15,9 @@
 
 **Cost.** A `bootstrap` after a reboot of the operator's machine needs the flag. While permits are left, each command sends one more request to their nodes.
 
-**Open.** An explicit `bootstrap` in the boot of `init` still creates the reimaged nodes, if no command there has reached them in between.
+**A second `issue-machine`.** The manual's way to reimage a machine passes through the directory with the permits. Each permit now counts those commands for its machine, and after the second one it needs
+`--never-started` too (`permit_of_a_machine_that_is_provisioned_twice_needs_a_confirmation`). That flag is the cost for an operator who repeats the command before the first `bootstrap`.
+
+**Open,** for machines that get their first files again from elsewhere, such as an image (`overlooked_permit_creates_no_node_on_a_machine_that_returns_to_its_first_image`). An explicit `bootstrap` in the boot of `init` still creates the reimaged nodes, if no command there has reached them in between.
 Every machine then has the files and the messages of a first start, so [no rule can refuse it](../bootstrap-permits.md).
+A mark in the first `cluster.json` that makes `accept-loss` refuse would also refuse every machine that is reimaged with that file after a proper `bootstrap`, which the manual allows.

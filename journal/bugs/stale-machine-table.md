@@ -15,11 +15,13 @@ group is refused, until `init` has run there with the current topology. That
 Sending the table with a revision was rejected: an `init` with an old topology file on one machine would then remove a spare machine
 everywhere, and tables of 0.4.0 have no order.
 
-**What remains.** An edit that no moved node shows, such as a new host for a machine without nodes, is known only where `init` ran.
+**A machine without nodes** shows its new host in no entry, so a move from another directory emptied a replica and sent its successor to the former host. `init` now records the table of such a machine with a time,
+and the placement carries it (`spare_machines.rs`). No directory adopts it: one with another table refuses the move, so an `init` with an old topology causes only a refusal.
+A correction made while no node runs spreads with the next `init` or start in that directory. `move_does_not_use_the_former_host_of_a_spare_machine` is the test.
 
 **Sibling.** [`init` itself](init-reassigns-ports.md) compared ports with the outdated table.
 
 **Tests.** `move_uses_the_host_that_the_nodes_of_a_machine_have` and `move_is_refused_until_the_machines_agree_with_the_nodes` in
 `crates/pavane-runtime/tests/placement_history.rs`.
 
-**Cost.** None in speed or format.
+**Cost.** An optional field in the manifest and the placement, and one sync on each node when a machine is added.

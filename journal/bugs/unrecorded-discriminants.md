@@ -14,3 +14,6 @@ One that renumbered them to 0 and 1, or replaced the derives by `#[pavane::data]
 The declaration names the stored enums and no current type. It is a statement about the past, so it cannot become outdated, and the usual conversions still apply.
 It costs each protocol with a stored enum one line at its upgrade; `pavane cluster` prints that line before it changes anything. Frames and messages
 were not affected: their hash has the text of each discriminant. The tests in `legacy_enums.rs` open logs that 0.5.0 wrote.
+
+`init` took only a running build without an id for one of 0.5.0, so it did not print that line beside 0.6.0, whose logs may still begin with the older records. It now reads the first record of each local log
+(`init_beside_0_6_0_tells_the_new_build_of_the_records_of_0_5_0`). It may then also ask for an enum that only 0.6.0 has stored, which is harmless to declare.

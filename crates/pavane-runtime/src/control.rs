@@ -12,6 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 pub use crate::build_description::BuildDescription;
 use crate::client::ClientConfig;
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Grant, Manifest, PermitRequest};
+pub use crate::former_processes::{describe_former_process, find_former_process};
 pub use crate::placement::Placement;
 use crate::tls::{self, CertificateHistory, Certificates};
 use crate::wire::{MAX_HANDSHAKE_BYTES, PREAMBLE, Packet, WireError, decode_packet, encode_packet};
@@ -53,6 +54,8 @@ pub enum ControlRequest {
         /// The placement that it was derived from. If given, a node that knows a further change refuses.
         base: Option<Placement>,
     },
+    /// Merges these tables into the node's placement.
+    UpdateSpareMachines(crate::config::SpareMachines),
     /// Creates private keys in the node's `tls/` for the renewal with this id.
     PrepareKeys(u64),
     /// Changes nothing, and fails if [`Self::InstallCertificates`] would.

@@ -30,6 +30,7 @@ mod drain_record;
 mod embedded;
 mod error;
 mod event_queue;
+mod former_processes;
 mod log_store;
 mod log_text;
 mod memory;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::config::{
-    ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, load_checksummed,
+    ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, SpareMachines, load_checksummed,
     save_checksummed,
 };
 use crate::log_text::escape_log_text;
@@ -26,6 +26,11 @@ pub struct Placement {
     layout_hash: u64,
     /// The nodes that were added or got a new address, by index.
     changed_nodes: BTreeMap<usize, NodeEntry>,
+    /// A hash of the indices of the witnesses. A record has none, so that a corrected manifest still fits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    witness_hash: Option<u64>,
+    #[serde(default, skip_serializing_if = "SpareMachines::is_empty")]
+    spare_machines: SpareMachines,
 }
 
 /// What a node sends ahead of its messages on each connection.
@@ -54,16 +59,15 @@ impl Placement {
         nodes.any(|(&index, node)| self.get_generation(index) < node.generation)
     }
 
-    /// Returns a hash of the nodes and their generations.
+    /// Returns a hash of the nodes, their generations, and the revisions of the spare machines.
     pub fn compute_hash(&self) -> String {
         let nodes = self.changed_nodes.iter();
         let generations: Vec<_> = nodes
             .map(|(&index, node)| (index, node.generation))
             .collect();
-        format!(
-            "{:016x}",
-            xxh3_64(&encode(&(self.layout_hash, generations)))
-        )
+        let revisions = self.spare_machines.list_revision_numbers();
+        let bytes = encode(&(self.layout_hash, self.witness_hash, generations, revisions));
+        format!("{:016x}", xxh3_64(&bytes))
     }
 }
 
@@ -72,6 +76,11 @@ fn compute_layout_hash(nodes: &[NodeEntry]) -> u64 {
         .iter()
         .map(|node| (&node.name, &node.kind, &node.group));
     xxh3_64(&encode(&Vec::from_iter(layout)))
+}
+
+fn compute_witness_hash(nodes: &[NodeEntry]) -> u64 {
+    let indices = (0..nodes.len()).filter(|&index| nodes[index].is_witness);
+    xxh3_64(&encode(&Vec::from_iter(indices)))
 }
 
 impl Manifest {
@@ -88,6 +97,15 @@ impl Manifest {
             changed_nodes: changed_nodes
                 .map(|(index, node)| (index, node.clone()))
                 .collect(),
+            witness_hash: Some(compute_witness_hash(&self.nodes)),
+            spare_machines: self.spare_machines.clone(),
+        }
+    }
+
+    fn get_recorded_placement(&self) -> Placement {
+        Placement {
+            witness_hash: None,
+            ..self.get_placement()
         }
     }
 
@@ -96,6 +114,11 @@ impl Manifest {
     /// # Errors
     /// If the two disagree about the node at an index. The manifest is then unchanged.
     pub fn merge_placement(&mut self, placement: &Placement) -> Result<Vec<usize>, String> {
+        if (placement.witness_hash).is_some_and(|hash| hash != compute_witness_hash(&self.nodes)) {
+            return Err("their manifests have other witnesses, so `is_witness` was edited in one cluster.json; \
+                        replace it with a copy from a machine that serves"
+                .to_owned());
+        }
         let (mut nodes, mut changed_indices) = (self.nodes.clone(), Vec::new());
         for (&index, node) in &placement.changed_nodes {
             // Both appear in logs.
@@ -133,6 +156,7 @@ impl Manifest {
                     && added.iter().all(|node| node.generation > 0) =>
             {
                 self.nodes = nodes;
+                (self.spare_machines).merge_revisions(&placement.spare_machines);
                 Ok(changed_indices)
             }
             _ => Err("their manifests list different nodes, so one cluster.json was edited or extended separately; \
@@ -148,6 +172,9 @@ pub(crate) struct PlacementRecord {
     cluster_id: ClusterId,
     /// The generation of the last process that used the directory.
     pub generation: u64,
+    /// Its [`NodeEntry::is_witness`], which release 0.6.0 and earlier did not record.
+    #[serde(default)]
+    pub is_witness: Option<bool>,
     pub placement: Placement,
 }
 
@@ -176,7 +203,8 @@ impl PlacementRecord {
         let record = Self {
             cluster_id: manifest.cluster_id,
             generation: node.generation,
-            placement: manifest.get_placement(),
+            is_witness: Some(node.is_witness),
+            placement: manifest.get_recorded_placement(),
         };
         if Self::load(directory, &node.name, manifest.cluster_id)?.as_ref() == Some(&record) {
             return Ok(());
@@ -207,6 +235,7 @@ impl ClusterDirectory {
         };
         let node = NodeEntry {
             generation: record.generation,
+            is_witness: (record.is_witness).unwrap_or(manifest.nodes[index].is_witness),
             ..manifest.nodes[index].clone()
         };
         PlacementRecord::save(self, &node, manifest)
@@ -215,14 +244,14 @@ impl ClusterDirectory {
     /// Adds what the nodes in this directory have recorded to `manifest`. A node whose record
     /// is unreadable, or contradicts the manifest, reports that when it starts.
     pub fn merge_recorded_placements(&self, manifest: &mut Manifest) {
-        let mut known = manifest.get_placement();
+        let mut known = manifest.get_recorded_placement();
         for index in 0..manifest.nodes.len() {
             let record =
                 PlacementRecord::load(self, &manifest.nodes[index].name, manifest.cluster_id);
             if let Some(record) = (record.ok().flatten()).filter(|record| record.placement != known)
             {
                 _ = manifest.merge_placement(&record.placement);
-                known = manifest.get_placement();
+                known = manifest.get_recorded_placement();
             }
         }
     }

@@ -3,6 +3,8 @@
 use std::error::Error;
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use clap::Parser;
 use pavane_core::{NodeKind, System};
@@ -100,6 +102,12 @@ pub fn run_recorded_main(system: System, kind: NodeKind, record_json: &str) -> !
         std::process::exit(result.is_err().into());
     }
     let arguments = Arguments::parse();
+    // An exit is safe during recovery. It needs a handler, since process 1 of a container has no default action.
+    let is_recovering = Arc::new(AtomicBool::new(true));
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, is_recovering.clone())
+            .expect("the signal can be handled");
+    }
     reserve_descriptors();
     // A write to a file can block for as long as the disk stalls, so the event loop makes none.
     let (log_writer, log_guard) = NonBlockingBuilder::default()
@@ -115,14 +123,21 @@ pub fn run_recorded_main(system: System, kind: NodeKind, record_json: &str) -> !
     raise_file_limit();
     let stack_bytes = crate::memory::compute_stack_bytes();
     // The event loop stays on the main thread, which is the one that `/proc/PID/schedstat` describes.
-    let result = stacker::grow(stack_bytes, || run_node(&system, &kind, &arguments))
-        .inspect_err(|error| tracing::error!(node = %arguments.node, "{error}"));
+    let result = stacker::grow(stack_bytes, || {
+        run_node(&system, &kind, &arguments, &is_recovering)
+    })
+    .inspect_err(|error| tracing::error!(node = %arguments.node, "{error}"));
     drop(log_guard);
     // Exiting is much faster than freeing the state of the roles.
     std::process::exit(result.is_err().into())
 }
 
-fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<Server, NodeError> {
+fn run_node(
+    system: &System,
+    kind: &NodeKind,
+    arguments: &Arguments,
+    is_recovering: &AtomicBool,
+) -> Result<Server, NodeError> {
     let control = Control {
         owns_process: true,
         ..Control::new()?
@@ -139,11 +154,11 @@ fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<S
         control.clone(),
         None,
     )?;
-    // Until here a signal ends the process at once, which is safe during recovery.
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register(signal, control.is_stop_requested.clone())?;
         control.waker.wake_on_signal(signal)?;
     }
+    is_recovering.store(false, Ordering::SeqCst);
     // The start has parsed, copied and written a manifest that lists the whole cluster.
     crate::Allocator::purge_free_pages();
     crate::memory::unmap_file_pages();

@@ -168,3 +168,21 @@ fn node_with_a_host_name_listens_without_resolving_it() {
         assert_eq!(get_listen_address(address).unwrap().to_string(), expected);
     }
 }
+
+#[test]
+fn decomposed_accent_is_a_spelling_of_the_composed_one() {
+    for key in ["name", "domain"] {
+        parse_machines(
+            key,
+            [
+                "zu\u{308}rich",
+                "\u{926}\u{93f}\u{932}\u{94d}\u{932}\u{940}",
+            ],
+        )
+        .unwrap();
+        assert_refused(key, ["z\u{fc}rich", "zu\u{308}rich"], "another spelling");
+        assert_refused(key, ["Z\u{fc}rich", "zu\u{308}rich"], "another spelling");
+        assert_refused(key, ["a", "\u{308}b"], "U+0308");
+        assert_refused(key, ["a", "b\u{34f}"], "U+034F");
+    }
+}

@@ -198,3 +198,25 @@ fn new_volume_of_one_node_holds_no_cluster() {
     let directory = pavane_runtime::config::ClusterDirectory::new(root.path());
     assert!(directory.find_manifest().unwrap().is_none());
 }
+
+#[test]
+fn current_topology_changes_no_address_after_the_node_with_the_first_port_has_left() {
+    let outdated = create_with_spare_machine();
+    let machines = [A, B, "name = 'c', first_port = 8000", D];
+    let mut current = resolve_machines(&machines, Some(&outdated)).unwrap();
+    move_node(&mut current, "shard-0-2", "d").unwrap();
+    let previous = merge_placements(outdated, &current);
+    let updated = resolve_machines(&machines, Some(&previous)).unwrap();
+    assert_eq!(updated.nodes, current.nodes);
+    let reverted = resolve_machines(&[A, B, C, D], Some(&updated)).unwrap();
+    assert_eq!(reverted.nodes[5].address, "c:7000");
+}
+
+#[test]
+fn placement_does_not_change_a_witness() {
+    let mut original = create_with_spare_machine();
+    let mut edited = original.clone();
+    edited.nodes[0].is_witness = true;
+    move_node(&mut edited, "shard-0-0", "d").unwrap();
+    assert!(original.merge_placement(&edited.get_placement()).is_err());
+}

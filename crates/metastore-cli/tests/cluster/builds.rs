@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 
-use pavane::runtime::client::{ClientConfig, query_status};
+use pavane::runtime::client::{ClientConfig, NodeStatus, query_status};
 use pavane::runtime::config::ClusterDirectory;
 
 use crate::backups::{continue_command, run_until_call};
@@ -219,10 +219,29 @@ fn build_is_not_installed_if_the_running_ones_cannot_be_described() {
     machines.expect_refusal(OPERATOR, "init", "did not describe its build");
 }
 
-#[test]
-fn node_that_closes_its_listener_after_its_status_fails_no_command() {
+/// Answers one status query on `stream`.
+fn answer_status_query(mut stream: TcpStream, status: &NodeStatus) {
     const WELCOME_TAG: u8 = 1;
     const RESPONSE_TAG: u8 = 5;
+    let mut preamble = [0; 6];
+    stream.read_exact(&mut preamble).unwrap();
+    let mut answer_packet = |create_answer: &dyn Fn(&[u8]) -> Vec<u8>| {
+        let mut length = [0; 4];
+        stream.read_exact(&mut length).unwrap();
+        let mut packet = vec![0; u32::from_le_bytes(length) as usize];
+        stream.read_exact(&mut packet).unwrap();
+        stream
+            .write_all(&pavane::encode(&create_answer(&packet)))
+            .unwrap();
+    };
+    answer_packet(&|_| vec![WELCOME_TAG, preamble[5]]);
+    let json = serde_json::to_vec(status).unwrap();
+    answer_packet(&|request| [&[RESPONSE_TAG], &request[1..9], &json].concat());
+    _ = stream.read_to_end(&mut Vec::new());
+}
+
+#[test]
+fn start_waits_for_a_description_that_takes_over_5_seconds() {
     let cluster = Cluster::start("single");
     let address = cluster.list_gateways().remove(0);
     let status = block_on(query_status(&ClientConfig::default(), &address)).unwrap();
@@ -230,23 +249,29 @@ fn node_that_closes_its_listener_after_its_status_fails_no_command() {
 
     let listener = TcpListener::bind(&address).unwrap();
     let server = std::thread::spawn(move || {
+        answer_status_query(listener.accept().unwrap().0, &status);
+        // The survey asks twice.
+        _ = listener.accept().unwrap().0.read_to_end(&mut Vec::new());
         let mut stream = listener.accept().unwrap().0;
         drop(listener);
-        let mut preamble = [0; 6];
-        stream.read_exact(&mut preamble).unwrap();
-        let mut answer_packet = |create_answer: &dyn Fn(&[u8]) -> Vec<u8>| {
-            let mut length = [0; 4];
-            stream.read_exact(&mut length).unwrap();
-            let mut packet = vec![0; u32::from_le_bytes(length) as usize];
-            stream.read_exact(&mut packet).unwrap();
-            stream
-                .write_all(&pavane::encode(&create_answer(&packet)))
-                .unwrap();
-        };
-        answer_packet(&|_| vec![WELCOME_TAG, preamble[5]]);
-        let json = serde_json::to_vec(&status).unwrap();
-        answer_packet(&|request| [&[RESPONSE_TAG], &request[1..9], &json].concat());
         _ = stream.read_to_end(&mut Vec::new());
+    });
+    cluster.run_pavane(&["up"]);
+    server.join().unwrap();
+}
+
+#[test]
+fn node_that_closes_its_listener_after_its_status_fails_no_command() {
+    let cluster = Cluster::start("single");
+    let address = cluster.list_gateways().remove(0);
+    let status = block_on(query_status(&ClientConfig::default(), &address)).unwrap();
+    cluster.run_pavane(&["down"]);
+
+    let listener = TcpListener::bind(&address).unwrap();
+    let server = std::thread::spawn(move || {
+        let stream = listener.accept().unwrap().0;
+        drop(listener);
+        answer_status_query(stream, &status);
     });
     cluster.run_pavane(&["init", "--executables", &EXECUTABLE_DIRECTORY]);
     server.join().unwrap();

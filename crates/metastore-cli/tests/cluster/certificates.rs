@@ -288,9 +288,8 @@ fn machine_that_has_learned_of_a_host_starts_before_the_renewal() {
     assert_eq!(read_certificate(), expected);
 }
 
-#[test]
-fn certificate_of_an_own_authority_reaches_only_its_machine() {
-    let machines = Machines::start("tls = true\n");
+/// Adds an authority of the operator's own to the cluster, and puts its certificate for `m2` into the operator's `tls/`.
+fn create_own_certificate(machines: &Machines) {
     let read_file = |path: &str| fs::read_to_string(machines.get_path(path)).unwrap();
     let issue_certificate = |name: &str, options: &str| {
         let arguments = format!(
@@ -313,6 +312,70 @@ fn certificate_of_an_own_authority_reaches_only_its_machine() {
         "node",
         "-CA own.pem -CAkey own.key -addext basicConstraints=CA:false -addext subjectAltName=DNS:node.pavane.invalid,IP:127.0.0.2",
     );
+}
+
+#[test]
+fn own_certificates_survive_a_new_machine_a_move_and_a_restore() {
+    let machines = Machines::start("tls = true\n");
+    create_own_certificate(&machines);
+    machines.run_pavane(OPERATOR, "certificates install --machine m2");
+    let read_certificate = || fs::read(machines.get_path("operator/tls/node.pem")).unwrap();
+    let expected = read_certificate();
+    expect_success(
+        machines.run_init(&("tls = true\n".to_owned() + &format_topology(&[1, 2, 3, 4]))),
+    );
+    machines.run_with_paths(OPERATOR, "backup ROOT/backup");
+    machines.run_pavane(OPERATOR, "move gateway-0 --to m3 --no-start");
+    assert_eq!(read_certificate(), expected);
+
+    machines.stop_machines(&["m1", "m2", "m3"]);
+    let topology = "tls = true\n".to_owned() + &format_topology(&[1, 2, 3]);
+    fs::write(machines.get_path("topology.toml"), topology).unwrap();
+    machines.run_with_paths(
+        OPERATOR,
+        "restore ROOT/backup --topology ROOT/topology.toml",
+    );
+    assert!(read_certificate() == expected);
+}
+
+#[test]
+fn copy_of_a_directory_does_not_take_its_nodes_for_stopped() {
+    let machines = Machines::create();
+    expect_success(machines.run_init(&("tls = true\n".to_owned() + &format_topology(&[1, 2, 3]))));
+    machines.run_pavane(OPERATOR, "up");
+    machines.run_pavane(OPERATOR, "down");
+    copy_path(&machines.get_path(OPERATOR), &machines.get_path("copy"));
+    machines.expect_refusal("copy", "certificates add-authority", "do not answer");
+    machines.run_pavane(OPERATOR, "certificates add-authority");
+}
+
+#[test]
+fn interrupted_issuance_can_be_repeated() {
+    let machines = Machines::create();
+    expect_success(machines.run_init(&("tls = true\n".to_owned() + &format_topology(&[1, 2, 3]))));
+    let arguments = machines.expand_paths("certificates issue-machine m1 ROOT/output");
+    // The limit on the size of a file ends the command at its first write.
+    let command = machines.create_command(OPERATOR, &arguments);
+    let mut wrapper = std::process::Command::new("sh");
+    wrapper.args(["-c", r#"ulimit -c 0; ulimit -f 1; exec "$@""#, "sh"]);
+    wrapper.arg(command.get_program()).args(command.get_args());
+    wrapper.env("PAVANE_AUTHORITY_DIR", machines.get_path("authorities"));
+    assert!(!wrapper.output().unwrap().status.success());
+    assert!(machines.get_path("output/tls").exists());
+
+    machines.run_pavane(OPERATOR, &arguments);
+    assert_eq!(
+        fs::read_dir(machines.get_path("output")).unwrap().count(),
+        2
+    );
+    machines.expect_refusal(OPERATOR, &arguments, "is not empty");
+}
+
+#[test]
+fn certificate_of_an_own_authority_reaches_only_its_machine() {
+    let machines = Machines::start("tls = true\n");
+    let read_file = |path: &str| fs::read_to_string(machines.get_path(path)).unwrap();
+    create_own_certificate(&machines);
     let previous_key = read_file("m1/tls/node.key");
     machines.expect_refusal(OPERATOR, "certificates install", "does not name 127.0.0.1");
     machines.run_pavane(OPERATOR, "certificates install --machine m2");

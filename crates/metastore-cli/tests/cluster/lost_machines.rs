@@ -101,9 +101,9 @@ fn fresh_directories_do_not_bootstrap_a_cluster_again() {
 }
 
 /// Starts machines 1 to 3 without their permits.
-fn start_with_overlooked_permits() -> Machines {
+fn start_with_overlooked_permits(prefix: &str) -> Machines {
     let machines = Machines::create();
-    expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
+    expect_success(machines.run_init(&(prefix.to_owned() + &format_topology(&[1, 2, 3]))));
     for name in NAMES {
         machines.distribute_files(name);
         machines.expect_refusal(name, "accept-loss", "may still await their permits");
@@ -119,7 +119,7 @@ fn start_with_overlooked_permits() -> Machines {
 
 #[test]
 fn accepted_loss_revokes_the_unused_permits_that_reach_its_nodes() {
-    let machines = start_with_overlooked_permits();
+    let machines = start_with_overlooked_permits("");
     machines.run_pavane(OPERATOR, "status");
     assert_eq!(machines.count_permits(), 0);
     machines.commit_keys(2);
@@ -132,7 +132,7 @@ fn accepted_loss_revokes_the_unused_permits_that_reach_its_nodes() {
 
 #[test]
 fn status_creates_no_node_with_an_overlooked_permit() {
-    let machines = start_with_overlooked_permits();
+    let machines = start_with_overlooked_permits("");
     machines.stop_machines(&NAMES);
     for name in NAMES {
         machines.delete_directory(name);
@@ -140,6 +140,76 @@ fn status_creates_no_node_with_an_overlooked_permit() {
     let permit_count = machines.count_permits();
     machines.expect_lost_data(NAMES);
     assert!(permit_count > 0 && machines.count_permits() == permit_count);
+}
+
+/// Commits keys, and then starts each machine with an empty directory.
+fn reimage_machines(machines: &Machines) {
+    machines.commit_keys(2);
+    machines.stop_machines(&NAMES);
+    for name in NAMES {
+        machines.delete_directory(name);
+        machines.distribute_files(name);
+        machines.start_machine(name);
+    }
+}
+
+#[test]
+fn permit_of_a_machine_that_is_provisioned_twice_needs_a_confirmation() {
+    let machines = start_with_overlooked_permits("tls = true\n");
+    for index in 0..2 {
+        let arguments = format!("certificates issue-machine m1 ROOT/output-{index}");
+        machines.run_with_paths(OPERATOR, &arguments);
+    }
+    reimage_machines(&machines);
+    let permit_count = machines.count_permits();
+    machines.expect_refusal(OPERATOR, "bootstrap", "--never-started");
+    assert_eq!(machines.count_permits(), permit_count);
+    machines.run_pavane(OPERATOR, "bootstrap --never-started");
+}
+
+/// An open bug: every directory has the files of a first start (journal/bugs/overlooked-permit.md).
+#[test]
+#[should_panic(expected = "the permits have created an empty store")]
+fn overlooked_permit_creates_no_node_on_a_machine_that_returns_to_its_first_image() {
+    let machines = start_with_overlooked_permits("");
+    reimage_machines(&machines);
+    let output = machines.create_command(OPERATOR, "bootstrap").output();
+    // The directory of a test that panics is kept.
+    drop(machines);
+    let has_succeeded = output.unwrap().status.success();
+    assert!(!has_succeeded, "the permits have created an empty store");
+}
+
+/// Runs `arguments` in `directory` as after a reboot of its machine.
+fn run_after_reboot(machines: &Machines, directory: &str, arguments: &str) -> std::process::Output {
+    let command = machines.create_command(directory, arguments);
+    let script = r#"mount --bind /proc/version /proc/sys/kernel/random/boot_id && exec "$@""#;
+    let mut wrapper = std::process::Command::new("unshare");
+    wrapper.args(["--mount", "sh", "-c", script, "sh"]);
+    wrapper.arg(command.get_program()).args(command.get_args());
+    wrapper.output().unwrap()
+}
+
+#[test]
+#[ignore = "needs root"]
+fn start_after_a_change_of_address_and_a_reboot_names_the_bootstrap_as_root() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    machines.change_all_hosts(1, NAMES);
+    for name in NAMES {
+        let output = run_after_reboot(&machines, name, &format!("up --machine {name}"));
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(stderr.contains("bootstrap --never-started"), "{stderr}");
+    }
+    machines.expect_refusal(OPERATOR, "bootstrap", "on their old hosts");
+    for name in NAMES {
+        expect_success(run_after_reboot(
+            &machines,
+            name,
+            "bootstrap --never-started",
+        ));
+    }
+    machines.verify_keys();
 }
 
 #[test]
@@ -151,14 +221,7 @@ fn bootstrap_refuses_the_permits_of_another_boot_without_a_confirmation_as_root(
         machines.distribute_files(name);
         machines.start_machine(name);
     }
-    let run_after_reboot = |arguments| {
-        let command = machines.create_command(OPERATOR, arguments);
-        let script = r#"mount --bind /proc/version /proc/sys/kernel/random/boot_id && exec "$@""#;
-        let mut wrapper = std::process::Command::new("unshare");
-        wrapper.args(["--mount", "sh", "-c", script, "sh"]);
-        wrapper.arg(command.get_program()).args(command.get_args());
-        wrapper.output().unwrap()
-    };
+    let run_after_reboot = |arguments| run_after_reboot(&machines, OPERATOR, arguments);
     let permit_count = machines.count_permits();
     assert_refused(run_after_reboot("bootstrap"), "--never-started");
     assert_eq!(machines.count_permits(), permit_count);

@@ -306,9 +306,7 @@ fn unused_permit_exempts_no_node_from_the_checks() {
     }
 }
 
-/// An open bug: the first election needs a permit for the successor, and the dead machine has used it.
 #[test]
-#[should_panic(expected = "has no permit for these nodes")]
 fn machine_that_dies_between_its_bootstrap_and_the_first_election_is_replaced() {
     let machines = Machines::create();
     expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
@@ -323,10 +321,34 @@ fn machine_that_dies_between_its_bootstrap_and_the_first_election_is_replaced() 
     machines.run_pavane(OPERATOR, "replace m3 --to m4 --no-start");
     machines.distribute_files("m4");
     machines.start_machine("m4");
-    let output = machines.create_command(OPERATOR, "bootstrap").output();
+    machines.run_pavane(OPERATOR, "bootstrap");
+    machines.commit_keys(2);
+    // A group with entries gives its data to the successor.
+    machines.run_pavane(OPERATOR, "status --wait");
+    machines.stop_machines(&["m2"]);
+    machines.run_pavane(OPERATOR, "replace m2 --to m5 --no-start");
+    assert_eq!(machines.count_permits(), 0);
+}
+
+/// An open bug: the lost replica may have received the placement (journal/bugs/failed-move-applies-later.md).
+#[test]
+#[should_panic(expected = "has an unfinished move")]
+fn lost_replica_is_replaced_after_a_move_that_was_killed_before_its_publication() {
+    let machines = start_with_spare_machines();
+    // The moved replica is the last one that stores the proposal.
+    let stall = Stall::begin(&machines, "m2", "shard-0-1", "hanging_rename", "record_ids");
+    let mut command = machines.create_command("m4", "move shard-0-1 --to m4 --no-start");
+    let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+    stall.wait_for_call();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    drop(stall);
+    machines.stop_machines(&["m3"]);
+    let mut command = machines.create_command("m5", "move shard-0-2 --to m5 --no-start");
+    let output = command.output().unwrap();
     // The directory of a test that panics is kept.
     drop(machines);
-    expect_success(output.unwrap());
+    expect_success(output);
 }
 
 #[test]

@@ -392,3 +392,19 @@ fn directory_whose_replica_has_rejoined_without_its_export_is_not_exported() {
         "are not their current ones",
     );
 }
+
+#[test]
+fn export_skips_the_directory_of_a_replica_that_has_left() {
+    let machines = Machines::start("");
+    machines.add_spare_machines();
+    machines.run_pavane("m4", "move shard-0-0 --to m4");
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    let names = ["m1", "m2", "m3", "m4"];
+    machines.stop_machines(&names);
+    let topology = format_topology(&[1, 2, 3, 4]).replace("127.0.0.", "127.0.1.");
+    for directory in [OPERATOR].into_iter().chain(names) {
+        expect_success(machines.run_export(directory, &topology));
+    }
+    machines.start_machines(&names);
+    machines.verify_keys();
+}

@@ -258,3 +258,21 @@ fn down_in_a_copy_of_the_directory_keeps_the_restart_proofs() {
     let has_proof = get_proof_path(&machines.get_path(OPERATOR), "shard-0-0").exists();
     assert!(has_proof, "the proof of a running replica is erased");
 }
+
+#[test]
+fn sigterm_during_the_recovery_ends_a_node_with_0() {
+    let cluster = Cluster::start("single");
+    cluster.run_pavane(&["down"]);
+    // The node blocks in its read of this pipe. Process 1 of a container gets only the signals that it handles.
+    let path = cluster.get_directory().join("cluster.json");
+    fs::remove_file(&path).unwrap();
+    expect_success(Command::new("mkfifo").arg(&path).output().unwrap());
+    let mut command = Command::new(cluster.get_directory().join("bin/shard"));
+    command.args(["--node", "shard-0-0", "--data-dir"]);
+    let mut node = command.arg(cluster.get_directory()).spawn().unwrap();
+    let _writer = File::create(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    let script = format!("kill -TERM {}", node.id());
+    expect_success(Command::new("sh").args(["-c", &script]).output().unwrap());
+    assert_eq!(node.wait().unwrap().code(), Some(0));
+}

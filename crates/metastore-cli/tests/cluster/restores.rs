@@ -409,6 +409,7 @@ fn restore_without_a_topology_takes_free_ports_and_skips_an_earlier_release() {
     ];
     expect_failure(&copy, &arguments, "of another release");
     copy.run_pavane(&["restore", &path]);
+    expect_failure(&copy, &["rollback"], "has no previous build");
     copy.run_pavane(&["up"]);
     assert_eq!(read_value(&copy), "saved");
     assert_eq!(read_value(&cluster), "discarded");

@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 
 use crate::placement::{Machines, OPERATOR, assert_refused, format_topology};
+use crate::processes::expect_failure;
 use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success, wait_until};
 
 const GROUPS: &str =
@@ -251,9 +252,7 @@ fn directory_that_no_node_has_updated_assigns_no_fixed_port() {
     expect_success(machines.run_init_in("m1", &topology, &[]));
 }
 
-/// An open bug: only the commands compare an edited address with the running nodes.
 #[test]
-#[should_panic(expected = "the gateway has ended a running replica")]
 fn node_that_a_service_manager_starts_refuses_new_ports_of_running_nodes() {
     let machines = Machines::start("");
     machines.stop_machines(&["m1", "m2", "m3"]);
@@ -268,7 +267,7 @@ fn node_that_a_service_manager_starts_refuses_new_ports_of_running_nodes() {
         .args(["--node", "gateway-0", "--data-dir"])
         .arg(machines.get_path("m1"))
         .stdout(Stdio::null())
-        .stderr(Stdio::null())
+        .stderr(Stdio::piped())
         .spawn()
         .unwrap();
     let log_path = machines.get_path("m2/logs/shard-0-1.log");
@@ -279,8 +278,101 @@ fn node_that_a_service_manager_starts_refuses_new_ports_of_running_nodes() {
     };
     wait_until(|| has_ended() || gateway.try_wait().unwrap().is_some());
     let has_refused = gateway.try_wait().unwrap().is_some();
-    _ = (gateway.kill(), gateway.wait());
-    // The directory of a test that panics is kept.
-    drop(machines);
+    _ = gateway.kill();
+    let stderr = String::from_utf8(gateway.wait_with_output().unwrap().stderr).unwrap();
     assert!(has_refused, "the gateway has ended a running replica");
+    assert!(stderr.contains("has had a new address"), "{stderr}");
+}
+
+#[test]
+fn lost_manifest_of_a_machine_with_only_a_gateway_is_restored() {
+    let machines = Machines::create();
+    let topology = format_topology(&[1, 2, 3, 4]) + "kinds = ['gateway']";
+    expect_success(machines.run_init(&topology));
+    machines.start_machines(&["m1", "m2", "m3", "m4"]);
+    assert_eq!(machines.get_fields("machine")["gateway-0"], "m4");
+    machines.stop_machines(&["m4"]);
+    fs::remove_file(machines.get_path("m4/cluster.json")).unwrap();
+    machines.start_machine("m4");
+    machines.commit_keys(1);
+}
+
+#[test]
+fn manifest_with_edited_witnesses_starts_no_replica() {
+    let groups = GROUPS.replace("replicas = 5", "replicas = 3, witnesses = 1");
+    let cluster = Cluster::start_topology(format!("group = [{groups}]").parse().unwrap());
+    cluster.run_pavane(&["kill", "shard-0-2"]);
+    let (path, original) = (
+        cluster.get_directory().join("cluster.json"),
+        load_manifest(&cluster),
+    );
+    let mut edited = original.clone();
+    edited["nodes"][2]["is_witness"] = false.into();
+    fs::write(&path, edited.to_string()).unwrap();
+    expect_failure(&cluster, &["start", "shard-0-2"], "`is_witness`");
+
+    // Without a directory, only the peers can tell.
+    fs::remove_dir_all(cluster.get_directory().join("nodes/shard-0-2")).unwrap();
+    cluster.run_pavane(&["start", "shard-0-2"]);
+    wait_until(|| {
+        let log_path = cluster.get_directory().join("logs/shard-0-2.log");
+        assert!(cluster.list_nodes("name", |node| node["is_voting"] == false) == ["shard-0-2"]);
+        fs::read_to_string(log_path)
+            .unwrap()
+            .contains("other witnesses")
+    });
+    cluster.run_pavane(&["kill", "shard-0-2"]);
+    fs::write(&path, original.to_string()).unwrap();
+    cluster.run_pavane(&["up"]);
+}
+
+#[test]
+fn init_lists_the_failure_domains() {
+    let topology = (format_topology(&[1, 2, 3, 4]).replace("'m1'", "'m1'\ndomain = 'zone-a'"))
+        .replace("'m2'", "'m2'\ndomain = 'zome-a'")
+        .replace("'m3'", "'m3'\ndomain = 'zone-a'");
+    let stdout = expect_success(Machines::create().run_init(&topology));
+    let expected = "3 failure domains: m4 (m4); zome-a (m2); zone-a (m1, m3)";
+    assert!(stdout.contains(expected), "{stdout}");
+}
+
+#[test]
+fn changes_on_both_sides_of_a_partition_assign_different_ports() {
+    let machines = Machines::start("");
+    let topology = format_topology(&[1, 2, 3, 4]) + "first_port = 2000";
+    for directory in [OPERATOR, "m1"] {
+        expect_success(machines.run_init_in(directory, &topology, &[]));
+    }
+    // The command of each side reaches no node of the other one.
+    machines.stop_machines(&["m1"]);
+    machines.run_pavane(OPERATOR, "move shard-0-0 --to m4 --no-start");
+    machines.stop_machines(&["m2", "m3"]);
+    machines.start_machine("m1");
+    machines.run_pavane("m1", "move gateway-0 --to m4 --no-start");
+    let topology = topology.replace("count = 1", "count = 2") + "\nkinds = ['gateway', 'shard']";
+    let topology = topology.replace("'m3'", "'m3'\nkinds = ['shard', 'sequencer']");
+    let topology = topology.replace("'m2'", "'m2'\nkinds = ['shard', 'sequencer']");
+    let topology = topology.replace("'m1'", "'m1'\nkinds = ['shard', 'sequencer']");
+    expect_success(machines.run_init_in("m1", &topology, &[]));
+
+    let addresses = [
+        (OPERATOR, "shard-0-0"),
+        ("m1", "gateway-0"),
+        ("m1", "gateway-1"),
+    ]
+    .map(|(directory, name)| machines.run_pavane(directory, &format!("address {name}")));
+    let expected = [2000, 2109, 2110].map(|port| format!("127.0.0.4:{port}\n"));
+    assert_eq!(addresses, expected);
+}
+
+#[test]
+fn move_does_not_use_the_former_host_of_a_spare_machine() {
+    let machines = Machines::start("");
+    let topology = format_topology(&[1, 2, 3, 4]);
+    expect_success(machines.run_init_in("m1", &topology.replace("0.0.4", "0.9.4"), &[]));
+    expect_success(machines.run_init(&topology));
+    let arguments = "move shard-0-0 --to m4 --no-start";
+    machines.expect_refusal("m1", arguments, "another table for machine `m4`");
+    expect_success(machines.run_init_in("m1", &topology, &[]));
+    assert!(machines.run_pavane("m1", arguments).contains("127.0.0.4:"));
 }

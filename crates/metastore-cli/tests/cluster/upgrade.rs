@@ -557,3 +557,80 @@ fn list_lost_conflicts(gateway: &str, exchanges: &[Value]) -> Vec<String> {
     requests.retain(|request| post_json(gateway, "commit", request).1 != conflict);
     Vec::from_iter(requests.iter().map(Value::to_string))
 }
+
+#[test]
+fn copy_of_0_4_0_or_0_5_0_without_its_lineage_and_its_record_is_lost() {
+    let paths = ["cluster.json", "nodes/shard-0-0/cluster.json"];
+    // Either manifest shows that 0.4.0 has run, and the log that 0.5.0 has.
+    for (release, edited_paths) in [
+        ("0.4.0", &paths[..1]),
+        ("0.4.0", &paths[1..]),
+        ("0.5.0", &paths[..]),
+    ] {
+        let cluster = extract_archive("cluster", release);
+        let root = cluster.get_directory();
+        for path in edited_paths {
+            edit_json(&root.join(path), |manifest| {
+                let keys = manifest.as_object_mut().unwrap();
+                keys.retain(|key, _| !key.starts_with("bootstrap"));
+            });
+        }
+        fs::remove_file(root.join("nodes/shard-0-0/lineage.json")).unwrap();
+        fs::remove_dir_all(root.join("markers/shard-0-0.progress")).unwrap();
+        let directory = pavane::runtime::config::ClusterDirectory::new(root);
+        let manifest = directory.load_manifest().unwrap();
+        let node = &manifest.nodes[manifest.find_node("shard-0-0").unwrap()];
+        let is_current = directory.has_current_data(&manifest, node).unwrap();
+        assert!(!is_current, "{release} {edited_paths:?}");
+    }
+}
+
+#[test]
+fn init_beside_0_6_0_tells_the_new_build_of_the_records_of_0_5_0() {
+    use std::io::{Read, Write};
+    use std::os::unix::fs::PermissionsExt;
+    const REJECTION_TAG: u8 = 2;
+
+    for (release, expected) in [("0.5.0", true), ("0.6.0", false)] {
+        let cluster = extract_archive("cluster", release);
+        let root = cluster.get_directory();
+        // The installed build describes itself as one of 0.6.0, and the new one saves what it is asked to open.
+        for (directory, script) in [
+            (
+                "bin",
+                r#"EXECUTABLE "$@" | sed 's/"wire_version"/"unknown"/; s/"logs_only_values":true/"logs_only_values":false/'"#,
+            ),
+            (
+                "new",
+                r#"[ "$1" = --check-storage ] && cp "$2" "$0.json"; exec EXECUTABLE "$@""#,
+            ),
+        ] {
+            fs::create_dir(root.join(directory)).unwrap();
+            for kind in ["shard", "sequencer", "gateway"] {
+                let path = root.join(directory).join(kind);
+                let executable = format!("'{}/{kind}'", *EXECUTABLE_DIRECTORY);
+                let text = format!("#!/bin/sh\n{}", script.replace("EXECUTABLE", &executable));
+                fs::write(&path, text).unwrap();
+                fs::set_permissions(path, PermissionsExt::from_mode(0o700)).unwrap();
+            }
+        }
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        edit_json(&root.join("cluster.json"), |manifest| {
+            remove_ports(manifest);
+            manifest["nodes"][0]["address"] = listener.local_addr().unwrap().to_string().into();
+        });
+        std::thread::spawn(move || {
+            let reason = pavane::encode(&(REJECTION_TAG, "this node speaks wire version 6"));
+            for mut stream in listener.incoming().flatten() {
+                _ = stream.write_all(&pavane::encode(&reason));
+                _ = stream.read_to_end(&mut Vec::new());
+            }
+        });
+        let mut command = cluster.create_pavane_command(&["init"]);
+        let output = command.arg("--executables").arg(root.join("new")).output();
+        assert_refused(output.unwrap(), "nothing was changed");
+        let storage: Value =
+            serde_json::from_str(&read_text(&cluster, "new/sequencer.json")).unwrap();
+        assert_eq!(storage["is_legacy"] == true, expected, "{release}");
+    }
+}

@@ -170,9 +170,12 @@ pub fn has_permits(cluster: &Cluster) -> bool {
     names.is_ok_and(|names| !names.is_empty())
 }
 
-/// Returns whether the nodes here can serve only after `bootstrap` in another directory. Empty directories count
+/// Returns the `bootstrap` command without which the nodes here cannot serve. Empty directories count
 /// only if the operator `has_named_machine`, since a cluster on one machine has otherwise lost them.
-pub fn awaits_remote_permits(cluster: &Cluster, has_named_machine: bool) -> bool {
+pub fn find_awaited_command(
+    cluster: &Cluster,
+    has_named_machine: bool,
+) -> Result<Option<&'static str>> {
     let Cluster {
         directory,
         manifest,
@@ -186,7 +189,19 @@ pub fn awaits_remote_permits(cluster: &Cluster, has_named_machine: bool) -> bool
     };
     let has_export = (manifest.nodes.iter())
         .any(|node| node.is_exported && directory.has_export(manifest, node));
-    !has_permits(cluster) && (has_export || has_named_machine && is_new_machine())
+    let old_names = list_unconfirmed_permits(cluster)?;
+    let needs_confirmation = |node: &NodeEntry| {
+        old_names.contains(&node.name)
+            && node.is_local()
+            && (directory.is_node_uncreated(manifest, node) || directory.has_export(manifest, node))
+    };
+    if manifest.nodes.iter().any(needs_confirmation) {
+        return Ok(Some(
+            "`pavane cluster bootstrap --never-started` in this directory",
+        ));
+    }
+    let is_remote = !has_permits(cluster) && (has_export || has_named_machine && is_new_machine());
+    Ok(is_remote.then_some("`pavane cluster bootstrap`"))
 }
 
 fn run_requests<T>(requests: impl Future<Output = Result<T, ConfigError>>) -> Result<T> {
@@ -210,22 +225,26 @@ pub fn revoke_unneeded_permits(cluster: &Cluster, survey: &ClusterStatus) -> Res
     run_requests(bootstrap::revoke_permits(directory, manifest, nodes))
 }
 
+/// Lists the nodes whose permits are outside [`PermitScope::ThisBoot`].
+fn list_unconfirmed_permits(cluster: &Cluster) -> Result<Vec<String>> {
+    let list_names = |scope| (cluster.directory).list_permits(cluster.manifest.cluster_id, scope);
+    // A node may use its permit between the two listings.
+    let recent_names = list_names(PermitScope::ThisBoot)?;
+    let mut names = list_names(PermitScope::AnyBoot)?;
+    names.retain(|name| !recent_names.contains(name));
+    Ok(names)
+}
+
 /// Fails if a permit is from another boot. The directory may then be an earlier image, whose
-/// permits were used, and no file shows that.
+/// permits were used, and no file shows that. The same holds for a machine that was provisioned again.
 fn verify_same_boot(cluster: &Cluster) -> Result<()> {
-    let recent_names =
-        (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::ThisBoot)?;
-    let names =
-        (cluster.directory).list_permits(cluster.manifest.cluster_id, PermitScope::AnyBoot)?;
-    let mut old_names = (names
-        .into_iter()
-        .filter(|name| !recent_names.contains(name)))
-    .peekable();
+    let old_names = list_unconfirmed_permits(cluster)?;
     ensure!(
-        old_names.peek().is_none(),
-        "the permits of these nodes are from another boot or device, so this directory may be an image from before their use: {}. \
-         If the nodes have served since, a permit would start them without that data. If they have not, pass --never-started",
-        summarize_items(old_names, ", ")
+        old_names.is_empty(),
+        "the permits of these nodes are from another boot or device, or older than a second `issue-machine`, so this directory \
+         may have missed their start: {}. If the nodes have served since, a permit would start them without that data. \
+         If they have not, pass --never-started",
+        summarize_items(old_names.into_iter(), ", ")
     );
     Ok(())
 }
@@ -286,7 +305,7 @@ fn verify_no_waiting_node(cluster: &Cluster, survey: &ClusterStatus) -> Result<(
     ensure!(
         names.peek().is_none(),
         "{} has no permit for these nodes: {}. A node is created once, and only from the directory in which `init` or \
-         `export` ran, not from a copy. If they have run before, their data is lost; see `pavane cluster status`",
+         `export` ran, not from a copy. Exports get their permits on their old hosts. If other nodes have run before, their data is lost; see `pavane cluster status`",
         cluster.directory.get_root().display(),
         summarize_items(names, ", ")
     );

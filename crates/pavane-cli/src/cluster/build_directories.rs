@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
+use super::linked_exchange::LinkedExchange;
 use crate::files::{lock_directory, save_file, sync_path};
 
 /// The file beside the executables that holds their hashes once a rollout of them has completed.
@@ -31,6 +32,8 @@ pub struct BuildDirectories {
     pub staged: PathBuf,
     /// Holds a committed build until it replaces `current`.
     pending: PathBuf,
+    /// See [`LinkedExchange::saved`].
+    saved: PathBuf,
 }
 
 impl BuildDirectories {
@@ -41,7 +44,31 @@ impl BuildDirectories {
             previous: root.join("bin.previous"),
             staged: root.join("bin.new"),
             pending: root.join("bin.pending"),
+            saved: root.join("bin.exchanged"),
         }
+    }
+
+    fn has_committed_build(&self) -> bool {
+        self.pending.exists() || self.saved.exists()
+    }
+
+    pub(super) fn create_linked_exchange(&self) -> LinkedExchange<'_> {
+        LinkedExchange {
+            current: &self.current,
+            pending: &self.pending,
+            staged: &self.staged,
+            saved: &self.saved,
+        }
+    }
+
+    fn exchange_by_links(&self) -> Result<bool> {
+        let exchange = self.create_linked_exchange();
+        if !self.saved.exists() && !exchange.is_possible()? {
+            return Ok(false);
+        }
+        let create_message = || format!("cannot replace {}", self.current.display());
+        while !exchange.run_step().with_context(create_message)? {}
+        Ok(true)
     }
 
     pub fn remove_staged_files(&self) -> Result<()> {
@@ -68,8 +95,11 @@ impl BuildDirectories {
     }
 
     /// Exchanges `pending` and `current` once. Returns false if there is no `current`, or if the file system
-    /// cannot exchange directories, as NFS cannot.
+    /// has neither exchanges nor links.
     fn exchange_builds(&self) -> Result<bool> {
+        if self.saved.exists() {
+            return self.exchange_by_links();
+        }
         if self.pending.join(REPLACED_MARKER).exists() {
             return Ok(true);
         }
@@ -85,7 +115,7 @@ impl BuildDirectories {
             RenameFlags::EXCHANGE,
         ) {
             Ok(()) => sync_path(&self.root).map(|()| true),
-            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(false),
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => self.exchange_by_links(),
             Err(error) => {
                 Err(error).with_context(|| format!("cannot replace {}", self.current.display()))
             }
@@ -100,8 +130,9 @@ impl BuildDirectories {
             previous,
             staged,
             pending,
+            ..
         } = self;
-        if !pending.exists() {
+        if !self.has_committed_build() {
             return Ok(());
         }
         sync_path(root)?;
@@ -157,7 +188,7 @@ impl BuildDirectories {
 /// Completes a committed installation in `root`. It locks `root` only if there is one.
 pub fn complete_interrupted_installation(root: &Path) -> Result<()> {
     let directories = BuildDirectories::new(root);
-    if !directories.pending.exists() {
+    if !directories.has_committed_build() {
         return Ok(());
     }
     let _lock = lock_directory(root)?;

@@ -183,10 +183,17 @@ impl Build {
     }
 
     /// Lists the fields that `running` has stored and this build cannot open.
-    fn list_storage_conflicts(&self, running: &BuildDescription) -> Result<Vec<StorageConflict>> {
+    fn list_storage_conflicts(
+        &self,
+        cluster: &Cluster,
+        running: &BuildDescription,
+    ) -> Result<Vec<StorageConflict>> {
         let own = self.descriptions.get(&running.kind);
         let mut storage = running.storage.clone();
-        storage.is_legacy = running.identity.id == BuildIdentity::UNKNOWN_ID;
+        storage.is_legacy = running.identity.id == BuildIdentity::UNKNOWN_ID
+            || !running.is_current_release()
+                && (cluster.manifest.list_nodes(&running.kind))
+                    .any(|node| cluster.directory.has_legacy_record(&node.name));
         if own.is_none_or(|own| own.storage == storage) {
             return Ok(Vec::new());
         }
@@ -210,7 +217,7 @@ impl Build {
             !writer.is_current_release() || own.is_none_or(BuildDescription::is_current_release),
             "the build in {directory} is from an earlier release of Pavane than {owners}, so nothing was changed; install a current one with `pavane cluster init --executables DIR`"
         );
-        let mut conflicts = self.list_storage_conflicts(writer)?;
+        let mut conflicts = self.list_storage_conflicts(cluster, writer)?;
         conflicts.retain(|conflict| {
             !conflict.needs_stop && is_refused(conflict, &cluster.manifest, &writer.kind)
         });
@@ -230,7 +237,7 @@ impl Build {
     ) -> Result<Vec<String>> {
         let mut reasons = Vec::new();
         for (running, _) in &survey.builds {
-            for conflict in self.list_storage_conflicts(running)? {
+            for conflict in self.list_storage_conflicts(cluster, running)? {
                 if conflict.is_replicated && is_refused(&conflict, &cluster.manifest, &running.kind)
                 {
                     reasons.push(match conflict.needs_stop {
@@ -400,7 +407,7 @@ pub fn roll_back_build(mut cluster: Cluster) -> Result<()> {
         "the build in {} is from an earlier release of Pavane, which cannot read this directory",
         previous.directory.display()
     );
-    let survey = ClusterStatus::run(&mut cluster)?;
+    let survey = ClusterStatus::run_until_described(&mut cluster, super::DEFAULT_TIMEOUT)?;
     previous.verify_compatibility(&cluster, &survey)?;
     // A stopped node describes nothing, but has stored the types of the build with which it has served.
     for (kind, installed) in &cluster.inspect_build().descriptions {

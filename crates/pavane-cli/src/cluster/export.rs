@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use pavane_runtime::config::{Manifest, Topology};
+use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry, Topology};
 
 use super::survey::ClusterStatus;
 use super::{Cluster, DirectoryArgument, relocation, signal, summarize_items};
@@ -19,6 +19,14 @@ pub struct ExportArguments {
     pub(super) directory: DirectoryArgument,
 }
 
+/// Returns whether `node` was on another machine at its last start in `directory`.
+fn has_left_machine(directory: &ClusterDirectory, node: &NodeEntry) -> bool {
+    let copy = ClusterDirectory::new(directory.get_node_directory(&node.name)).load_manifest();
+    copy.is_ok_and(|copy| {
+        (copy.nodes.iter()).any(|former| former.name == node.name && former.machine != node.machine)
+    })
+}
+
 impl ExportArguments {
     /// It can be repeated after an interruption, and with a `cluster.json` that has the new hosts already.
     pub fn export_nodes(&self) -> Result<()> {
@@ -28,7 +36,10 @@ impl ExportArguments {
         let survey = ClusterStatus::run(&mut previous)?;
         survey.verify_agreement()?;
         let Manifest {
-            nodes, machines, ..
+            nodes,
+            machines,
+            spare_machines,
+            ..
         } = Manifest::resolve_topology(&topology, Some(&previous.manifest))?;
         ensure!(
             nodes.len() == previous.manifest.nodes.len(),
@@ -37,19 +48,32 @@ impl ExportArguments {
         let mut manifest = Manifest {
             nodes,
             machines,
+            spare_machines,
             ..previous.manifest.clone()
         };
         let build = previous.inspect_build();
         relocation::record_new_hosts(&previous, &survey, &mut manifest, &build, true)?;
 
         let Cluster { directory, .. } = &previous;
-        let mut sources = Vec::new();
+        let (mut sources, mut outdated_nodes) = (Vec::new(), Vec::new());
         for node in manifest.nodes.iter().filter(|node| node.is_exported) {
             let generation = directory.load_last_generation(&node.name, manifest.cluster_id)?;
-            let is_source = directory.get_node_directory(&node.name).exists()
-                && generation.unwrap_or(0) < node.data_move_generation;
-            sources.extend(is_source.then_some(node));
+            let generation = generation.unwrap_or(0);
+            if directory.get_node_directory(&node.name).exists()
+                && generation < node.data_move_generation
+            {
+                match generation < node.min_data_generation {
+                    true => outdated_nodes.push(node),
+                    false => sources.push(node),
+                }
+            }
         }
+        // A move leaves such a directory behind. It is an error only on the machine that should have the current one.
+        outdated_nodes.retain(|node| match sources.is_empty() {
+            true => !has_left_machine(directory, node),
+            false => sources.iter().any(|source| source.machine == node.machine),
+        });
+        sources.extend(outdated_nodes);
         ensure!(
             manifest != previous.manifest || manifest.nodes.iter().any(|node| node.is_exported),
             "the topology gives no node another host"

@@ -1,8 +1,9 @@
 //! Puts the manifest, certificates and executables into a cluster directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
@@ -11,9 +12,10 @@ use super::build_directories::BuildDirectories;
 use super::builds::Build;
 use super::status::is_started_from_directory;
 use super::survey::ClusterStatus;
-use super::{Cluster, bootstrap, relocation};
+use super::{Cluster, bootstrap, relocation, summarize_items};
 use crate::files::{create_private_directory, lock_directory};
 use crate::harness::build_nodes;
+use crate::output::{format_count, print_line};
 use crate::workspace::PackageArguments;
 
 #[derive(clap::Args, Debug)]
@@ -86,7 +88,11 @@ impl InstallArguments {
     }
 
     /// Creates or updates the cluster in `directory`. It verifies all changes before it writes any.
-    pub(super) fn install_cluster(&self, directory: ClusterDirectory) -> Result<Cluster> {
+    pub(super) fn install_cluster(
+        &self,
+        directory: ClusterDirectory,
+        timeout: Duration,
+    ) -> Result<Cluster> {
         let root = directory.get_root();
         let describe_absence = || {
             format!(
@@ -116,7 +122,10 @@ impl InstallArguments {
         let _lock = lock_directory(root)?;
         BuildDirectories::new(root).complete_installation()?;
         let mut previous = Cluster::find(&directory)?;
-        let survey = previous.as_mut().map(survey_stored_cluster).transpose()?;
+        let survey = previous
+            .as_mut()
+            .map(|cluster| survey_stored_cluster(cluster, timeout))
+            .transpose()?;
         let previous_manifest = previous.as_ref().map(|cluster| &cluster.manifest);
         let mut manifest = match topology {
             Some(mut topology) => {
@@ -138,6 +147,7 @@ impl InstallArguments {
                 manifest.tls == previous.manifest.tls || !survey.has_process(previous),
                 "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
             );
+            relocation::separate_added_ports(previous, survey, &mut manifest)?;
             relocation::record_new_hosts(previous, survey, &mut manifest, &build, false)?;
             bootstrap::issue_added_permits(previous, survey, &mut manifest, &build)?;
             relocation::apply_new_addresses(previous, survey, &manifest, &build)?;
@@ -150,6 +160,7 @@ impl InstallArguments {
                 != Manifest {
                     nodes,
                     machines,
+                    spare_machines: manifest.spare_machines.clone(),
                     ..previous.clone()
                 }
         });
@@ -166,6 +177,9 @@ impl InstallArguments {
             needs_restart |= build.install(&cluster, false)?;
         }
         bootstrap::confirm_added_permits(&cluster, &build)?;
+        if self.topology.is_some() {
+            print_domains(&cluster.manifest)?;
+        }
         let is_running = |node| matches!(cluster.find_process(node), Ok(Some(_)));
         if needs_restart && cluster.manifest.nodes.iter().any(is_running) {
             eprintln!(
@@ -176,7 +190,27 @@ impl InstallArguments {
     }
 }
 
-fn survey_stored_cluster(cluster: &mut Cluster) -> Result<ClusterStatus> {
+/// Only the operator can tell a misspelled failure domain from a further one.
+fn print_domains(manifest: &Manifest) -> Result<()> {
+    if (manifest.machines.iter()).all(|machine| machine.domain.is_none()) {
+        return Ok(());
+    }
+    let mut names_by_domain = BTreeMap::<_, Vec<_>>::new();
+    for machine in &manifest.machines {
+        let names = names_by_domain.entry(machine.get_domain()).or_default();
+        names.push(machine.name.clone());
+    }
+    let count = format_count(names_by_domain.len(), "failure domain");
+    let texts = names_by_domain
+        .into_iter()
+        .map(|(domain, names)| format!("{domain} ({})", summarize_items(names.into_iter(), ", ")));
+    print_line(format_args!(
+        "{count}: {}",
+        Vec::from_iter(texts).join("; ")
+    ))
+}
+
+fn survey_stored_cluster(cluster: &mut Cluster, timeout: Duration) -> Result<ClusterStatus> {
     if cluster.manifest.tls && !cluster.directory.get_tls_directory().exists() {
         let running = super::signal::list_running_nodes(cluster, &cluster.manifest.nodes)?;
         ensure!(
@@ -190,7 +224,7 @@ fn survey_stored_cluster(cluster: &mut Cluster) -> Result<ClusterStatus> {
         );
         cluster.directory.install_manifest(&cluster.manifest)?;
     }
-    let survey = ClusterStatus::run(cluster)?;
+    let survey = ClusterStatus::run_until_described(cluster, timeout)?;
     survey.verify_agreement()?;
     Ok(survey)
 }

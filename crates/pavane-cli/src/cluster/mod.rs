@@ -9,6 +9,7 @@ mod certificates;
 mod drain;
 mod export;
 mod install;
+mod linked_exchange;
 mod majority;
 mod owner;
 mod process;
@@ -39,6 +40,9 @@ use process::{Lookup, Process};
 use relocation::MoveArguments;
 use survey::ClusterStatus;
 
+/// The default of `--timeout`, and the timeout of the commands without that option.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
+
 #[derive(clap::Args, Debug)]
 pub struct DirectoryArgument {
     /// The cluster's directory: its manifest, executables, logs and the nodes' stored data
@@ -67,7 +71,7 @@ pub struct RunningNodeArguments {
 #[derive(clap::Args, Debug)]
 pub struct TimeoutArgument {
     /// The longest time to wait for the nodes
-    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT.as_secs() as u32)]
     timeout: u32,
 }
 
@@ -107,7 +111,7 @@ pub enum ClusterCommand {
     Bootstrap {
         #[command(flatten)]
         directory: DirectoryArgument,
-        /// Confirms that the nodes have not served since their permits were issued, which this machine cannot tell after a reboot
+        /// Confirms that the nodes have not served since their permits were issued, which this directory cannot tell after a reboot or a second `issue-machine`
         #[arg(long)]
         never_started: bool,
         #[command(flatten)]
@@ -422,20 +426,21 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             timeout,
             install,
         } => {
-            let cluster = install.install_cluster(directory.resolve_directory()?)?;
+            let cluster =
+                install.install_cluster(directory.resolve_directory()?, timeout.get_duration())?;
             let nodes = cluster.select_local_nodes(machine.as_deref())?;
             if machine.is_none() {
                 start::verify_implicit_machines(&cluster, &nodes)?;
             }
             // The other machines may be started later, so their groups cannot be awaited.
             let is_whole_cluster = nodes.len() == cluster.manifest.nodes.len();
-            let awaits_permits = bootstrap::awaits_remote_permits(&cluster, machine.is_some());
-            if awaits_permits {
+            let awaited_command = bootstrap::find_awaited_command(&cluster, machine.is_some())?;
+            if let Some(command) = awaited_command {
                 eprintln!(
-                    "note: these nodes have no current data; if they are new or exported, they await `pavane cluster bootstrap`"
+                    "note: these nodes have no current data; if they are new or exported, they await {command}"
                 );
             }
-            let goal = if is_whole_cluster && !awaits_permits {
+            let goal = if is_whole_cluster && awaited_command.is_none() {
                 start::Goal::Serving
             } else {
                 start::Goal::Answering
@@ -444,7 +449,8 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             cluster.inspect_build().mark_if_served(&cluster)
         }
         ClusterCommand::Init { directory, install } => {
-            let cluster = install.install_cluster(directory.resolve_directory()?)?;
+            let cluster =
+                install.install_cluster(directory.resolve_directory()?, DEFAULT_TIMEOUT)?;
             let Cluster {
                 directory,
                 manifest,
@@ -524,7 +530,7 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             signal::resume_nodes(&nodes.directory.open_cluster()?, nodes.names)
         }
         ClusterCommand::Start { nodes, timeout } => nodes.apply_action(|cluster, nodes| {
-            start::verify_deployment(cluster, nodes)?;
+            start::verify_deployment(cluster, nodes, timeout.get_duration())?;
             start::start_nodes(
                 cluster,
                 nodes,
@@ -539,7 +545,7 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
         } => {
             let timeout = timeout.get_duration();
             let mut cluster = directory.open_cluster()?;
-            let survey = ClusterStatus::run(&mut cluster)?;
+            let survey = ClusterStatus::run_until_described(&mut cluster, timeout)?;
             if names.is_empty() {
                 return restart::restart_running_nodes(&cluster, &survey, timeout);
             }

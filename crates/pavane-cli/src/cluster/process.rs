@@ -188,6 +188,31 @@ impl Process {
         find_process().with_context(|| format!("cannot find the process of {}", pid_path.display()))
     }
 
+    /// Lists the `pavane-memory` processes of the exited `nodes`. Each uses the data directory until it has freed its
+    /// node's memory, and is in the process group that its node has led.
+    pub fn list_memory_holders(nodes: &[&Self]) -> io::Result<Vec<Self>> {
+        let is_holder = |proc_path: &Path| {
+            let text = fs::read_to_string(proc_path.join("stat")).unwrap_or_default();
+            // The state and the parent precede the process group.
+            let fields = text
+                .split_once(" (pavane-memory) ")
+                .map(|(_, fields)| fields);
+            (fields.and_then(|fields| fields.split(' ').nth(2)))
+                .is_some_and(|group| nodes.iter().any(|node| node.proc_path.ends_with(group)))
+        };
+        let mut holders = Vec::new();
+        for entry in fs::read_dir("/proc")? {
+            let entry = entry?;
+            let number = entry.file_name().to_string_lossy().parse().ok();
+            if let Some(pid) = number.and_then(Pid::from_raw)
+                && is_holder(&entry.path())
+            {
+                holders.extend(Self::open(pid, is_holder)?);
+            }
+        }
+        Ok(holders)
+    }
+
     pub fn get_pid(&self) -> u32 {
         self.pid.as_raw_pid().unsigned_abs()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{Manifest, NodeEntry};
-use pavane_runtime::control::{BuildDescription, ControlRequest};
+use pavane_runtime::control::{BuildDescription, ControlRequest, NodeDescription};
 
 use super::builds::Build;
 use super::certificates::is_on_this_machine;
@@ -183,6 +183,37 @@ fn verify_added_ports(
     Ok(())
 }
 
+/// Gives the nodes that `manifest` adds ports that no command behind a partition can assign.
+pub fn separate_added_ports(
+    previous: &Cluster,
+    survey: &ClusterStatus,
+    manifest: &mut Manifest,
+) -> Result<()> {
+    if survey.is_minority() && survey.reports.iter().any(NodeReport::has_answered) {
+        (previous.manifest.nodes.len()..manifest.nodes.len())
+            .try_for_each(|index| manifest.assign_exclusive_port(index))
+            .map_err(anyhow::Error::msg)?;
+    }
+    Ok(())
+}
+
+/// Tells the running nodes of the spare machines of `manifest`, unless they have its placement. One that
+/// misses this learns them from its peers.
+fn publish_spare_machines(
+    previous: &Cluster,
+    survey: &ClusterStatus,
+    manifest: &Manifest,
+) -> Result<()> {
+    let expected_hash = manifest.get_placement().compute_hash();
+    let mut hashes = (survey.reports.iter()).filter_map(|report| report.deployment_hashes.as_ref());
+    if !manifest.spare_machines.is_empty() && hashes.any(|[_, hash]| *hash != expected_hash) {
+        let request = ControlRequest::UpdateSpareMachines(manifest.spare_machines.clone());
+        StatusClient::new(previous)?
+            .send_requests(&previous.list_answering_nodes(survey), &request)?;
+    }
+    Ok(())
+}
+
 /// Verifies the added nodes and new addresses of `manifest`, and sends them to the running nodes, so that
 /// later commands in other directories count with them. `survey` describes the nodes of `previous`.
 pub fn apply_new_addresses(
@@ -197,7 +228,8 @@ pub fn apply_new_addresses(
     );
     let added_nodes = &manifest.nodes[previous.manifest.nodes.len()..];
     if changed_nodes.is_empty() && added_nodes.is_empty() {
-        return super::certificates::cover_new_hosts(previous, manifest, build);
+        super::certificates::cover_new_hosts(previous, manifest, build)?;
+        return publish_spare_machines(previous, survey, manifest);
     }
     survey.verify_known_moves()?;
     verify_added_ports(previous, survey, manifest)?;
@@ -279,6 +311,38 @@ fn verify_surviving_disks(
         get_majority(replicas)
     );
     Ok(None)
+}
+
+/// Returns whether the group of the moved `node` has never had an entry. A first election needs a current directory on
+/// every replica, so the successor then needs a permit. `survey` is from before the move.
+///
+/// The majority of a commit includes another replica. Each must have an empty log after it has learned of the move.
+fn is_group_unstarted(cluster: &Cluster, survey: &ClusterStatus, node: &NodeEntry) -> Result<bool> {
+    let is_empty = |replica: &NodeReport| {
+        replica.gauges.get("log_last_index") == Some(&0) && !replica.counts_in_quorums()
+    };
+    let mut others = cluster.list_group_nodes(&[node]);
+    others.retain(|other| other.name != node.name);
+    let is_other = |report: &&NodeReport| others.iter().any(|other| other.name == report.name);
+    // The permits of a restore have its time.
+    if others.is_empty()
+        || cluster.manifest.origin.is_some()
+        || !survey.reports.iter().filter(is_other).all(is_empty)
+    {
+        return Ok(false);
+    }
+    let index = (cluster.manifest.find_node(&node.name)).expect("the manifest has the node");
+    let is_new = |other: &NodeDescription| {
+        other.has_current_disk
+            && other.acceptance_time_ms.is_none()
+            && other.placement.get_generation(index) == node.generation
+    };
+    let client = StatusClient::new(cluster)?;
+    let responses = client.send_requests(&others, &ControlRequest::Describe)?;
+    Ok(
+        (responses.iter()).all(|response| response.as_ref().is_ok_and(is_new))
+            && client.query_nodes(&others)?.iter().all(is_empty),
+    )
 }
 
 impl MoveArguments {
@@ -423,7 +487,8 @@ impl MoveArguments {
         locks: &MaintenanceLocks,
     ) -> Result<(Cluster, Vec<String>, Goal)> {
         let _lock = lock_directory(cluster.directory.get_root())?;
-        let mut survey = ClusterStatus::run(&mut cluster)?;
+        let mut survey =
+            ClusterStatus::run_until_described(&mut cluster, self.timeout.get_duration())?;
         survey.verify_agreement()?;
         ensure!(
             (nodes.iter()).all(|node| cluster.manifest.nodes.contains(node)),
@@ -452,6 +517,10 @@ impl MoveArguments {
                 target => manifest.move_node(index, target),
             }
             .map_err(anyhow::Error::msg)?;
+            // With an accepted loss, the operator has declared the other machines dead.
+            if survey.is_minority() && !self.accept_loss {
+                (manifest.assign_exclusive_port(index)).map_err(anyhow::Error::msg)?;
+            }
         }
         for (node, &time_ms) in
             (manifest.nodes.iter()).filter_map(|node| Some((node, acceptances.get(&node.name)?)))
@@ -470,7 +539,17 @@ impl MoveArguments {
         publish_placement(&cluster, &survey, &proofs, &manifest)?;
         cluster.manifest = manifest;
         cluster.save_placement()?;
-        Ok((cluster, Vec::from_iter(names), goal))
+        let names = Vec::from_iter(names);
+        for node in cluster.find_nodes(&names)? {
+            if is_group_unstarted(&cluster, &survey, node)? {
+                (cluster.directory).issue_permit(cluster.manifest.cluster_id, &node.name, 0)?;
+                print_line(format_args!(
+                    "The group of {} is new; if that node starts in another directory, then run `pavane cluster bootstrap` here",
+                    node.name
+                ))?;
+            }
+        }
+        Ok((cluster, names, goal))
     }
 
     pub(super) fn start_successors(

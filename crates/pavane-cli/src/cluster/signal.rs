@@ -102,6 +102,15 @@ fn kill_all(running: &[RunningNode]) -> Result<()> {
             SIGNAL_TIMEOUT.as_secs()
         );
     }
+    let processes = Vec::from_iter(running.iter().map(|(_, process)| process));
+    for holder in Process::list_memory_holders(&processes)? {
+        ensure!(
+            holder.wait_for_exit(deadline)?,
+            "`pavane-memory`, process {}, has not exited {} s after its node",
+            holder.get_pid(),
+            SIGNAL_TIMEOUT.as_secs()
+        );
+    }
     let deadline = Instant::now() + REAP_TIMEOUT;
     running
         .iter()
@@ -264,4 +273,42 @@ pub fn resume_nodes(cluster: &Cluster, names: Vec<String>) -> Result<()> {
     let running = select_running_nodes(cluster, names)?;
     signal_all(&running, Signal::CONT)?;
     print_node_count("Resumed", running.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use pavane_runtime::config::{Manifest, Topology};
+
+    use super::super::process::spawn_process;
+    use super::*;
+
+    #[test]
+    fn stop_waits_for_the_process_that_frees_the_memory_of_a_node() {
+        let root = tempfile::tempdir().unwrap();
+        // The holder outlives its node by half a second.
+        let script = r#"
+            printf '#!/bin/sh\ntouch started; cat; sleep 0.5; touch freed' > pavane-memory
+            chmod +x pavane-memory; mkfifo pipe
+            ./pavane-memory < pipe &
+            exec sleep 600 3> pipe"#;
+        let (pid_path, mut command) = (root.path().join("a-0.pid"), Command::new("sh"));
+        command.args(["-c", script]).current_dir(&root);
+        let log_file = File::create(root.path().join("log")).unwrap();
+        let mut child = spawn_process(&mut command, &pid_path, log_file).unwrap();
+        let deadline = Instant::now() + SIGNAL_TIMEOUT;
+        while !root.path().join("started").exists() {
+            assert!(Instant::now() < deadline, "the holder has not started");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let Lookup::Found(process) = Process::find(root.path(), &pid_path).unwrap() else {
+            panic!("the node does not run");
+        };
+        let topology = Topology::parse("group = [{ kind = 'a' }]", "test.toml".as_ref());
+        let manifest = Manifest::resolve_topology(&topology.unwrap(), None).unwrap();
+        kill_all(&[(&manifest.nodes[0], process)]).unwrap();
+        assert!(root.path().join("freed").exists());
+        child.wait().unwrap();
+    }
 }

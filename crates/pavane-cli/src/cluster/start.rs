@@ -91,13 +91,13 @@ pub fn verify_implicit_machines(cluster: &Cluster, nodes: &[&NodeEntry]) -> Resu
 }
 
 /// Verifies that `nodes` can join the running nodes with this directory's build and placement.
-pub fn verify_deployment(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+pub fn verify_deployment(cluster: &Cluster, nodes: &[&NodeEntry], timeout: Duration) -> Result<()> {
     let build = cluster.inspect_build();
     build.mark_if_served(cluster)?;
     if build.is_deployed() && !StatusClient::new(cluster)?.has_other_deployment(&build, nodes)? {
         return Ok(());
     }
-    let survey = ClusterStatus::run(&mut cluster.clone())?;
+    let survey = ClusterStatus::run_until_described(&mut cluster.clone(), timeout)?;
     survey.verify_no_discarded_move()?;
     if !build.is_deployed() {
         return build.verify_compatibility(cluster, &survey);

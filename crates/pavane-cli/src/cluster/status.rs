@@ -274,7 +274,12 @@ impl NodeReport {
 /// Returns whether `node` was last started from this directory. A move leaves its pid file behind, and a
 /// copy of the directory takes it along.
 pub fn is_started_from_directory(cluster: &Cluster, node: &NodeEntry) -> bool {
-    node.machine.is_none() || cluster.get_pid_path(node).exists() && has_stayed_here(cluster, node)
+    node.machine.is_none()
+        || cluster.get_pid_path(node).exists()
+            && has_stayed_here(cluster, node)
+            && (cluster.directory)
+                .has_copied_record(&node.name, cluster.manifest.cluster_id)
+                .is_ok_and(|is_copy| !is_copy)
 }
 
 /// Returns whether `node`, which has run in this directory, has not moved since.

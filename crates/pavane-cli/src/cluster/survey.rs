@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use pavane_runtime::config::{Manifest, NodeEntry};
-use pavane_runtime::control::{BuildDescription, ControlRequest, NodeDescription, Placement};
+use pavane_runtime::control::{
+    BuildDescription, ControlRequest, NodeDescription, Placement, describe_former_process,
+};
 
 use super::builds::{describe_undeclared_pair, is_refused};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
@@ -29,7 +32,7 @@ pub struct ClusterStatus {
     /// The same, if [`is_discarded_move`] holds for it, or the node still answers at its former address.
     discarded_move: Option<String>,
     /// The reason for which `builds` lacks a build that runs.
-    description_error: Option<String>,
+    description_error: Option<DescriptionError>,
 }
 
 /// Why no node of some build and placement has described itself.
@@ -37,11 +40,13 @@ struct DescriptionError {
     message: String,
     /// The node has closed its listener since its report, as it does to reopen after a bootstrap grant.
     is_disconnection: bool,
+    /// The node may only be busy.
+    is_timeout: bool,
 }
 
-fn is_disconnection(error: &io::Error) -> bool {
+fn is_disconnection(kind: ErrorKind) -> bool {
     matches!(
-        error.kind(),
+        kind,
         ErrorKind::ConnectionRefused
             | ErrorKind::ConnectionReset
             | ErrorKind::BrokenPipe
@@ -65,14 +70,15 @@ fn describe_deployments<'a>(
             candidates.entry(hashes).or_default().push(node);
         }
     }
-    let describe_error = |node: &NodeEntry, error: &dyn Display, is_disconnection| {
+    let describe_error = |node: &NodeEntry, error: &dyn Display, kind| {
         let message = format!(
             "node `{}` runs, but did not describe its build: {error}",
             node.name
         );
         Some(DescriptionError {
             message,
-            is_disconnection,
+            is_disconnection: is_disconnection(kind),
+            is_timeout: kind == ErrorKind::TimedOut,
         })
     };
     let (mut descriptions, mut last_error) = (Vec::new(), None);
@@ -91,7 +97,12 @@ fn describe_deployments<'a>(
         let responses = match client.send_requests(&nodes, &ControlRequest::Describe) {
             Ok(responses) => responses,
             // A user without the node certificate still gets the reports.
-            Err(error) => return (descriptions, describe_error(first_node, &error, false)),
+            Err(error) => {
+                return (
+                    descriptions,
+                    describe_error(first_node, &error, ErrorKind::Other),
+                );
+            }
         };
         let mut errors = BTreeMap::new();
         for ((hashes, node), response) in keys.into_iter().zip(nodes).zip(responses) {
@@ -100,10 +111,7 @@ fn describe_deployments<'a>(
                     descriptions.extend(candidates.remove(hashes).map(|_| (node, description)))
                 }
                 Err(error) => {
-                    errors.insert(
-                        hashes,
-                        describe_error(node, &error, is_disconnection(&error)),
-                    );
+                    errors.insert(hashes, describe_error(node, &error, error.kind()));
                 }
             }
         }
@@ -125,14 +133,7 @@ fn find_replaced_process(
         reports[index].deployment_hashes == *hashes
             && placement.get_generation(index) < node.generation
     })?;
-    Some(describe_replaced_process(&node.name))
-}
-
-fn describe_replaced_process(name: &str) -> String {
-    format!(
-        "node {name} has had a new address in this directory, of which its process does not know; run `pavane cluster down` on its \
-         machine, copy this cluster.json there, and run `pavane cluster up`"
-    )
+    Some(describe_former_process(&node.name))
 }
 
 /// Lists the nodes whose generation in `manifest` exceeds that in all of `descriptions`, each with the latter.
@@ -197,7 +198,7 @@ impl ClusterStatus {
             let (descriptions, description_error) = describe_deployments(&client, &nodes, &reports);
             let description_error = match description_error {
                 Some(error) if error.is_disconnection && round_number < MAX_ROUND_COUNT => continue,
-                error => error.map(|error| error.message),
+                error => error,
             };
             let mut manifest = cluster.manifest.clone();
             let (mut builds, mut conflicts) = (Vec::new(), Vec::new());
@@ -216,7 +217,7 @@ impl ClusterStatus {
                 let mut sources = descriptions.iter().filter(|_| !edited_nodes.is_empty());
                 let name = sources
                     .find_map(|(source, _)| client.find_former_process(source, &edited_nodes))?;
-                Some(describe_replaced_process(&name))
+                Some(describe_former_process(&name))
             });
             conflicts.extend(discarded_move.clone());
             for (node, description) in descriptions {
@@ -254,6 +255,18 @@ impl ClusterStatus {
             cluster.manifest = manifest;
         }
         bail!("the placement changed {MAX_ROUND_COUNT} times during this command; run it again")
+    }
+
+    /// Like [`Self::run`], but repeats it for up to `timeout` while a node that runs is too slow to describe itself.
+    pub fn run_until_described(cluster: &mut Cluster, timeout: Duration) -> Result<Self> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let survey = Self::run(cluster)?;
+            let error = survey.description_error.as_ref();
+            if !error.is_some_and(|error| error.is_timeout) || Instant::now() >= deadline {
+                return Ok(survey);
+            }
+        }
     }
 
     /// Lists the messages and log entries of `builds` that a running node would refuse.
@@ -310,6 +323,12 @@ impl ClusterStatus {
         })
     }
 
+    /// Returns whether at least half of the nodes do not answer. Those may serve another command, behind a partition.
+    pub fn is_minority(&self) -> bool {
+        let answers = self.reports.iter().filter(|report| report.has_answered());
+        2 * answers.count() <= self.reports.len()
+    }
+
     /// Returns whether a node has a process, which may be paused.
     pub fn has_process(&self, cluster: &Cluster) -> bool {
         let mut nodes = cluster.manifest.nodes.iter().zip(&self.reports);
@@ -338,7 +357,7 @@ impl ClusterStatus {
     /// Fails unless [`Self::builds`] is complete.
     pub fn verify_descriptions(&self) -> Result<()> {
         match &self.description_error {
-            Some(message) => bail!("{message}; nothing was changed"),
+            Some(error) => bail!("{}; nothing was changed", error.message),
             None => Ok(()),
         }
     }

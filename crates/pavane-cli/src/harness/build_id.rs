@@ -245,6 +245,11 @@ fn list_global_options(scripts: &[BuildScript]) -> BTreeSet<String> {
 
 /// Reads the pairs of [`DECLARATION_KEY`] from the `metadata` table of a package.
 fn parse_declared_pairs(metadata: &serde_json::Value) -> Result<Vec<[String; 2]>> {
+    let misspelled_key = DECLARATION_KEY.replace('-', "_");
+    ensure!(
+        metadata["pavane"].get(&misspelled_key).is_none(),
+        "the key is `{misspelled_key}`; write it with a hyphen"
+    );
     let value = &metadata["pavane"][DECLARATION_KEY];
     let pairs: Option<Vec<[String; 2]>> =
         serde_json::from_value(value.clone())
@@ -383,6 +388,8 @@ mod tests {
         let parse_pairs =
             |value| parse_declared_pairs(&json!({ "pavane": { DECLARATION_KEY: value } }));
         assert_eq!(parse_pairs(json!([["unknown", id]])).unwrap().len(), 1);
+        let misspelled = json!({ "pavane": { "compatible_builds": [["unknown", id]] } });
+        assert!(parse_declared_pairs(&misspelled).is_err());
         for value in [
             json!([id, id]),
             json!([[id]]),

@@ -190,3 +190,27 @@ fn nodes_with_the_only_copy_lose_nothing_unnoticed_in_a_backup_or_restore() {
     project.run_cluster_commands(&["status --wait"]);
     assert_eq!(get_value(&project, "register-0"), json!([true, 0]));
 }
+
+/// An open bug: the node has the files of one that was reimaged (journal/bugs/new-node-reports-lost-disk.md).
+#[test]
+#[should_panic(expected = "the new node has served with a lost disk")]
+fn new_node_that_allows_a_lost_disk_waits_for_its_permit() {
+    let project = Project::create("new_registers");
+    let topology = "group = [{ kind = 'register', runtime = { allow_lost_disk = true } }]
+        machine = [{ name = 'a', host = '127.0.0.1' }]";
+    fs::write(project.directory.join("topologies/local.toml"), topology).unwrap();
+    let source = REGISTER_SOURCE.replace("bool, value:", "bool, durable value:");
+    fs::write(project.directory.join("src/lib.rs"), source).unwrap();
+    project.run_pavane(
+        "cluster init --topology topologies/local.toml --data-dir operator",
+        0,
+    );
+    project.run_shell("mkdir data; cp -aL operator/bin operator/cluster.json data");
+    project.run_cluster_commands(&["up --machine a"]);
+    let is_serving = project.get_node("register-0")["state"] == "serving";
+    let has_lost_disk =
+        is_serving && project.call_node("register-0", "get_value", &json!({}))[0] == true;
+    // The directory of a test that panics is kept.
+    drop(project);
+    assert!(!has_lost_disk, "the new node has served with a lost disk");
+}

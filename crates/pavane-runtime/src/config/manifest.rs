@@ -6,7 +6,7 @@ use std::net::{ToSocketAddrs, UdpSocket};
 
 use serde::{Deserialize, Serialize};
 
-use super::placement::{list_machines, place_nodes, rank_replicas};
+use super::placement::{SpareMachines, list_machines, place_nodes, rank_replicas};
 use super::{ConfigError, MachineSpec, ParameterValue, Settings, SettingsOverrides, Topology};
 
 /// The format version of the manifest file. Version 1 had no machines, ranks or generations, version 2 did
@@ -80,6 +80,9 @@ pub struct NodeEntry {
     /// The random id of the command that added this durable node to the cluster, or 0.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub addition_id: u64,
+    /// The `first_port` that its machine had when the node got its port.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_port: Option<u16>,
 }
 
 fn is_zero(value: &u64) -> bool {
@@ -136,6 +139,9 @@ pub struct Manifest {
     /// The machines, including those without a node.
     #[serde(default)]
     pub machines: Vec<MachineSpec>,
+    /// The latest tables of the machines without a node, from any directory.
+    #[serde(default, skip_serializing_if = "SpareMachines::is_empty")]
+    pub spare_machines: SpareMachines,
     /// The groups and nodes that release 0.5.0 or earlier has seen with data. Only the upgrade reads it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub bootstrapped_groups: BTreeSet<String>,
@@ -172,6 +178,9 @@ impl Manifest {
                 .map(|spec| (spec.kind.clone(), spec.runtime.clone()))
                 .collect(),
             machines: topology.machines.clone(),
+            spare_machines: previous
+                .map(|previous| SpareMachines::record_edits(previous, &topology.machines, &nodes))
+                .unwrap_or_default(),
             bootstrapped_groups: previous
                 .map(|manifest| manifest.bootstrapped_groups.clone())
                 .unwrap_or_default(),

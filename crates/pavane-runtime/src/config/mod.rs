@@ -28,6 +28,7 @@ pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
 pub(crate) use names::is_loopback_host;
 pub use names::{get_listen_address, parse_address, validate_name};
 pub use origin::Origin;
+pub use placement::SpareMachines;
 pub use settings::{Settings, SettingsOverrides};
 pub use topology::{GroupSpec, MAX_NODE_COUNT, MachineSpec, ParameterValue, Topology};
 pub use validation::find_toml_line;

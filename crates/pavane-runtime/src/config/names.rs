@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 
 use rustls::pki_types::DnsName;
+use unicode_normalization::char::canonical_combining_class;
 use unicode_security::skeleton;
 
 use crate::network::resolve_addresses;
@@ -40,7 +41,12 @@ pub fn validate_name(name: &str) -> Result<(), String> {
         '\u{115f}' | '\u{1160}' | '\u{3164}' | '\u{ffa0}' | '\u{ff01}'..='\u{ff5e}' => false,
         _ => c.is_alphanumeric() || c.is_ascii_punctuation() || *c == ' ',
     };
-    if let Some(character) = name.chars().find(|c| !is_allowed(c)) {
+    // An accent has a combining class, and an invisible mark has none.
+    let is_accent = |index, c| index > 0 && canonical_combining_class(c) > 0;
+    let mut characters = name.char_indices();
+    if let Some((_, character)) =
+        characters.find(|&(index, c)| !is_allowed(&c) && !is_accent(index, c))
+    {
         Err(format!(
             "has the character U+{:04X}; expected visible letters and digits that are not fullwidth, spaces and ASCII punctuation",
             u32::from(character)

@@ -14,6 +14,7 @@ use super::Server;
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
 use crate::control::{BuildDescription, ControlRequest, NodeDescription};
 use crate::drain_record::DrainRecord;
+use crate::former_processes::verify_no_former_process;
 use crate::placement::{PeerDeployment, Placement, PlacementRecord};
 use crate::tls::Certificates;
 use maintenance::DiskProber;
@@ -82,13 +83,21 @@ impl Deployment {
                 "it does not fit the stored data of node `{name}`: {cause}"
             )));
         }
+        if let Some(node) = manifest.nodes.iter().find(|node| node.name == name)
+            && (record.as_ref()).is_some_and(|record| record.is_witness == Some(!node.is_witness))
+            && !directory.has_empty_directory(&manifest, node)?
+        {
+            return Err(create_error(format!(
+                "`is_witness` of node `{name}` was edited, and does not fit its stored data; replace the file with a copy from a machine that serves"
+            )));
+        }
         let certificates = manifest
             .tls
             .then(|| Certificates::load(&directory.get_tls_directory()))
             .transpose()?;
         // A node whose host is a name listens on all interfaces, which would also succeed on its old machine.
         if let Some(node) = manifest.nodes.iter().find(|node| node.name == name)
-            && node.generation != record.map_or(0, |record| record.generation)
+            && node.generation != record.as_ref().map_or(0, |record| record.generation)
             && !node.is_local()
             && !(certificates.as_ref()).is_some_and(|files| files.is_issued_to(node.get_host()))
         {
@@ -98,6 +107,8 @@ impl Deployment {
                 node.get_host()
             )));
         }
+        let recorded = record.as_ref().map(|record| &record.placement);
+        verify_no_former_process(directory, &manifest, name, recorded)?;
         Ok(Self {
             system: *system,
             kind: kind.clone(),
@@ -120,7 +131,9 @@ impl Deployment {
 
     /// Records the placement in the directory of `node`, which this process has locked.
     pub fn record_start(&mut self, node: &NodeEntry) -> Result<(), ConfigError> {
-        if self.build.has_durable_state {
+        // One copy for each machine restores a lost `cluster.json`.
+        let first_node = (self.manifest.nodes.iter()).find(|other| other.machine == node.machine);
+        if self.build.has_durable_state || first_node == Some(node) {
             self.directory
                 .save_manifest_copy(&node.name, &self.manifest)?;
         }
@@ -310,6 +323,11 @@ impl Server {
             }
             ControlRequest::UpdatePlacement { placement, .. } => {
                 self.merge_placement(&placement)?
+            }
+            ControlRequest::UpdateSpareMachines(machines) => {
+                let mut manifest = self.deployment.manifest.clone();
+                manifest.spare_machines.merge_revisions(&machines);
+                self.merge_placement(&manifest.get_placement())?
             }
             ControlRequest::LockMaintenance { holder_id, ttl } => {
                 match self.get_maintenance_holder_id() {

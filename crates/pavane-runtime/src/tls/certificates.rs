@@ -182,6 +182,12 @@ impl Certificates {
         })
     }
 
+    /// Returns whether `node.pem` is valid, and from an authority that Pavane has not created.
+    pub fn has_external_node_certificate(&self) -> bool {
+        self.select_external_files().0.contains_key("node.pem")
+            && self.verify_issuer(self, Identity::Node).is_ok()
+    }
+
     pub(super) fn set_chain(&mut self, identity: Identity, text: String) {
         (self.0).insert(format!("{}.pem", identity.get_file_stem()), text);
     }

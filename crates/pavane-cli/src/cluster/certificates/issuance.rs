@@ -1,5 +1,7 @@
 //! Issues certificates to new machines and clients, without a running node.
 
+use std::fs::{self, File};
+
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use pavane_runtime::config::{ClusterDirectory, Manifest, validate_name};
 use pavane_runtime::tls::{Certificates, DEFAULT_LIFETIME_DAYS, Issuer, Subject};
@@ -7,7 +9,11 @@ use pavane_runtime::tls::{Certificates, DEFAULT_LIFETIME_DAYS, Issuer, Subject};
 use super::IssueArguments;
 use crate::cluster::builds::Build;
 use crate::cluster::{Cluster, summarize_items};
+use crate::files::{create_private_directory, sync_path};
 use crate::output::{format_count, print_line};
+
+/// Exists in the output directory until all files are written.
+const INCOMPLETE_MARKER: &str = ".incomplete";
 
 fn verify_issuer_is_trusted(certificates: &Certificates) -> Result<()> {
     ensure!(
@@ -26,7 +32,11 @@ impl IssueArguments {
             let names = summarize_items(machines.iter().map(|machine| machine.name.clone()), ", ");
             format!("the cluster has no machine `{name}`; its machines: {names}")
         })?;
-        self.write_directory(cluster, Subject::Machine(name, &[machine.get_host()]))
+        self.write_directory(cluster, Subject::Machine(name, &[machine.get_host()]))?;
+        for node in cluster.select_local_nodes(Some(name))? {
+            (cluster.directory).record_provisioning(cluster.manifest.cluster_id, &node.name)?;
+        }
+        Ok(())
     }
 
     pub(super) fn issue_to_client(&self, cluster: &Cluster) -> Result<()> {
@@ -42,8 +52,11 @@ impl IssueArguments {
             verify_issuer_is_trusted(&certificates)?;
         }
         // Otherwise the holder would also get the keys that are there.
+        let marker_path = self.output_directory.join(INCOMPLETE_MARKER);
         ensure!(
-            !(self.output_directory.read_dir()).is_ok_and(|mut entries| entries.next().is_some()),
+            marker_path.exists()
+                || !(self.output_directory.read_dir())
+                    .is_ok_and(|mut entries| entries.next().is_some()),
             "{} is not empty",
             self.output_directory.display()
         );
@@ -53,9 +66,19 @@ impl IssueArguments {
         }
         let credentials = issuer.create_credentials(subject).map_err(Error::msg)?;
         let output = ClusterDirectory::new(&self.output_directory);
+        create_private_directory(&self.output_directory)?;
+        File::create(&marker_path)
+            .with_context(|| format!("cannot create {}", marker_path.display()))?;
+        sync_path(&self.output_directory)?;
+        // The interrupted command may have been for another subject.
+        if output.get_tls_directory().try_exists()? {
+            fs::remove_dir_all(output.get_tls_directory())?;
+        }
         (credentials.with_files(&certificates.select_common_files()))
             .save(&output.get_tls_directory())?;
         output.save_manifest(&cluster.manifest)?;
+        fs::remove_file(marker_path)?;
+        sync_path(&self.output_directory)?;
         print_line(format_args!(
             "Wrote the files of `{}` to {}; they expire in {}",
             self.name,
@@ -78,9 +101,15 @@ pub fn cover_new_hosts(previous: &Cluster, manifest: &Manifest, build: &Build) -
         return Ok(());
     }
     let previous_hosts = previous.manifest.list_hosts();
+    let is_external = certificates.has_external_node_certificate();
+    // With a certificate for each machine, `certificates install --machine` has left the last one here.
+    if is_external && !(previous_hosts.iter()).all(|host| certificates.covers_host(host)) {
+        return Ok(());
+    }
     // The machine of a known host has its certificate from the directory that added it.
     let has_new_host = hosts.iter().any(|host| !previous_hosts.contains(host));
-    if let Ok(issuer) = Issuer::load(&certificates, &directory, DEFAULT_LIFETIME_DAYS)
+    if !is_external
+        && let Ok(issuer) = Issuer::load(&certificates, &directory, DEFAULT_LIFETIME_DAYS)
         && (has_new_host || certificates.is_issued_by_newest_authority())
     {
         verify_issuer_is_trusted(&certificates)?;

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use pavane_runtime::backup::{IMAGE_NAME, ImageChunk};
 use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry, Topology};
 use pavane_runtime::control::BuildDescription;
+use pavane_runtime::tls::Certificates;
 use tempfile::{TempDir, TempPath};
 
 use super::accept_loss::{OfflineArguments, get_restore_time_ms};
@@ -220,15 +221,19 @@ impl RestoreArguments {
         let Cluster { manifest, .. } = &cluster;
         let images = write_images(&cluster, &nodes, &saved).context("nothing was restored")?;
 
-        // Certificates name their hosts. Without a cluster, they are the operator's own, as for `init`.
+        // Certificates name their hosts. Those of another authority are the operator's own, as are all without a cluster.
         let tls_path = directory.get_tls_directory();
-        let keeps_certificates =
-            (previous.is_none() || topology.is_none()) && tls_path.join("ca.pem").try_exists()?;
+        let keeps_certificates = tls_path.join("ca.pem").try_exists()?
+            && (previous.is_none()
+                || topology.is_none()
+                || Certificates::load(&tls_path)
+                    .is_ok_and(|files| files.has_external_node_certificate()));
         previous_files::set_aside_files(root, time_ms, keeps_certificates)?;
         if manifest.tls && !keeps_certificates {
             pavane_runtime::tls::generate_certificates(&tls_path, &manifest.list_hosts())?;
         }
         build.install(&cluster, false)?;
+        previous_files::set_aside_earlier_release(&cluster, time_ms)?;
         directory.install_manifest(manifest)?;
         for (node, image) in nodes.into_iter().zip(images) {
             image.keep()?;

@@ -9,7 +9,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use pavane_runtime::backup::IMAGE_NAME;
+use pavane_runtime::control::BuildDescription;
 
+use crate::cluster::Cluster;
+use crate::cluster::build_directories::BuildDirectories;
+use crate::cluster::builds::Build;
 use crate::files::{create_private_directory, read_bytes, save_file, sync_path};
 use crate::output::print_line;
 
@@ -95,6 +99,26 @@ pub fn set_aside_files(root: &Path, time_ms: u64, keeps_certificates: bool) -> R
         ))?;
     }
     Ok(())
+}
+
+/// Moves `bin.previous/` to `replaced-TIME/` unless it is of this release, since `rollback` would install it beside
+/// data that it cannot read.
+pub fn set_aside_earlier_release(cluster: &Cluster, time_ms: u64) -> Result<()> {
+    let root = cluster.directory.get_root();
+    let path = BuildDirectories::new(root).previous;
+    let descriptions = Build::inspect(&path, cluster.list_kinds()).descriptions;
+    if !path.try_exists()?
+        || descriptions
+            .values()
+            .all(BuildDescription::is_current_release)
+    {
+        return Ok(());
+    }
+    let kept_root = root.join(format!("{REPLACED_PREFIX}{time_ms}"));
+    create_private_directory(&kept_root)?;
+    fs::rename(&path, kept_root.join("bin"))
+        .with_context(|| format!("cannot set aside {}", path.display()))?;
+    sync_path(root)
 }
 
 #[cfg(test)]

@@ -1,14 +1,15 @@
 //! Compares a directory with the running nodes, without a survey's wait for each unreachable one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use pavane_runtime::client::{Client, query_status};
+use pavane_runtime::client::query_status;
 use pavane_runtime::config::NodeEntry;
+use pavane_runtime::control::find_former_process;
 use tokio::task::JoinSet;
 
-use super::{NodeReport, NodeState, QUERY_TIMEOUT, StatusClient};
+use super::{NodeReport, NodeState, StatusClient};
 use crate::cluster::builds::Build;
 use crate::cluster::process::Lookup;
 
@@ -19,31 +20,9 @@ const FURTHER_QUERY_DELAY: Duration = Duration::from_millis(100);
 impl StatusClient<'_> {
     /// Returns the name of one of `nodes` that answers at the address which the running node `source` has for it.
     pub fn find_former_process(&self, source: &NodeEntry, nodes: &[&NodeEntry]) -> Option<String> {
-        let kinds = BTreeSet::from_iter(nodes.iter().map(|node| &node.kind));
-        let list_addresses = async {
-            let client = Client::connect(&self.config, &source.address).await.ok()?;
-            let mut addresses = Vec::new();
-            for kind in kinds {
-                addresses.extend(client.list_nodes(kind).await.ok()?.nodes);
-            }
-            Some(addresses)
-        };
-        self.runtime.block_on(async {
-            let addresses = tokio::time::timeout(QUERY_TIMEOUT, list_addresses).await;
-            let mut queries = JoinSet::new();
-            for former in addresses.ok()?? {
-                if (nodes.iter())
-                    .any(|node| node.name == former.name && node.generation > former.generation)
-                {
-                    let config = self.config.clone();
-                    queries.spawn(async move {
-                        let status = query_status(&config, &former.address).await.ok()?;
-                        (status.name == former.name).then_some(former.name)
-                    });
-                }
-            }
-            queries.join_all().await.into_iter().flatten().min()
-        })
+        let nodes = nodes.iter().map(|&node| node.clone()).collect();
+        let query = find_former_process(&self.config, vec![source.address.clone()], nodes);
+        self.runtime.block_on(query)
     }
 
     /// Returns whether a node outside `excluded_nodes` answers with another placement or wire version, or another

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use pavane_core::{Node, Recovery};
 use pavane_wal::{Directory, Identity};
 
-use super::progress::list_recorded_clusters;
+use super::progress::{Progress, list_recorded_clusters};
 use super::superblock::{Acceptance, DirectoryState, Superblock, draw_lineage_id};
 use super::verdict::{Verdict, decide_verdict};
 use super::{Durability, Grant, NodeDisk, PermitRequest, PermitScope, create_private_directory};
@@ -212,6 +212,25 @@ impl ClusterDirectory {
     ) -> Result<bool, ConfigError> {
         let disk = NodeDisk::load(self, manifest, node)?;
         Ok(disk.progress.get_record().is_some() || disk.has_legacy_marker()?)
+    }
+
+    /// Returns whether the progress record of the node called `name` was copied here from another data directory.
+    pub fn has_copied_record(
+        &self,
+        name: &str,
+        cluster_id: ClusterId,
+    ) -> Result<bool, ConfigError> {
+        let progress = Progress::load(self.get_record_directory(name), cluster_id)?;
+        Ok((progress.read_facts(0, [0; 2])).is_some_and(|record| !record.is_original))
+    }
+
+    /// Returns whether `node` has started with an empty directory, which has not become current since.
+    pub(crate) fn has_empty_directory(
+        &self,
+        manifest: &Manifest,
+        node: &NodeEntry,
+    ) -> Result<bool, ConfigError> {
+        Ok(NodeDisk::load(self, manifest, node)?.superblock.state == DirectoryState::Empty)
     }
 
     /// Returns whether the directory of `node` is empty, and nothing here shows that the node has existed.

@@ -22,7 +22,7 @@ const EMPTY_LOG_NAME: &str = "empty-log.json";
 const START_NAME: &str = "start";
 const INCOMPLETE_NAME: &str = "incomplete";
 const MAX_MANIFEST_VERSION: u32 = 3;
-/// The first byte of each record of durable state that release 0.5.0 writes.
+/// The version of each record of durable state that release 0.5.0 writes.
 const RECORD_VERSION_OF_0_5_0: u8 = 4;
 
 #[derive(Default, Deserialize)]
@@ -70,6 +70,25 @@ fn read_start_stamp(path: &Path) -> Result<Option<u64>, ConfigError> {
     Ok(access_file(path, fs::metadata)?.map(|metadata| {
         Recovery::derive_id(&(metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
     }))
+}
+
+/// Returns the version of the first role's part of a log's `record`. Each part follows the role's name.
+fn read_record_version(mut record: &[u8]) -> Option<u8> {
+    let name_length = u32::from_le_bytes(*record.first_chunk()?) as usize;
+    record = record.get(size_of::<u32>() + name_length..)?;
+    record.get(size_of::<u32>()).copied()
+}
+
+impl ClusterDirectory {
+    /// Returns whether the log of the node called `name` starts with a record of release 0.5.0 or earlier. It changes no
+    /// file, so the node may run. Its start reports a log that cannot be read.
+    pub fn has_legacy_record(&self, name: &str) -> bool {
+        let path = self.get_node_directory(name);
+        let result = Directory::open_copy(&path).and_then(|mut log| log.read_record());
+        (result.ok().flatten())
+            .and_then(|(_, record)| read_record_version(&record))
+            .is_some_and(|version| version <= RECORD_VERSION_OF_0_5_0)
+    }
 }
 
 impl NodeDisk {
@@ -153,17 +172,22 @@ impl NodeDisk {
             of_other_log: is_restored
                 || !has_lineage
                     && !self.summary.is_incomplete
-                    && self.precedes_records(restore.time_ms)?,
+                    && self.precedes_records(manifest, restore.time_ms)?,
             of_moved_log: self.is_moved_without_export(),
         });
         Ok(())
     }
 
     /// Returns whether the directory is the current one of release 0.3.0 or earlier, which kept no record.
-    fn precedes_records(&self, restore_time_ms: u64) -> Result<bool, ConfigError> {
+    fn precedes_records(
+        &self,
+        manifest: &Manifest,
+        restore_time_ms: u64,
+    ) -> Result<bool, ConfigError> {
         // After a return to that release and a restore, a record describes the discarded history.
-        let has_same_start = self.load_storage_marker()?.start_stamp
-            == read_start_stamp(&self.get_path(START_NAME))?;
+        let start_stamp = read_start_stamp(&self.get_path(START_NAME))?;
+        let has_same_start = self.load_storage_marker()?.start_stamp == start_stamp;
+        let is_original = has_same_start && start_stamp.is_some();
         let is_discarded = |record_time| {
             has_same_start
                 && record_time < SystemTime::UNIX_EPOCH + Duration::from_millis(restore_time_ms)
@@ -171,7 +195,19 @@ impl NodeDisk {
         Ok(self.progress.read_record_time()?.is_none_or(is_discarded)
             && self.directory_generation.unwrap_or(0) >= self.node.min_data_generation
             && self.has_early_files()?
+            && (is_original || !self.has_manifest_of_release_0_4_0(manifest)?)
             && !self.has_record_of_release_0_5_0()?)
+    }
+
+    /// Returns whether release 0.4.0 or a later one has written the node's copy of the manifest, or has seen its group
+    /// with data. Its log has the format of 0.3.0, which drops these keys.
+    fn has_manifest_of_release_0_4_0(&self, manifest: &Manifest) -> Result<bool, ConfigError> {
+        let copy =
+            load_json::<serde_json::Value>(&self.get_path("cluster.json"))?.unwrap_or_default();
+        Ok(["bootstrap_deadline_ms", "bootstrapped_groups"]
+            .iter()
+            .any(|key| copy.get(key).is_some())
+            || (manifest.bootstrapped_groups).contains(self.node.get_group_name()))
     }
 
     /// That release has the same small files as 0.3.0, apart from those that an incomplete copy lacks.
@@ -180,7 +216,7 @@ impl NodeDisk {
         let find_record = || {
             let mut log = Directory::open_copy(&path)?;
             while let Some((_, record)) = log.read_record()? {
-                if record[0] == RECORD_VERSION_OF_0_5_0 {
+                if read_record_version(&record) == Some(RECORD_VERSION_OF_0_5_0) {
                     return Ok(true);
                 }
             }

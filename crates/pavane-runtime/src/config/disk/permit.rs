@@ -41,7 +41,8 @@ pub struct Grant {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum PermitScope {
     /// Those that were issued since the machine's boot. A disk image preserves the identity of a file, so
-    /// each machine that starts from one would otherwise create the cluster again.
+    /// each machine that starts from one would otherwise create the cluster again. It excludes those of a machine
+    /// that was [provisioned](ClusterDirectory::record_provisioning) twice.
     ThisBoot,
     /// All, which needs an explicit command.
     AnyBoot,
@@ -61,6 +62,9 @@ struct PermitContents {
     /// Whether a majority of the earlier nodes has yet to store that addition.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_pending: bool,
+    /// The number of times that the files of its machine were issued, up to 2.
+    #[serde(default)]
+    provisioning_count: u8,
 }
 
 fn get_anchor_path(path: &Path) -> PathBuf {
@@ -221,6 +225,21 @@ impl ClusterDirectory {
         (permit.write_contents()).map_err(|error| ConfigError::from_io(&permit.path, error))
     }
 
+    /// Records that the machine of the node called `name` has received its files. A second time, that machine may have
+    /// been reimaged after the node has served through an accepted loss.
+    pub fn record_provisioning(
+        &self,
+        cluster_id: ClusterId,
+        name: &str,
+    ) -> Result<(), ConfigError> {
+        let permit = self.lock_permit(cluster_id, name, PermitScope::ThisBoot)?;
+        let Some(mut permit) = permit.filter(|permit| !permit.is_for_export()) else {
+            return Ok(());
+        };
+        permit.contents.provisioning_count += 1;
+        (permit.write_contents()).map_err(|error| ConfigError::from_io(&permit.path, error))
+    }
+
     /// Returns once the permit is durable.
     pub(super) fn create_permit(
         &self,
@@ -247,6 +266,7 @@ impl ClusterDirectory {
                     directory_id: None,
                     addition_id,
                     is_pending: addition_id.is_some(),
+                    provisioning_count: 0,
                 },
                 path: path.clone(),
             };
@@ -288,7 +308,8 @@ impl ClusterDirectory {
             .map_err(|message| ConfigError::from_message(&path, message))?
             .filter(|contents| {
                 (contents.cluster_id, contents.file_id) == (cluster_id, file_id)
-                    && (scope == PermitScope::AnyBoot || contents.mount_id == mount_id)
+                    && (scope == PermitScope::AnyBoot
+                        || contents.mount_id == mount_id && contents.provisioning_count < 2)
             });
         Ok(contents.map(|contents| Permit {
             path,

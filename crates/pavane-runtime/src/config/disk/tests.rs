@@ -321,11 +321,10 @@ fn copy_of_release_0_5_0_without_its_lineage_does_not_pass_as_a_directory_of_0_3
                 break lock;
             }
         };
-        (lock
-            .create_log(0)
-            .unwrap()
-            .append(0, &[[3], [record_version]]))
-        .unwrap();
+        // The length of this role's name is the version of 0.5.0.
+        let records =
+            [3, record_version].map(|version| pavane_core::encode(&("Bank", vec![version, 0_u8])));
+        (lock.create_log(0).unwrap().append(0, &records)).unwrap();
         drop(lock);
         assert_eq!(machine.is_lost_at_start(), expected_loss);
     }

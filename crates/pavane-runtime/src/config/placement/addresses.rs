@@ -9,6 +9,8 @@ use crate::config::port_counter::reserve_port_block;
 use crate::config::{MachineSpec, Manifest, NodeEntry};
 
 const DEFAULT_FIRST_PORT: u16 = 7000;
+/// Two manifests agree on the exclusive ports although one of them lacks a few added nodes.
+const EXCLUSIVE_PORT_ALIGNMENT: usize = 100;
 const LOOPBACK_PORTS: RangeInclusive<u16> = 10_000..=u16::MAX;
 const DEFAULT_EPHEMERAL_PORTS: RangeInclusive<u16> = 32_768..=u16::MAX;
 
@@ -44,6 +46,36 @@ impl Manifest {
         }
         let reserved_addresses = Vec::from_iter(old_addresses.iter().map(String::as_str));
         assign_addresses(&self.machines, &mut self.nodes, &reserved_addresses).map(|()| self)
+    }
+
+    /// Replaces the fixed port that the node at `node_index` has just received by one that depends on that index. A
+    /// command that reaches none of the same nodes assigns the lowest port or one for another index, so the two differ.
+    ///
+    /// # Errors
+    /// If no port is left.
+    pub fn assign_exclusive_port(&mut self, node_index: usize) -> Result<(), String> {
+        let node = &self.nodes[node_index];
+        let Some(first_port) = node.first_port else {
+            return Ok(());
+        };
+        // The lowest unassigned port of a machine is below this offset.
+        let offset = (self.nodes.len() + 1).next_multiple_of(EXCLUSIVE_PORT_ALIGNMENT);
+        let (host, _) = node
+            .address
+            .rsplit_once(':')
+            .expect("an address has a port");
+        let address = (usize::from(first_port) + offset + node_index..=u16::MAX.into())
+            .step_by(offset)
+            .map(|port| format!("{host}:{port}"))
+            .find(|address| self.nodes.iter().all(|other| other.address != *address))
+            .ok_or_else(|| format!("no port is left for node `{}`", node.name))?;
+        let node = &mut self.nodes[node_index];
+        node.address = address;
+        // That of a replica has a time in place of the hash of the address.
+        if node.group.is_none() {
+            node.advance_generation(0);
+        }
+        Ok(())
     }
 
     /// Returns whether the machine of `node` assigns consecutive ports, instead of ones that are free.
@@ -96,7 +128,8 @@ pub(super) fn update_addresses(
         let first_port = machine.and_then(get_first_port);
         let keeps_port = first_port.is_none()
             || previous_node.machine.is_some()
-                && (first_port == lowest_ports[&previous_node.machine]
+                && (first_port == previous_node.first_port
+                    || first_port == lowest_ports[&previous_node.machine]
                     || find_machine(&previous.machines, previous_node)
                         .is_none_or(|machine| first_port == get_first_port(machine)));
         let port = get_port(&node.address).filter(|_| keeps_port);
@@ -133,7 +166,8 @@ pub(super) fn assign_addresses(
     let mut port_ranges = BTreeMap::new();
     for node in nodes.iter_mut().filter(|node| node.address.is_empty()) {
         let machine = find_machine(machines, node);
-        let ports: &mut dyn Iterator<Item = u16> = match machine.and_then(get_first_port) {
+        node.first_port = machine.and_then(get_first_port);
+        let ports: &mut dyn Iterator<Item = u16> = match node.first_port {
             Some(first_port) => port_ranges
                 .entry(node.machine.clone())
                 .or_insert(first_port..=u16::MAX),

@@ -5,6 +5,7 @@ mod addresses;
 mod destinations;
 mod history;
 mod machines;
+mod spare_machines;
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ pub(super) use history::DataMovesOfVersion2;
 use history::{EDIT_INCREMENT, MOVE_INCREMENT};
 pub(super) use machines::list_machines;
 use machines::{assign_machines, reconcile_machines, update_machines, verify_domains};
+pub use spare_machines::SpareMachines;
 
 /// Lists the nodes of `topology` in index order. Those of the `previous` manifest come first.
 pub(super) fn place_nodes(
@@ -84,6 +86,7 @@ impl Manifest {
             Some(name) => machine.name == name,
             None => Some(&machine.name) != source.as_ref() && is_candidate(&machine.name),
         })?;
+        self.verify_spare_machine(&nodes[node_index])?;
         assign_addresses(&machines, &mut nodes, &[&self.nodes[node_index].address])?;
         let node = &mut nodes[node_index];
         node.advance_generation(MOVE_INCREMENT);
@@ -117,6 +120,7 @@ fn create_nodes(spec: &GroupSpec) -> impl Iterator<Item = NodeEntry> {
             data_move_generation: 0,
             is_exported: false,
             addition_id: 0,
+            first_port: None,
         })
     })
 }

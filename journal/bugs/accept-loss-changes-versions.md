@@ -9,3 +9,5 @@
 **Fix.** An acknowledged cut now has [a witness](sequencer-rollback.md), which proves it, and the sequencer stores [the counts of each term](sequencer-leader-lacks-cuts.md).
 
 **Test.** `surviving_gateway_acknowledges_a_replaced_version_only_with_a_discarded_watermark` in the store's `forked_rollbacks/restores.rs` requires that intact disks replace no version.
+
+**Cost.** That of the witness: [a third round](../cost-of-0.7.0.md) in each commit.

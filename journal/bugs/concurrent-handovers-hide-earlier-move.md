@@ -14,3 +14,7 @@ A group whose last change of ownership had no position reported none of its move
 ## Test
 
 In the simulation's `moves/outages.rs`, `a_gateway_learns_of_an_earlier_move_during_handovers_at_both_groups` got `Unavailable`.
+
+## Cost
+
+No further message or stored data.

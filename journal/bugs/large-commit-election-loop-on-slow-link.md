@@ -23,3 +23,5 @@ only if its link to another replica has also been slow within a minute. One elec
 A first version allowed two elections, and passed without the fix: with only the senders' rates limited, one follower gets the entry first, and commits it as the next leader.
 
 **Remains.** Small commits of that group wait behind the long entry, since the log is ordered.
+
+**Cost.** A confirmation every 100 ms during a long append, and up to 175 ms more until a leader that stops within one is suspected.

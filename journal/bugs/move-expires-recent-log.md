@@ -17,3 +17,7 @@ The limit also fell when a gained shard left again, although its log stays. A re
 
 `archive::tests::the_copy_of_a_shard_does_not_count_toward_the_size_limit` in shard-store failed with `left: Some(2)`, `right: Some(1)`.
 `the_log_of_a_shard_stays_within_the_size_limit_after_that_shard_has_left` in the store's `tests/archive.rs` failed with `left: 97`, `right: 1`.
+
+## Cost
+
+A group that has gained a shard can hold that copy on disk beyond `retained_bytes`. `Moves` has an added field.

@@ -9,3 +9,5 @@
 **Fix.** The second pass runs whatever the limit is. The first still counts, which gives the large one the longer timeouts of a retry.
 
 **Test.** `a_second_pass_runs_with_a_timeout_limit_of_1` in the store's simulation.
+
+**Cost.** With `timeout_limit = 1`, a query can take two passes instead of one.

@@ -10,3 +10,5 @@ A parameter without its unit was refused with the `Debug` text of the parsed val
 **Fix.** A topology is refused, with its line, if it gives a replica less than 16 MiB of memory or 4 MiB of disk. Existing manifests still open. The refusal of a parameter names the values that its type accepts.
 
 **Tests.** `a_limit_under_which_an_empty_replica_is_full_is_refused` in `crates/metastore-cli/tests/cluster/full_groups.rs`, in which `init` succeeded before, and `a_parameter_describes_the_values_of_its_type`.
+
+**Cost.** A topology with a lower limit must drop it.

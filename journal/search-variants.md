@@ -28,7 +28,7 @@ estimated as the main search's transitions times the number of permutations.
 On 4 threads of a loaded 32-core machine, one run each with variants or their random schedules: the store's `read-after-transaction`
 (21 transitions) took 0.4 s, `retention` (22,746) 0.1 s and `lost-contact` (57,166) 0.2 s.
 
-A large scenario thus gets bounds and 8 random schedules, not a proof. `require_variants` buys the proof.
+A large scenario thus got bounds and 8 random schedules, not a proof. It now [has to ask for that](bugs/sampled-variants-pass.md).
 
 At first every variant had independent durations. The log's steps read many, and `bootstrap-1` (320 states) then took 3 s.
 Now only the first variant has them, and its cost counts eightfold.

@@ -1,12 +1,17 @@
-# A check without progress can end as incomplete (open)
+# A check without progress ended as incomplete
 
 **Found by** a model, when two mutations of the 10-node store reached the memory limit instead of a violation.
 
-**Cause.** Elections whose terms grow never repeat a state, so only the progress deadline decides. It applies at the step limit. A run can reach the memory limit first, since it interns each state,
-or the step limit before the deadline.
+**Cause.** Elections whose terms grow never repeat a state, so only the progress deadline decides. It applied at the step limit. With a timer of 1 ms, that limit came after 12 of the 600 seconds.
+A request that succeeded after 14 s was undecided too.
 
-**Why it is open.** No finite run tells such a wait from one that ends at the next count: `a_wait_beside_an_unbounded_counter_is_undecided_whether_or_not_it_ends` has both programs.
-Testing the deadline before the step limit would make every timeout above ten minutes a violation. `incomplete` is therefore no wrong verdict, and `set_progress_deadline` or more memory gives the violation.
-Freeing the states of a continuation would postpone the memory limit. That was not tried, since the tables of the transitions never free an id.
+**Fix.** A run that lacks progress continues past the step limit until the deadline, if its pace so far reaches that within 100 times the limit. Its trace ends at the first limit.
+Testing the deadline before the step limit would make every timeout above ten minutes a violation.
 
-**Test.** `endless_rounds_without_progress_are_a_violation` in pavane-checker's `tests/parity/open_bugs.rs` is expected to fail. It shows the step limit on one node, not the memory limit of the store.
+**What remains.** A run with more steps before its deadline, or whose states exceed `--memory`, is `incomplete`, like any search at a limit. That is no wrong verdict: no finite run tells such a wait from one
+that ends at the next count (`a_wait_beside_an_unbounded_counter_is_undecided_whether_or_not_it_ends`). `set_progress_deadline` shortens it. The tables of the transitions never free an id, so
+freeing the states of a continuation was not tried.
+
+**Tests.** `parity/progress_deadline.rs`. The one with the default deadline is ignored for its time.
+
+**Cost.** Such a run takes up to 100 times as many steps, and keeps their states.

@@ -1,17 +1,34 @@
-# A scenario passes on sampled variants (open)
+# A scenario passed on sampled variants
 
 **Found by** a model, reading the code.
 
-**How it shows.** A variant with over 10,000 transitions gets at most eight random schedules. The report says `sampled`, and the result is a pass.
-`a_sampled_variant_is_no_pass` in pavane-checker's `tests/parity/open_bugs.rs` has an assertion that only `require_variants(1)` refutes.
+**How it showed.** A variant with over 10,000 transitions got at most eight random schedules, and the result was `passed, complete`. An assertion that two drawn durations are equal passed
+behind one of 2,000 choices. A continuation gives each node the rank of its index, so under symmetry it judged one assignment of ranks, and missed a deadlock at the others.
 
-Ranks are in the same class. A continuation gives each node the rank of its index, so under symmetry it judges one assignment of ranks for each state. Only a variant, which has no symmetry, judges all.
+**Cause.** The budget of the variants decided whether they ran, and the verdict did not depend on that.
 
-**Why it is open.** There are two fixes, and each needs a decision about the shipped suites. Of the first 125 quick scenarios of the examples, the leases and the store, 114 report sampled values.
+**Fix.** The reads of the code decide which variants a pass needs, at any size. If one does not finish within a million states, and 100 for each of the main search, the result is incomplete.
 
-| Fix | Consequence |
+| The code reads | A pass needs |
 |---|---|
-| Search every variant | Up to 15 further searches without symmetry. The scenarios of 13 replicas would not finish |
-| `incomplete`, unless the scenario accepts samples with `require_variants(0)` | Each large scenario, shipped or a user's, needs that call in order to pass, and no further execution is explored |
+| Two durations in one step, or archived entries | One variant, which keeps the symmetry and so has about the size of the main search |
+| A member's name; its rank, if symmetric nodes are judged for deadlocks | One variant without symmetry |
+| A nonce or its recovery, with the time of the start | 15 variants without symmetry |
 
-Neither was built. The second changes the condition at which `search_variants` leaves its loop.
+A scenario can accept samples with `allow_sampled_variants` or `require_variants`. If a variant is then missing, its verdict is `passed, sampled`. The five shipped protocols do so: they explore what they
+explored before, and no longer call it complete. Their scenarios of 13 replicas would not finish without symmetry.
+
+The log reads nonces and many durations, so every user's scenario with a log would have needed 15 further searches. A node therefore attributes each read to the protocol of the running code.
+`configure_log` accepts samples for the log's own reads, as a contract of the result. `run_unreplicated` assumes more than that.
+
+| Rejected | Because |
+|---|---|
+| `incomplete` for every scenario beyond the budget | Each user would add the waiver, and nothing more would be explored |
+| Let `configure_log` accept all samples | It would cover the user's own reads |
+| Refuse by the estimated cost | Its factor for symmetry is n!, and a gather of 13 has about 2^13 |
+
+**What remains.** Durations have three values and nonces 16 assignments, which the report prints.
+
+**Tests.** `parity/required_variants.rs`.
+
+**Cost.** A scenario that reads one of those takes up to 15 further searches, and a large one can end as incomplete until it accepts samples.

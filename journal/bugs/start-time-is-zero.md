@@ -10,7 +10,8 @@
 one interval for all starts, and later ones mix them. A failover that keeps its recovery keeps its time. A kind with `map_recoveries` has the times that its function sets.
 
 Methods that record their read would have broken the code that reads the fields. Times in the main search would multiply its states.
-These are samples, like the nonces with which the report lists them: code that needs another interval to fail is missed.
+A pass needs all 15 variants at any size, [unless the scenario accepts samples](sampled-variants-pass.md).
+The intervals are samples, like the nonces with which the report lists them: code that needs another interval to fail is missed.
 
 **Tests.** `parity/start_times.rs`.
 

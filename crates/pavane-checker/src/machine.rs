@@ -242,8 +242,13 @@ pub struct NodeTimers {
     pub frames: Vec<u64>,
     /// The further frames that must not remain, unless an interruption explains them.
     pub interruptible_frames: Vec<InterruptibleFrame>,
-    /// The hash of the instance and the region of each interruption at this node.
+    /// The indices of the actions that start a procedure which the scenario omits.
+    pub omitted_actions: Vec<usize>,
+    /// The hashes of each execution of a region that this node has interrupted.
     pub interruptions: Vec<u64>,
+    /// For each name that this node has bound as a member of a group, a hash that counts as an interruption
+    /// if one of the others does.
+    pub bindings: Vec<(u64, Vec<u64>)>,
     /// Whether a frame is inside a loop, and so sends keepalives.
     pub has_loop: bool,
     /// Whether a request, or a frame that must end, waits without a deadline of its own or in a loop.

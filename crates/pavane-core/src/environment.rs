@@ -105,8 +105,12 @@ pub struct Observations {
     pub started_timeouts: Vec<(crate::PartId, crate::FrameId, u8, Duration)>,
     /// The procedure's part, the key and the duration of each `Timer` that was set.
     pub started_timers: Vec<(crate::PartId, Vec<u8>, Duration)>,
-    /// The frame, the procedure and the index of each `within` or `scope` that was left involuntarily.
-    pub interruptions: Vec<(crate::FrameId, &'static ProcedureInfo, u32)>,
+    /// Each `within` or `scope` that was left involuntarily, with its frame.
+    pub interruptions: Vec<(crate::FrameId, RegionExecution)>,
+    /// Each `within` or `scope` that a frame has entered in a loop.
+    pub region_entries: Vec<(crate::FrameId, RegionExecution)>,
+    /// The addresses that durable frames have derived for their bindings, calls and `par` blocks.
+    pub derivations: Vec<Derivation>,
     /// The frames that have called `Context::watch_leader`.
     pub watching_frames: Vec<crate::FrameId>,
     /// Whether the step has called `Timer::create_timers`, whose reads do not count as its own.
@@ -114,6 +118,30 @@ pub struct Observations {
     /// The procedure's part and the key of each `Timer` that has got the deadline of another one, by an
     /// assignment or a swap, and the part of that one if a procedure has it. It is `None` without `Node::mark_timers`.
     pub moved_timers: Option<Vec<MovedTimer>>,
+}
+
+/// One execution of a `within` or `scope` by a frame.
+#[derive(Clone, Debug)]
+pub struct RegionExecution {
+    /// The procedure of the frame.
+    pub procedure: &'static ProcedureInfo,
+    /// The index in [`ProcedureInfo::regions`].
+    pub index: u32,
+    /// The indices of the enclosing loops, outermost first, up to the first that the frame no longer has.
+    pub iteration: Vec<u64>,
+}
+
+/// An element of [`Observations::derivations`].
+#[derive(Debug)]
+pub struct Derivation {
+    /// The binder, or the frame of the same name outside the call or block.
+    pub parent: crate::FrameId,
+    /// The derived address.
+    pub child: crate::FrameId,
+    /// The regions that `parent` is in, if it has derived `child` itself.
+    pub regions: Vec<RegionExecution>,
+    /// The length of [`Observations::sites`] at that time, which identifies the action.
+    pub(crate) site_count: usize,
 }
 
 /// An element of [`Observations::moved_timers`].
@@ -148,6 +176,8 @@ pub(crate) struct Environment {
     pub observations: Observations,
     pub is_tracing: bool,
     pub fidelity: Fidelity,
+    /// In the checker, the protocol of the latest code that has got a context.
+    pub protocol_name: &'static str,
     pub timing: Timing,
     pub timing_reads: std::cell::RefCell<(TimingReads, Vec<(Hint, u64)>)>,
     /// Whether a duration or count that is not among those has its minimum.
@@ -189,6 +219,7 @@ impl Environment {
             entry_reads: EntryReads::default(),
             is_voting: None,
             interruption: None,
+            protocol_name: "",
             watermark: Default::default(),
             choices: Vec::new(),
             observations: Observations::default(),
@@ -261,7 +292,7 @@ impl Environment {
             .iter()
             .any(|entry| entry.0 != hint && entry.1 == FIRST_SAMPLE)
         {
-            self.timing_reads.borrow_mut().0.has_coupled_samples = true;
+            self.record_read(|reads| reads.has_coupled_samples = true);
             if self.fidelity.has_independent_samples {
                 return TimingSample::ALL[self.select_hint_value(hint, 3) as usize];
             } else if is_new {
@@ -275,9 +306,21 @@ impl Environment {
 
     /// Records in the checker that local code has read a value.
     #[inline]
-    pub fn record_read(&self, set_flag: impl FnOnce(&mut TimingReads)) {
+    pub fn record_read(&self, set_flag: impl Fn(&mut TimingReads)) {
         if self.is_checked() {
-            set_flag(&mut self.timing_reads.borrow_mut().0);
+            let (reads, mut read) = (
+                &mut self.timing_reads.borrow_mut().0,
+                TimingReads::default(),
+            );
+            set_flag(reads);
+            if !self
+                .fidelity
+                .sampled_protocols
+                .contains(&self.protocol_name)
+            {
+                set_flag(&mut read);
+                reads.required.add_reads(read);
+            }
         }
     }
 

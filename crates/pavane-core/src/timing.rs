@@ -40,6 +40,44 @@ pub struct TimingReads {
     pub has_fault_flag: bool,
     /// Whether it measured a delay or a load above the minimum. [`Self::merge_reads`] ignores it.
     pub has_load: bool,
+    /// The part of these reads that code outside [`Fidelity::sampled_protocols`] has made.
+    pub required: RequiredReads,
+}
+
+/// The reads that need a search without its simplifications. The fields are those of [`TimingReads`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RequiredReads {
+    /// See [`TimingReads::has_coupled_samples`].
+    pub has_coupled_samples: bool,
+    /// See [`TimingReads::has_entries`].
+    pub has_entries: bool,
+    /// See [`TimingReads::has_nonce`].
+    pub has_nonce: bool,
+    /// See [`TimingReads::has_member_name`].
+    pub has_member_name: bool,
+    /// Whether the code read its rank.
+    pub has_rank: bool,
+}
+
+impl RequiredReads {
+    fn merge_reads(&mut self, other: Self) {
+        self.has_coupled_samples |= other.has_coupled_samples;
+        self.has_entries |= other.has_entries;
+        self.has_nonce |= other.has_nonce;
+        self.has_member_name |= other.has_member_name;
+        self.has_rank |= other.has_rank;
+    }
+
+    /// Adds `reads`, whoever has made them.
+    pub(crate) fn add_reads(&mut self, reads: TimingReads) {
+        self.merge_reads(Self {
+            has_coupled_samples: reads.has_coupled_samples,
+            has_entries: reads.has_entries,
+            has_nonce: reads.has_nonce,
+            has_member_name: reads.has_member_name,
+            has_rank: reads.rank.is_some(),
+        });
+    }
 }
 
 impl TimingReads {
@@ -52,6 +90,7 @@ impl TimingReads {
         self.has_group |= other.has_group;
         self.has_nonce |= other.has_nonce;
         self.has_member_name |= other.has_member_name;
+        self.required.merge_reads(other.required);
     }
 }
 
@@ -69,6 +108,8 @@ pub struct Fidelity {
     pub has_durable_durations: bool,
     /// Whether the state holds the groups that each frame awaits, for [`crate::Node::list_awaiting_frames`].
     pub has_awaited_groups: bool,
+    /// The names of the protocols whose reads are omitted from [`TimingReads::required`].
+    pub sampled_protocols: &'static [&'static str],
 }
 
 /// A value with a small domain. The checker varies each independently of the others.

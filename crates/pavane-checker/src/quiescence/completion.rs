@@ -93,6 +93,10 @@ struct Completion {
 }
 
 impl Goal for Completion {
+    fn lacks_progress(&self) -> bool {
+        self.missing.is_some()
+    }
+
     fn observe_state(&mut self, run: &Run<'_>) -> Result<(), Violation> {
         let (request, is_pending) = (find_unaccepted_request(run), has_pending_request(run));
         let mut false_goals = Vec::new();

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::clock::{Clock, Cycle, Deadline};
+use super::clock::{Clock, Cycle, Deadline, Time};
 use super::reclamation::{Period, RECLAMATION_ACTION};
 use super::{Retry, TakenStep, rank_step};
 use crate::machine::{
@@ -20,6 +20,8 @@ use crate::violation::{Violation, ViolationKind};
 /// The most steps toward one goal, and the further ones for each node.
 const STEP_LIMIT: usize = 10_000;
 const STEP_LIMIT_PER_NODE: usize = 2_000;
+/// A run may take this many times that limit, if it thereby reaches the deadline of progress.
+const DEADLINE_STEP_FACTOR: usize = 100;
 /// After this many consecutive steps for each node, each takes [`BUSY_STEP_DURATION`], so that a loop starves no timer.
 const INSTANT_STEP_LIMIT_PER_NODE: usize = 500;
 const BUSY_STEP_DURATION: Duration = Duration::from_micros(100);
@@ -52,6 +54,11 @@ pub(super) enum End {
 pub(super) trait Goal {
     /// Is called whenever time is about to pass.
     fn is_reached(&mut self, run: &mut Run<'_>) -> bool;
+
+    /// Whether the wait is one to which the deadline of progress applies.
+    fn lacks_progress(&self) -> bool {
+        true
+    }
 
     /// Is called after each step.
     fn observe_state(&mut self, _run: &Run<'_>) -> Result<(), Violation> {
@@ -117,6 +124,8 @@ pub(super) struct Run<'a> {
     is_busy: bool,
     /// The number of steps up to the latest one that had an alternative.
     choice_index: usize,
+    /// The number of steps that a trace shows, if the run has exceeded its limit to reach the deadline.
+    trace_length: Option<usize>,
 }
 
 impl<'a> Run<'a> {
@@ -160,6 +169,7 @@ impl<'a> Run<'a> {
             periods: BTreeSet::new(),
             is_busy: false,
             choice_index: 0,
+            trace_length: None,
         }
     }
 
@@ -182,6 +192,11 @@ impl<'a> Run<'a> {
                 if violation.kind != ViolationKind::LeakedFrame
                     && deadline.is_some_and(|deadline| self.clock.now >= deadline.as_nanos()) =>
             {
+                if let Some(length) = self.trace_length {
+                    self.steps.truncate(length);
+                    self.retries.retain(|retry| retry.step_index <= length);
+                    self.reclaimed_messages.retain(|entry| entry.0 <= length);
+                }
                 violation.message += &format!(
                     "; {seconds:.0} s have passed, more than `set_progress_deadline` allows"
                 );
@@ -216,7 +231,20 @@ impl<'a> Run<'a> {
         let step_limit = STEP_LIMIT + STEP_LIMIT_PER_NODE * node_count;
         let (mut instant_count, mut visit_count, mut cycle) = (0, 0, None::<Cycle>);
         self.clock.clear_visits();
-        for _ in 0..step_limit {
+        let (start_time, mut step_count) = (self.clock.now, 0);
+        loop {
+            if step_count % step_limit == 0 && step_count > 0 {
+                let round_count = step_count / step_limit;
+                if cycle.is_some()
+                    || !goal.lacks_progress()
+                    || !self.can_reach_deadline(start_time, round_count)
+                {
+                    break;
+                }
+                self.trace_length.get_or_insert(self.steps.len());
+                self.clock.clear_visits();
+            }
+            step_count += 1;
             goal.observe_state(self)?;
             let instant_step = self.select_instant_step();
             instant_count = instant_step.map_or(0, |_| instant_count + 1);
@@ -259,7 +287,20 @@ impl<'a> Run<'a> {
                 _ => return Ok(Some(End::Stuck)),
             }
         }
-        Ok(Some(cycle.map_or(End::StepLimit(step_limit), End::Cycle)))
+        Ok(Some(cycle.map_or(End::StepLimit(step_count), End::Cycle)))
+    }
+
+    /// Whether the deadline of progress is still ahead, but near enough at the pace of the `round_count` limits
+    /// of steps that the run has used since `start_time`.
+    fn can_reach_deadline(&self, start_time: Time, round_count: usize) -> bool {
+        let deadline = self.semantics.transitions.get_layout().progress_deadline;
+        let Some(deadline) = deadline.map(|deadline| deadline.as_nanos()) else {
+            return false;
+        };
+        let elapsed = self.clock.now - start_time;
+        self.clock.now < deadline
+            && elapsed * DEADLINE_STEP_FACTOR as Time
+                >= (deadline - start_time) * round_count as Time
     }
 
     /// Hashes the nodes and the messages without the ids of instances, which never repeat.
@@ -300,9 +341,16 @@ impl<'a> Run<'a> {
         let frames = nodes.clone().zip(0..).flat_map(|(timers, node)| {
             (timers.interruptible_frames.iter()).map(move |frame| (node, frame))
         });
+        let mut interruptions =
+            BTreeSet::from_iter(nodes.clone().flat_map(|timers| &timers.interruptions));
+        let mut bindings = Vec::from_iter(nodes.flat_map(|timers| &timers.bindings));
+        while let Some(index) = (bindings.iter())
+            .position(|(_, excuses)| excuses.iter().any(|hash| interruptions.contains(hash)))
+        {
+            interruptions.insert(&bindings.swap_remove(index).0);
+        }
         frames.filter(move |(_, frame)| {
-            let mut interruptions = nodes.clone().flat_map(|timers| &timers.interruptions);
-            !interruptions.any(|interruption| frame.interruptions.contains(interruption))
+            !(frame.interruptions.iter()).any(|hash| interruptions.contains(hash))
         })
     }
 
@@ -340,13 +388,14 @@ impl<'a> Run<'a> {
             |EnabledStep {
                  step, is_mandatory, ..
              }| {
-                let is_timer = |index: u32| {
-                    let timers = &transitions
-                        .get_timers(self.state.nodes[step.node as usize])
-                        .timers;
-                    timers.iter().any(|timer| timer.action == index as usize)
+                let is_instant = |index: usize| {
+                    let timers = transitions.get_timers(self.state.nodes[step.node as usize]);
+                    !timers.omitted_actions.contains(&index)
+                        && timers.timers.iter().all(|timer| timer.action != index)
                 };
-                if is_mandatory && !matches!(step.input, Input::Action(index) if is_timer(index)) {
+                if is_mandatory
+                    && !matches!(step.input, Input::Action(index) if !is_instant(index as usize))
+                {
                     let candidate = (rank_step(transitions, step, seed), step);
                     best = Some(best.map_or(candidate, |best| candidate.min(best)));
                     step_count += 1;
@@ -568,7 +617,7 @@ impl<'a> Run<'a> {
         };
         let Budget { name, limit } = &self.semantics.transitions.get_layout().budgets[index];
         let message = format!(
-            "a wait lasts for more than {limit} {name}, and a step then fails; raise that `limit_starts` to decide: {violation}"
+            "a wait lasts for more than {limit} {name}, and a step then fails; raise that `limit_starts` to decide, or use `omit_procedure`: {violation}"
         );
         Violation::new(ViolationKind::Undecided, message)
     }

@@ -202,7 +202,9 @@ impl Checker {
         let finding = self.search_leader_changes(scenario, &machine, arguments);
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
-        report.contracts.clone_from(&scenario.contracts);
+        report
+            .contracts
+            .splice(..0, scenario.contracts.iter().cloned());
         report.contracts.extend(machine.list_contracts());
         report.client_count = scenario.clients.len();
         report.properties = report::list_properties(scenario, report.has_checked_quiescence);
@@ -286,6 +288,9 @@ impl Checker {
             ];
             let mut suffix =
                 String::from_iter(suffixes.iter().filter(|pair| pair.0).map(|pair| pair.1));
+            if scenario.variant_index > 0 {
+                suffix += &format!(".variant-{}", scenario.variant_index);
+            }
             if !scenario.setup_choices.is_empty() {
                 suffix += &format!(
                     ".setup-{:x}",

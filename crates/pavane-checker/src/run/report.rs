@@ -176,6 +176,8 @@ pub struct ScenarioReport {
     pub properties: Vec<PropertyReport>,
     /// The inputs from `context` that the code has read, and of which it got only some values.
     pub sampled_values: BTreeSet<&'static str>,
+    /// Whether the scenario has accepted samples in place of variants that the reads of the code call for.
+    pub has_omitted_variants: bool,
     /// Every budget.
     pub bounds: Vec<BoundReport>,
     /// Whether each `sometimes` property was reached.
@@ -280,6 +282,7 @@ impl ScenarioReport {
             has_checked_quiescence: exploration.has_checked_quiescence && layout.checks_quiescence,
             properties: Vec::new(),
             sampled_values: BTreeSet::new(),
+            has_omitted_variants: false,
             bounds: bounds.collect(),
             sometimes: goals
                 .map(|(i, name)| (name.clone(), transitions.get_reached_goals() >> i & 1 == 1))
@@ -331,6 +334,10 @@ impl ScenarioReport {
             String::new()
         };
         let verdict = match self.result {
+            Verdict::Passed if self.has_omitted_variants => match self.has_checked_quiescence {
+                true => "passed, sampled",
+                false => "passed, safety only, sampled",
+            },
             Verdict::Passed if self.has_checked_quiescence => "passed, complete",
             Verdict::Passed => "passed, safety only",
             Verdict::Incomplete => "INCOMPLETE",

@@ -97,6 +97,10 @@ fn merge_reports(finding: &mut Finding, earlier: &ScenarioReport) {
         }
     }
     report.sampled_values.extend(&earlier.sampled_values);
+    report.has_omitted_variants |= earlier.has_omitted_variants;
+    if report.contracts.is_empty() {
+        report.contracts.clone_from(&earlier.contracts);
+    }
 }
 
 impl Checker {

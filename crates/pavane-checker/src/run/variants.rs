@@ -1,7 +1,8 @@
 //! Repeats a passed search without its approximations, and prints those that remain as bounds.
 //!
 //! A *variant* has pseudorandom boot nonces, independent timing values, archived entries, distinct
-//! member names and no symmetry. See journal/search-variants.md.
+//! member names and no symmetry. A pass needs those that the reads of the code call for, unless the
+//! scenario accepts samples. See journal/search-variants.md.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,15 +11,18 @@ use std::time::Instant;
 use super::strategy::Finding;
 use super::{BoundReport, CheckArguments, Checker, Reduction, ScenarioReport, Verdict};
 use crate::machine::Machine;
-use crate::scenario::Scenario;
+use crate::scenario::{SYMMETRIC_VARIANT_INDEX, Scenario};
 use crate::search::Engine;
 use crate::system::SystemMachine;
-use crate::system::bounds::Bound;
+use crate::system::bounds::{AppliedBounds, Bound};
 
 /// The number of variants for code that reads a nonce. It misses an order of two nonces once in 2^15.
 const NONCE_VARIANT_COUNT: u16 = 15;
 /// The transitions of all variants that the scenario does not require.
 const TRANSITION_BUDGET: u64 = 10_000;
+/// A variant that is required by default may have this many states, and this many more for each of the main search.
+const STATE_LIMIT: u64 = 1_000_000;
+const STATE_LIMIT_FACTOR: u64 = 100;
 /// The number of random schedules of a first variant that exceeds that budget.
 const SCHEDULE_COUNT: u64 = 8;
 /// The assumed relative cost of a step with independent timing values, which only the first variant has.
@@ -37,25 +41,13 @@ fn count_permutations(machine: &SystemMachine, report: &ScenarioReport) -> u64 {
     })
 }
 
-/// Lists the bounds other than budgets, after `variant_count` complete variants.
+/// Lists the bounds other than budgets.
 fn list_bounds(
-    scenario: &Scenario,
     machine: &SystemMachine,
     report: &ScenarioReport,
-    variant_count: u16,
+    variants: &Variants<'_>,
 ) -> Vec<BoundReport> {
-    let mut bounds = Vec::new();
-    for bound in machine.applied_bounds.list_bounds() {
-        let (name, limit) = bound.get_name_and_limit();
-        bounds.extend(match bound {
-            Bound::Nonces => Some((name, limit.saturating_add(variant_count))),
-            Bound::Entries if variant_count > 0 || scenario.has_archived_entries => {
-                (!scenario.unreplicated_kinds.is_empty()).then_some(("steps per archived entry", 1))
-            }
-            Bound::CoupledSamples | Bound::MemberNames if variant_count > 0 => None,
-            _ => Some((name, limit)),
-        });
-    }
+    let (scenario, mut bounds) = (variants.scenario, Vec::from_iter(variants.list_limits()));
     // Only the continuation takes the steps that a budget has cut off.
     let has_cutoffs = report.bounds.iter().any(|bound| bound.cutoff_count > 0);
     if machine.get_layout().requires_progress || report.has_checked_quiescence && has_cutoffs {
@@ -85,6 +77,96 @@ fn list_bounds(
         .collect()
 }
 
+/// The variants of one passed search.
+struct Variants<'a> {
+    scenario: &'a Scenario,
+    bounds: &'a AppliedBounds,
+    report: &'a ScenarioReport,
+    permutation_count: u64,
+    /// The number of complete searches of variants without symmetry.
+    count: u16,
+    /// Whether the search of [`SYMMETRIC_VARIANT_INDEX`] is complete.
+    has_symmetric_search: bool,
+}
+
+impl Variants<'_> {
+    /// Whether the searches so far have omitted behaviours of code to which `bound` has applied.
+    fn is_simplified(&self, bound: Bound) -> bool {
+        let has_variant = self.count > 0 || self.has_symmetric_search;
+        match bound {
+            Bound::TimingSamples => false,
+            Bound::Nonces => self.count < NONCE_VARIANT_COUNT,
+            Bound::CoupledSamples => !has_variant,
+            Bound::Entries => !has_variant && !self.scenario.has_archived_entries,
+            Bound::MemberNames => self.count == 0,
+            Bound::Ranks => {
+                self.count == 0 && self.permutation_count > 1 && self.report.has_checked_quiescence
+            }
+        }
+    }
+
+    fn list_simplifications(&self) -> impl Iterator<Item = Bound> {
+        (self.bounds.list_bounds()).filter(|&bound| self.is_simplified(bound))
+    }
+
+    /// Lists the simplifications that a pass must not have by default.
+    fn list_unaccepted_bounds(&self) -> Vec<Bound> {
+        let bounds = self.list_simplifications();
+        (bounds.filter(|&bound| self.bounds.is_required(bound))).collect()
+    }
+
+    /// Returns the index of the next variant, if the scenario cannot pass without it.
+    fn find_required_index(&self, is_small: bool) -> Option<u16> {
+        if let Some(required_count) = self.scenario.required_variant_count {
+            return (self.count < required_count).then_some(self.count + 1);
+        }
+        let bounds = self.list_unaccepted_bounds();
+        let keeps_symmetry =
+            |bound: &Bound| matches!(bound, Bound::CoupledSamples | Bound::Entries);
+        let is_symmetric =
+            !is_small && self.permutation_count > 1 && bounds.iter().all(keeps_symmetry);
+        (!bounds.is_empty()).then_some(match is_symmetric {
+            true => SYMMETRIC_VARIANT_INDEX,
+            false => self.count + 1,
+        })
+    }
+
+    /// Lists the bounds that the report names, with their limits.
+    fn list_limits(&self) -> impl Iterator<Item = (&'static str, u16)> {
+        self.bounds.list_bounds().filter_map(|bound| {
+            let (name, limit) = bound.get_name_and_limit();
+            match bound {
+                Bound::TimingSamples => Some((name, limit)),
+                Bound::Nonces => Some((name, limit.saturating_add(self.count))),
+                _ if self.is_simplified(bound) => Some((name, limit)),
+                Bound::Entries if !self.scenario.unreplicated_kinds.is_empty() => {
+                    Some(("steps per archived entry", 1))
+                }
+                _ => None,
+            }
+        })
+    }
+
+    /// Lists the inputs of which the searches have tried only some values.
+    fn list_sampled_values(&self) -> impl Iterator<Item = &'static str> {
+        let is_sampled = |&bound: &Bound| {
+            matches!(bound, Bound::TimingSamples | Bound::Nonces) || self.is_simplified(bound)
+        };
+        (self.bounds.list_bounds().filter(is_sampled)).map(Bound::get_input_name)
+    }
+
+    /// Says why the search of a variant that the scenario has not asked for ends it as incomplete.
+    fn describe_requirement(&self) -> String {
+        let names = self.list_unaccepted_bounds().into_iter();
+        format!(
+            "the main search has passed, but has simplified the {} that the code reads, and a variant without \
+             that did not finish; check a smaller scenario, and accept samples in this one with \
+             `allow_sampled_variants()`, or lift the limit of states with `require_variants`",
+            Vec::from_iter(names.map(Bound::get_input_name)).join(" and ")
+        )
+    }
+}
+
 impl Checker {
     /// Searches `scenario` and its variants. Returns the first violation, or else the main search's finding.
     pub(super) fn search_variants(
@@ -95,79 +177,105 @@ impl Checker {
     ) -> Finding {
         let start = Instant::now();
         let mut finding = self.search_scenario(scenario, machine, arguments);
-        let permutation_count = count_permutations(machine, &finding.report);
-        let bounds = &machine.applied_bounds;
-        let is_approximate = permutation_count > 1
+        let (bounds, report) = (&machine.applied_bounds, finding.report.clone());
+        let mut variants = Variants {
+            scenario,
+            bounds,
+            report: &report,
+            permutation_count: count_permutations(machine, &report),
+            count: 0,
+            has_symmetric_search: false,
+        };
+        let is_approximate = variants.permutation_count > 1
             || [Bound::CoupledSamples, Bound::Entries, Bound::MemberNames]
                 .into_iter()
                 .any(|bound| bounds.has_bound(bound));
         let mut estimated_cost =
-            (finding.report.transition_count).saturating_mul(permutation_count);
+            (report.transition_count).saturating_mul(variants.permutation_count);
         let mut schedule_count = SCHEDULE_COUNT;
         if bounds.has_bound(Bound::CoupledSamples) {
             estimated_cost = estimated_cost.saturating_mul(INDEPENDENT_TIMING_FACTOR);
             schedule_count /= INDEPENDENT_TIMING_FACTOR;
         }
-        let (mut remaining_budget, mut variant_count) = (TRANSITION_BUDGET, 0);
+        let mut remaining_budget = TRANSITION_BUDGET;
         loop {
-            let is_required = variant_count < scenario.required_variant_count;
+            let is_small = estimated_cost <= remaining_budget;
+            let required_index = variants.find_required_index(is_small);
             let useful_count = match bounds.has_bound(Bound::Nonces) {
                 true => NONCE_VARIANT_COUNT,
                 false => is_approximate.into(),
             };
-            let is_sampled = !is_required && estimated_cost > remaining_budget;
-            if finding.report.result != Verdict::Passed
-                || !is_required && variant_count >= useful_count
-                || is_sampled && variant_count > 0
+            let is_required = required_index.is_some();
+            let is_sampled = !is_required && !is_small;
+            if report.result != Verdict::Passed
+                || !is_required && variants.count >= useful_count
+                || is_sampled && variants.count > 0
             {
                 break;
             }
+            let is_default = is_required && scenario.required_variant_count.is_none();
+            let state_limit = match (is_default, is_required || is_sampled) {
+                (true, _) => Some(STATE_LIMIT + STATE_LIMIT_FACTOR * report.state_count),
+                (_, true) => None,
+                (_, false) => Some(TRANSITION_BUDGET),
+            };
             let variant = Scenario {
-                variant_index: variant_count + 1,
+                variant_index: required_index.unwrap_or(variants.count + 1),
                 omits_durations: scenario.omits_durations && !is_sampled,
-                state_limit: (!is_required && !is_sampled).then_some(TRANSITION_BUDGET),
+                state_limit,
                 // Random schedules must not add a property that the scenario has given up.
-                allows_deadlock: scenario.allows_deadlock || !finding.report.has_checked_quiescence,
+                allows_deadlock: scenario.allows_deadlock || !report.has_checked_quiescence,
                 ..scenario.clone()
             };
+            let is_symmetric = variant.variant_index == SYMMETRIC_VARIANT_INDEX;
             let mut arguments = arguments.deduct_time(start);
-            arguments.disable.push(Reduction::Symmetry);
-            arguments.checkpoint = None;
+            (arguments.disable).extend((!is_symmetric).then_some(Reduction::Symmetry));
+            arguments.checkpoint = arguments.checkpoint.filter(|_| is_required && !is_small);
             if is_sampled {
                 (arguments.engine, arguments.schedules) =
                     (Some(Engine::Random), Some(schedule_count));
+            } else if is_default {
+                arguments.engine = Some(report.engine);
             }
             let variant_machine = (self.create_machine(&variant, &arguments.volatile_field))
                 .expect("a variant has the nodes and budgets of its scenario");
-            let other = self.search_scenario(&variant, &variant_machine, &arguments);
+            let mut other = self.search_scenario(&variant, &variant_machine, &arguments);
             if other.has_violation() || is_required && other.report.result == Verdict::Incomplete {
+                let reason = other.report.incomplete_reason.as_mut();
+                if let Some(reason) = reason.filter(|_| is_default) {
+                    *reason += &format!("; {}", variants.describe_requirement());
+                }
                 return other;
             } else if is_sampled || other.report.result == Verdict::Incomplete {
                 break;
             }
-            (variant_machine.applied_bounds.list_bounds())
-                .for_each(|bound| bounds.record_bound(bound));
-            estimated_cost = other.report.transition_count;
-            remaining_budget = remaining_budget.saturating_sub(estimated_cost);
-            variant_count += 1;
-        }
-        let names = bounds.list_bounds().filter_map(|bound| match bound {
-            Bound::TimingSamples | Bound::CoupledSamples => Some("durations"),
-            Bound::Nonces => Some("nonces"),
-            Bound::Entries => {
-                (variant_count == 0 && !scenario.has_archived_entries).then_some("archived entries")
+            bounds.merge_bounds(&variant_machine.applied_bounds);
+            if is_symmetric {
+                variants.has_symmetric_search = true;
+            } else {
+                estimated_cost = other.report.transition_count;
+                remaining_budget = remaining_budget.saturating_sub(estimated_cost);
+                variants.count += 1;
             }
-            Bound::MemberNames => (variant_count == 0).then_some("member names"),
-        });
-        finding.report.sampled_values.extend(names);
-        if let Some(reason) = machine
-            .find_unstated_group()
-            .filter(|_| finding.report.result == Verdict::Passed)
-        {
-            finding.report.set_incomplete(reason);
         }
-        let bounds = list_bounds(scenario, machine, &finding.report, variant_count);
-        finding.report.bounds.extend(bounds);
+        let report = &mut finding.report;
+        report.sampled_values.extend(variants.list_sampled_values());
+        if report.result == Verdict::Passed && variants.list_simplifications().next().is_some() {
+            match scenario.required_variant_count {
+                Some(_) => report.has_omitted_variants = true,
+                None => report.contracts.push(format!(
+                    "the protocols `{}` are correct in the variants that this search has omitted",
+                    scenario.sampled_protocols.join("`, `")
+                )),
+            }
+        }
+        if let Some(reason) =
+            (machine.find_unstated_group()).filter(|_| report.result == Verdict::Passed)
+        {
+            report.set_incomplete(reason);
+        }
+        let bounds = list_bounds(machine, report, &variants);
+        report.bounds.extend(bounds);
         finding
     }
 }

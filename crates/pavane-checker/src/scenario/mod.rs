@@ -26,6 +26,9 @@ use crate::search::Engine;
 /// A budget without a limit.
 pub const UNLIMITED: usize = usize::MAX;
 
+/// The index of the variant that keeps the nonces, the member names and the symmetry of the main search.
+pub(crate) const SYMMETRIC_VARIANT_INDEX: u16 = u16::MAX;
+
 /// When a scenario runs. Each suite includes those before it.
 #[derive(
     Clone,
@@ -150,6 +153,8 @@ type HostResults = Arc<dyn Fn(&HostCallEvent) -> Vec<(Vec<u8>, String)> + Send +
 #[derive(Clone, Default)]
 pub(crate) struct Limits {
     pub starts: Vec<(String, usize)>,
+    /// The procedures that no continuation starts.
+    pub omitted_procedures: std::collections::BTreeSet<String>,
     /// Pairs of procedures of which the second does not start at a node while the first can.
     pub timer_orders: Vec<(String, String)>,
     pub timeouts: Option<usize>,
@@ -213,7 +218,9 @@ pub struct Scenario {
     /// Whether it replays a trace of a version up to 0.6.0, which accepted more scenarios.
     pub(crate) has_legacy_model: bool,
     pub(crate) has_archived_entries: bool,
-    pub(crate) required_variant_count: u16,
+    /// `None` requires the variants that the reads of the code need.
+    pub(crate) required_variant_count: Option<u16>,
+    pub(crate) sampled_protocols: &'static [&'static str],
     /// The variant that a machine runs, or 0 for the main search.
     pub(crate) variant_index: u16,
     /// The outcome that a machine takes at each step of the setup that has several.
@@ -356,7 +363,15 @@ impl Scenario {
     pub fn limit_starts(mut self, procedure: &str, limit: usize) -> Self {
         self.limits.starts.retain(|entry| entry.0 != procedure);
         self.limits.starts.push((procedure.to_owned(), limit));
+        self.limits.omitted_procedures.remove(procedure);
         self
+    }
+
+    /// Like `limit_starts(procedure, 0)`, but it does not start during a wait either. The result names this assumption.
+    pub fn omit_procedure(self, procedure: &str) -> Self {
+        let mut scenario = self.limit_starts(procedure, 0);
+        (scenario.limits.omitted_procedures).insert(procedure.to_owned());
+        scenario
     }
 
     /// Declares that, on each node, the deadline of the timer procedure `earlier` precedes that of
@@ -442,10 +457,37 @@ impl Scenario {
     }
 
     /// Searches `count` variants whatever their size. Each has other boot nonces, independent timing
-    /// values, archived entries and no symmetry. By default only a small scenario gets variants.
+    /// values, archived entries and no symmetry. Only a small scenario gets further ones, so 0 accepts
+    /// samples. By default, a pass needs every variant that the reads of the code call for.
     pub fn require_variants(mut self, count: u16) -> Self {
-        self.required_variant_count = count;
+        self.required_variant_count = Some(count);
         self
+    }
+
+    /// Like `require_variants(0)`, unless the scenario has set a count.
+    pub fn allow_sampled_variants(mut self) -> Self {
+        self.required_variant_count.get_or_insert(0);
+        self
+    }
+
+    /// Requires no variant for the reads of the protocols with `names`, which other scenarios check.
+    /// If that omits a variant, the result is compositional.
+    pub fn allow_sampled_protocols(mut self, names: &'static [&'static str]) -> Self {
+        self.sampled_protocols = names;
+        self
+    }
+
+    /// Returns the number of the variant if each node has its own nonces and name, and otherwise 0.
+    pub(crate) fn get_asymmetric_variant_index(&self) -> u16 {
+        match self.variant_index {
+            SYMMETRIC_VARIANT_INDEX => 0,
+            index => index,
+        }
+    }
+
+    /// Whether the durations that one step reads vary independently.
+    pub(crate) fn has_independent_samples(&self) -> bool {
+        matches!(self.variant_index, 1 | SYMMETRIC_VARIANT_INDEX)
     }
 
     /// Allows `limit` crashes in total among the nodes of the kind, each with one of `disks`.

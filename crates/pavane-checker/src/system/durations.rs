@@ -12,10 +12,10 @@ use pavane_core::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::armed_timers::take_durations;
-use super::channels::get_instance_id;
 use super::encoding::StateHeader;
 use super::failover::Leadership;
 use super::inspection::describe_frame;
+use super::plan::get_procedure_key;
 use super::steps::NodeAction;
 use super::timing::{StepResult, enumerate_choices, enumerate_outcomes, visit_timings};
 use super::waits::encode_frame_content;
@@ -81,11 +81,6 @@ impl TimerKey<'_> {
 
 pub(super) fn convert_to_nanoseconds(duration: Duration) -> u64 {
     duration.as_nanos().try_into().unwrap_or(u64::MAX)
-}
-
-/// Hashes the id of an instance and that of a region.
-fn hash_interruption(interruption: (FrameId, u64)) -> u64 {
-    xxh3_64(&encode(&interruption))
 }
 
 fn compute_site(part: PartId, timeout_slot: Option<u8>) -> u64 {
@@ -154,13 +149,21 @@ impl SystemMachine {
             return;
         }
         // In the first variant, the combination also selects samples.
-        let has_other_samples = self.scenario.variant_index == 1 && timing.combination > 0;
+        let has_other_samples = self.scenario.has_independent_samples() && timing.combination > 0;
         if timing.sample == TimingSample::Minimum && !has_other_samples && !timing.has_longest_draws
         {
             for (site, _, duration) in list_started_timers(observations) {
                 (self.scenario.durations).add_duration(site, convert_to_nanoseconds(duration));
             }
         }
+    }
+
+    fn is_omitted_start(&self, action: &Action) -> bool {
+        matches!(
+            action.kind,
+            ActionKind::StartOnTimer | ActionKind::StartOnCondition
+        ) && (action.part)
+            .is_some_and(|part| self.plan.procedures[&get_procedure_key(part)].is_omitted)
     }
 
     /// Returns the kind and the key of the timer of `action`, and its duration at the rank of node `index` and at none.
@@ -216,7 +219,7 @@ impl SystemMachine {
         let (mut result, mut action_offset) = (NodeTimers::default(), 0);
         for (process_index, process) in list_processes(state).iter().enumerate() {
             let history = StateHeader::split_state(process).0.history;
-            (result.interruptions).extend(history.interruptions.into_iter().map(hash_interruption));
+            self.ancestry.add_history(&history.regions, &mut result);
             if super::failures::has_failed(process) {
                 continue;
             } else if process_index == 1 {
@@ -231,12 +234,11 @@ impl SystemMachine {
                         self.must_end(index, &status)
                             .then(|| get_gather_key(status.id)),
                     );
-                    let regions = self.plan.list_excusing_regions(&status);
-                    if self.plan.layout.tracks_interruptions && !regions.is_empty() {
-                        let hash_region = |id| hash_interruption((get_instance_id(status.id), id));
+                    if self.plan.layout.tracks_interruptions && self.plan.is_inside_region(&status)
+                    {
                         result.interruptible_frames.push(InterruptibleFrame {
                             id: get_gather_key(status.id),
-                            interruptions: regions.into_iter().map(hash_region).collect(),
+                            interruptions: self.ancestry.list_excuses(status.id),
                             description: describe_frame(&status),
                         });
                     }
@@ -248,7 +250,9 @@ impl SystemMachine {
                         self.must_end(index, status)
                     });
                 for (action, action_index) in actions.iter().zip(action_offset..) {
-                    if let NodeAction::Core(action) = action
+                    if matches!(action, NodeAction::Core(action) if self.is_omitted_start(action)) {
+                        result.omitted_actions.push(action_index);
+                    } else if let NodeAction::Core(action) = action
                         && let Some((kind, key, [duration, unranked_duration])) =
                             self.inspect_timer(index, &header, node, action)
                     {

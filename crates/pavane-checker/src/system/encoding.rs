@@ -189,9 +189,10 @@ impl SystemMachine {
         let mut node = Node::new(&self.plan.get_group(node_index).0, config);
         let is_variant = self.scenario.variant_index > 0;
         node.set_fidelity(Fidelity {
-            has_independent_samples: self.scenario.variant_index == 1,
+            has_independent_samples: self.scenario.has_independent_samples(),
             has_entries: is_variant || self.scenario.has_archived_entries,
-            has_member_names: is_variant,
+            has_member_names: self.scenario.get_asymmetric_variant_index() > 0,
+            sampled_protocols: self.scenario.sampled_protocols,
             has_durable_durations: self.plan.has_durations,
             has_awaited_groups: !self.plan.group_clients.is_empty(),
         });

@@ -3,16 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::{FrameId, Node, STATEMENT_SLOT, encode};
 
-use super::channels::get_instance_id;
-use super::describe::get_site_id;
+use super::ancestry::RegionHistory;
 use super::plan::Plan;
 
 /// The lists are sorted by their encodings.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct FrameHistory {
-    /// The durable instance and the id of each `within` or `scope` that this node has interrupted. Only
-    /// those may leave frames.
-    pub interruptions: Vec<(FrameId, u64)>,
+    /// Only an interrupted `within` or `scope` may leave durable frames.
+    pub regions: RegionHistory,
     /// The frames whose armed timeout a change of leader would expire, because of `Context::watch_leader`.
     pub watching_frames: Vec<FrameId>,
     /// The frames whose armed timeout in [`STATEMENT_SLOT`] the notice of a new leader has expired.
@@ -24,10 +22,7 @@ impl FrameHistory {
     pub fn record_step(&mut self, plan: &Plan, node: &Node) {
         let observations = node.get_observations();
         if plan.layout.tracks_interruptions {
-            for &(frame, procedure, index) in &observations.interruptions {
-                let interruption = (get_instance_id(frame), get_site_id(procedure, index));
-                (self.interruptions).extend(frame.is_durable().then_some(interruption));
-            }
+            self.regions.record_step(node);
         }
         let started = observations.started_timeouts.iter();
         let is_restarted = |frame: &FrameId| started.clone().any(|timeout| timeout.1 == *frame);
@@ -47,8 +42,7 @@ impl FrameHistory {
 
     /// Restores the canonical order, also after a renaming of members.
     pub fn sort_frames(&mut self) {
-        self.interruptions.sort_by_cached_key(encode);
-        self.interruptions.dedup();
+        self.regions.sort_frames();
         for frames in [&mut self.watching_frames, &mut self.expired_frames] {
             frames.sort_by_cached_key(encode);
             frames.dedup();

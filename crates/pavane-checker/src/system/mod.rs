@@ -1,5 +1,6 @@
 //! The [`Machine`] of a scenario: real `pavane-core` nodes with a simulated network and disks.
 
+mod ancestry;
 mod armed_timers;
 pub(crate) mod bounds;
 mod channels;
@@ -71,6 +72,7 @@ pub struct SystemMachine {
     group_reads: Vec<AtomicBool>,
     /// Whether a state has a passive frame with a permit that would be no leak.
     has_exempt_permit: AtomicBool,
+    ancestry: ancestry::Ancestry,
 }
 
 fn get_gather_key(frame: FrameId) -> u64 {
@@ -114,6 +116,7 @@ impl SystemMachine {
             is_tracing: false,
             applied_bounds: Default::default(),
             has_exempt_permit: false.into(),
+            ancestry: Default::default(),
         };
         for field in volatile_fields {
             let first_nodes = machine

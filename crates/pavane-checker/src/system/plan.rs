@@ -28,6 +28,8 @@ pub(super) struct ProcedureRule {
     /// The procedures whose enabled start prevents a start of this one on the same node.
     pub earlier_timers: Vec<ProcedureKey>,
     pub is_fair: bool,
+    /// Whether no continuation starts it.
+    pub is_omitted: bool,
     pub may_wait: bool,
     pub may_refuse: bool,
     /// The id of each `within` or `scope` that can call it, and whose interruption can leave its names waiting.
@@ -386,29 +388,19 @@ impl Plan {
         let is_garbage = status.is_passive && status.frame.is_none();
         !self.procedures[&get_procedure_key(status.part)].may_wait
             && !is_garbage
-            && self.list_excusing_regions(status).is_empty()
+            && !self.is_inside_region(status)
     }
 
-    /// Lists the regions whose interruption would explain that `status` remains. The node collects every passive
+    /// Whether the interruption of a region could explain that `status` remains. The node collects every passive
     /// frame, but one that no interruption explains is a durable instance that did not finish.
-    pub fn list_excusing_regions(&self, status: &FrameStatus<'_>) -> Vec<u64> {
-        let (rule, procedure) = (
-            &self.procedures[&get_procedure_key(status.part)],
-            status.part.procedure,
-        );
+    pub fn is_inside_region(&self, status: &FrameStatus<'_>) -> bool {
+        let rule = &self.procedures[&get_procedure_key(status.part)];
         let can_remain = status.is_passive && !rule.may_wait && !status.id.is_root(status.part.id);
-        let Some(site) = status
-            .frame
-            .filter(|_| can_remain)
-            .map(|frame| frame.get_site())
-        else {
-            return Vec::new();
-        };
-        let regions = procedure.regions.iter().zip(0..);
-        let own = regions.filter(|(region, _)| region.sites.contains(&site));
-        own.map(|(_, index)| get_site_id(procedure, index))
-            .chain(rule.calling_regions.iter().copied())
-            .collect()
+        status.frame.filter(|_| can_remain).is_some_and(|frame| {
+            let mut regions = status.part.procedure.regions.iter();
+            !rule.calling_regions.is_empty()
+                || regions.any(|region| region.sites.contains(&frame.get_site()))
+        })
     }
 
     fn validate_names(&self, scenario: &Scenario) -> Result<(), String> {
@@ -547,6 +539,10 @@ impl Plan {
         }
         for name in scenario.fair_procedures.iter().flatten() {
             self.get_rule(name)?.is_fair = true;
+        }
+        for name in &limits.omitted_procedures {
+            let rule = self.get_rule(name)?;
+            (rule.is_omitted, rule.is_fair) = (true, false);
         }
         for name in &scenario.refusing_procedures {
             self.get_rule(name)?.may_refuse = true;

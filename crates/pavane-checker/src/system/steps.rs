@@ -281,6 +281,9 @@ impl SystemMachine {
                 .map(|text| format!("emits {text}")),
         );
         outcome.violation = result.err();
+        if self.plan.layout.tracks_interruptions {
+            self.ancestry.record_derivations(&observations);
+        }
         let timing_reads = node.get_timing_reads();
         self.record_reads(index, timing_reads);
         outcome.excluded_placements = self.find_excluded_placements(index, timing_reads);

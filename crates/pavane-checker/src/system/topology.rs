@@ -47,6 +47,9 @@ impl SystemMachine {
     /// Lists what the searches so far assume about a cluster, besides the scenario's own contracts.
     pub(crate) fn list_contracts(&self) -> BTreeSet<String> {
         let mut contracts = self.plan.list_omission_contracts();
+        let omitted_names = self.scenario.limits.omitted_procedures.iter();
+        contracts
+            .extend(omitted_names.map(|name| format!("`{name}` does not start after the setup")));
         contracts.extend(self.list_read_groups().map(|groups| {
             let (name, size) = (groups.kind.name, groups.sizes[0]);
             format!("the topology has `replicas = {size}` for `{name}`, whose code reads its group")

@@ -82,6 +82,7 @@ impl Transitions {
                     (ActionKind::Internal, Some(index)) if is_instant(&result.timers[index]) => {
                         _ = result.timers.remove(index)
                     }
+                    _ if result.omitted_actions.contains(&action) => {}
                     // The machine gives no duration, as for the timers of a deposed leader.
                     (
                         ActionKind::Start { .. } | ActionKind::Timeout | ActionKind::Abandon,

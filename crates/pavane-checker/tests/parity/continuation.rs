@@ -124,7 +124,7 @@ fn a_limit_of_the_continuation_is_no_verdict() {
         (await_ticks(2_100), await_ticks(13_000)),
         (
             await_ticks(100).require_progress(&["tick"]),
-            await_ticks(13_000).require_progress(&["tick"]),
+            (await_ticks(13_000).require_progress(&["tick"])).set_progress_deadline(Duration::MAX),
         ),
         (
             scan_rows(600).require_progress(&[]),

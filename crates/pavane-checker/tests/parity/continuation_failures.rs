@@ -158,6 +158,26 @@ fn an_invariant_applies_after_a_start_that_is_not_fair() {
 }
 
 #[test]
+fn an_omitted_timer_does_not_start_during_a_wait() {
+    let scenario = create_server(await_early_expiry::Request {})
+        .add_node_invariant("no renewal", |node| {
+            (node.get_role::<Server>()).is_none_or(|server| server.renewal_count == 0)
+        })
+        .omit_procedure("renew");
+    for scenario in [
+        scenario.clone(),
+        scenario.clone().require_progress_with_all_procedures(),
+    ] {
+        let report = assert_passes(describe_system(), scenario);
+        assert!(report.contracts[0].contains("`renew`"), "{report}");
+    }
+    let limited = scenario.clone().limit_starts("renew", 0);
+    assert_incomplete(describe_system(), limited, "no renewal");
+    let without_expiry = scenario.omit_procedure("expire");
+    assert_fails(describe_system(), without_expiry, ViolationKind::Deadlock);
+}
+
+#[test]
 fn a_continuation_fires_timers_only_in_orders_that_the_drift_limit_allows() {
     let scenario = create_server(await_lease::Request {})
         .limit_starts("end_lease", UNLIMITED)

@@ -84,6 +84,81 @@ choreography! {
         }
     }
 
+    durable on request withhold_in_first_iteration() at source: Source {
+        let mut index: u8 = source.(0);
+        while source.(index < 2) {
+            source.{ index += 1; }
+            within source.(TIMEOUT) {
+                wait source.(index == 1);
+                call withhold_message() at source;
+            }
+        }
+    }
+
+    /// No iteration can follow the `wait`, so the frame has no loop index there.
+    durable on request withhold_before_last_iteration() at source: Source {
+        let mut index: u8 = source.(0);
+        loop {
+            source.{ index += 1; }
+            within source.(TIMEOUT) {
+                if source.(index == 1) {
+                    call withhold_message() at source;
+                    continue;
+                }
+                wait source.(self.is_ready);
+            }
+            break;
+        }
+    }
+
+    procedure withhold_unless_blocked(is_blocked: bool) at source: Source {
+        within source.(TIMEOUT) {
+            wait source.(!is_blocked);
+            call withhold_message() at source;
+        }
+    }
+
+    durable on request withhold_in_second_call() at source: Source {
+        call withhold_unless_blocked(true) at source;
+        call withhold_unless_blocked(false) at source;
+    }
+
+    durable on request interrupt_each_iteration() at source: Source {
+        let mut index: u8 = source.(0);
+        while source.(index < 2) {
+            source.{ index += 1; }
+            within source.(TIMEOUT) {
+                let sink: Sink = source.(context.get_single_member::<Sink>());
+                source.(()) -> sink._: ();
+                call transfer_indirectly() at source;
+                source.(()) -> sink._: ();
+            }
+        }
+    }
+
+    durable on request interrupt_group() at source: Source {
+        within source.(TIMEOUT) {
+            let sinks: [Sink] = source.(context.list_members::<Sink>());
+            source.(()) -> sinks._: ();
+            let helper: Source = sinks.(context.get_single_member::<Source>());
+            sinks.(()) -> helper._: ();
+            wait source.(self.is_ready);
+            source.(()) -> sinks._: ();
+            sinks.(()) -> helper._: ();
+        }
+    }
+
+    durable on request interrupt_at_member() at source: Source {
+        let sinks: [Sink] = source.(context.list_members::<Sink>());
+        source.(()) -> sinks._: ();
+        within sinks.(TIMEOUT) {
+            let helper: Source = sinks.(context.get_single_member::<Source>());
+            sinks.(()) -> helper._: ();
+            wait sinks.(false);
+            sinks.(()) -> helper._: ();
+        }
+    }
+
     durable on request withhold_after_region() at source: Source {
         within source.(TIMEOUT) { wait source.(self.is_ready); }
         let sink: Sink = source.(context.get_single_member::<Sink>());
@@ -139,10 +214,35 @@ fn an_interruption_does_not_hide_the_leak_of_another_region() {
     }
 }
 
-/// An interruption is recorded by its instance and its statement, without the iteration.
 #[test]
-#[should_panic(expected = "passed")]
 fn an_interruption_does_not_hide_the_leak_of_another_iteration() {
-    let scenario = create_scenario(withhold_in_second_iteration::Request {});
+    for scenario in [
+        create_scenario(withhold_in_second_iteration::Request {}),
+        create_scenario(withhold_in_first_iteration::Request {}),
+        create_scenario(withhold_before_last_iteration::Request {}),
+    ] {
+        assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
+    }
+}
+
+#[test]
+fn an_interruption_does_not_hide_the_leak_of_another_call() {
+    let scenario = create_scenario(withhold_in_second_call::Request {});
     assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
+}
+
+#[test]
+fn each_iteration_may_leave_its_own_names() {
+    let scenario = create_scenario(interrupt_each_iteration::Request {});
+    assert_passes(describe_system(), scenario);
+}
+
+#[test]
+fn an_interruption_may_leave_the_names_that_a_group_member_has_bound() {
+    for scenario in [
+        create_scenario(interrupt_group::Request {}),
+        create_scenario(interrupt_at_member::Request {}),
+    ] {
+        assert_passes(describe_system(), scenario);
+    }
 }

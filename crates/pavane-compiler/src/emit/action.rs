@@ -62,13 +62,31 @@ impl PartEmitter<'_> {
                     self.emit_value(self.procedure[region].kind.get_code()),
                     self.get_region_slot(region),
                 );
-                match self.procedure[region].kind {
+                let entry = match self.procedure[region].kind {
                     RegionKind::Within { .. } => self.emit_timeout_start(slot, &value),
                     RegionKind::Scope { .. } => code!(@value => if !#value { #blocked }),
-                }
+                };
+                let note = self.procedure.can_be_durable().then(|| {
+                    let (index, iteration) =
+                        (region.0 as u32, self.emit_region_iteration(vertex, region));
+                    code!(#context.note_region_entry(#index, #iteration);)
+                });
+                code!(#note #entry)
             }
-            ActionKind::Call(call) => self.emit_call(vertex, action, call),
-            ActionKind::Par(bodies) => self.emit_par(vertex, action, bodies),
+            ActionKind::Call(call) => {
+                let (call, note) = (
+                    self.emit_call(vertex, action, call),
+                    self.emit_region_note(vertex),
+                );
+                code!(#call #note)
+            }
+            ActionKind::Par(bodies) => {
+                let (calls, note) = (
+                    self.emit_par(vertex, action, bodies),
+                    self.emit_region_note(vertex),
+                );
+                code!(#calls #note)
+            }
             ActionKind::Spawn { path, arguments } => {
                 let child = self.emit_child(vertex, path, 0, code!(()), arguments);
                 code!({ #child #context.spawn(__part, __child); })
@@ -79,6 +97,13 @@ impl PartEmitter<'_> {
                 let marks = self.emit_simple_action(action);
                 return code!(#(#indices = #indices.wrapping_add(1);)* #marks);
             }
+            ActionKind::Bind { .. } => {
+                let (note, binding) = (
+                    self.emit_region_note(vertex),
+                    self.emit_simple_action(action),
+                );
+                return code!(#binding #note);
+            }
             _ => return self.emit_simple_action(action),
         };
         let marks = self.emit_action_marks(action);
@@ -86,6 +111,31 @@ impl PartEmitter<'_> {
         let patterns = self.procedure[action].kind.list_patterns();
         let constants = patterns.into_iter().flat_map(list_constants);
         code!(#({ #[allow(unused_imports)] use #constants as _; })* #marks #statements)
+    }
+
+    /// Returns the indices of the loops around `region`, outermost first, as far as they are live at `vertex`.
+    /// No further iteration follows where an index is dead.
+    pub(super) fn emit_region_iteration(&self, vertex: usize, region: RegionId) -> TokenStream {
+        let is_entry = |action: &ActionId| matches!(self.procedure[*action].kind, ActionKind::Enter(id) if id == region);
+        let mut nodes = self.graph.action_nodes.iter();
+        let entry = nodes.find(|(action, _)| is_entry(action));
+        let loops = entry.map(|(_, &node)| self.graph.list_counted_loops(node, self.part.name));
+        let live = &self.part.vertices[vertex].live;
+        let is_live = |&id: &_| live.contains(&Local::Fact(Fact::Iteration(id)));
+        self.emit_indices(loops.into_iter().flatten().take_while(is_live).collect())
+    }
+
+    /// Tells the checker in which regions of its name the operation at `vertex` has derived addresses.
+    fn emit_region_note(&self, vertex: usize) -> TokenStream {
+        let context = &self.context;
+        let regions = self.part.vertices[vertex].regions.iter();
+        (regions.filter(|_| self.procedure.can_be_durable()))
+            .map(|&region| {
+                let (index, iteration) =
+                    (region.0 as u32, self.emit_region_iteration(vertex, region));
+                code!(#context.note_region(#index, #iteration);)
+            })
+            .collect()
     }
 
     /// Returns the code of an action that neither branches, blocks nor creates a frame.

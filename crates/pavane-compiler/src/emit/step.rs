@@ -345,9 +345,10 @@ impl PartEmitter<'_> {
                 step.prologue = code!(#cleanups #publication return ::core::result::Result::Ok(pavane_core::Wait::Done););
             }
             &Wake::Interrupted(region) => {
-                let index = region.0 as u32;
+                let (index, iteration) =
+                    (region.0 as u32, self.emit_region_iteration(state, region));
                 step.prologue
-                    .extend(code!(#cancellation #context.note_interruption(#index);));
+                    .extend(code!(#cancellation #context.note_interruption(#index, #iteration);));
                 self.fill_interruption(state, region, step);
             }
         }

@@ -2,6 +2,7 @@
 
 use super::Context;
 use crate::activity::{ActivityKind, hash_address};
+use crate::environment::{Derivation, RegionExecution};
 use crate::host::{Effect, verify_decoded};
 use crate::{
     Delivery, Frame, FrameId, GroupName, Header, Iteration, Member, MemberSet, Message, Name,
@@ -28,6 +29,7 @@ impl Context<'_> {
             bound_members.insert(member);
         }
         self.trace_activity(|_| ActivityKind::Child(Name { member, frame }));
+        self.record_derivation(self.frame, || frame);
         Name { member, frame }
     }
 
@@ -36,6 +38,7 @@ impl Context<'_> {
         if let Some(bound_members) = self.get_bound_members() {
             (members.iter_by_id()).for_each(|member| _ = bound_members.insert(member));
         }
+        self.record_derivation(self.frame, || frame);
         let group = GroupName { members, frame };
         if self.environment.is_tracing {
             for name in group.list_names() {
@@ -175,6 +178,53 @@ impl Context<'_> {
         if let Some(step) = &mut self.services.step_lineage {
             step.calls.add_call(caller, site, iteration);
         }
+        self.record_derivation(caller, || caller.derive_child(site, iteration));
+    }
+
+    #[inline]
+    fn record_derivation(&mut self, parent: FrameId, derive_child: impl FnOnce() -> FrameId) {
+        if self.environment.is_checked() && parent.is_durable() {
+            let observations = &mut self.environment.observations;
+            observations.derivations.push(Derivation {
+                parent,
+                child: derive_child(),
+                site_count: observations.sites.len(),
+                regions: Vec::new(),
+            });
+        }
+    }
+
+    fn create_region_execution(&self, index: u32, iteration: &[u64]) -> RegionExecution {
+        RegionExecution {
+            procedure: self.part.procedure,
+            index,
+            iteration: iteration.to_vec(),
+        }
+    }
+
+    /// States that the frame enters its `within` or `scope` at `region_index`.
+    #[inline]
+    pub fn note_region_entry(&mut self, region_index: u32, iteration: &[u64]) {
+        if self.environment.is_checked() && !iteration.is_empty() {
+            let entry = (
+                self.frame,
+                self.create_region_execution(region_index, iteration),
+            );
+            self.environment.observations.region_entries.push(entry);
+        }
+    }
+
+    /// States that the action which the frame has just run is inside its `within` or `scope` at `region_index`.
+    #[inline]
+    pub fn note_region(&mut self, region_index: u32, iteration: &[u64]) {
+        if self.environment.is_checked() {
+            let region = self.create_region_execution(region_index, iteration);
+            let observations = &mut self.environment.observations;
+            let site_count = observations.sites.len();
+            (observations.derivations.iter_mut())
+                .filter(|entry| (entry.parent, entry.site_count) == (self.frame, site_count))
+                .for_each(|entry| entry.regions.push(region.clone()));
+        }
     }
 
     /// Starts `frame` as a child at `get_name().frame.derive_child(site, iteration)`, as soon as the
@@ -213,9 +263,12 @@ impl Context<'_> {
     }
 
     /// States that the step has left the `within` or `scope` at `region_index` involuntarily.
-    pub fn note_interruption(&mut self, region_index: u32) {
+    pub fn note_interruption(&mut self, region_index: u32, iteration: &[u64]) {
         if self.environment.is_checked() {
-            let interruption = (self.frame, self.part.procedure, region_index);
+            let interruption = (
+                self.frame,
+                self.create_region_execution(region_index, iteration),
+            );
             (self.environment.observations.interruptions).push(interruption);
         }
         if self.services.step_lineage.is_some() {

@@ -70,6 +70,9 @@ impl StepContext<'_> {
         part: &'static PartInfo,
         frame: FrameId,
     ) -> Context<'a> {
+        if self.environment.is_checked() {
+            self.environment.protocol_name = part.procedure.protocol;
+        }
         Context {
             environment: self.environment,
             services,

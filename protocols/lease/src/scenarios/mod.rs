@@ -97,7 +97,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend((2..=10).map(|user_count| {
         create_race(&format!("race-{user_count}"), user_count, 1).set_suite(Suite::Nightly)
     }));
-    scenarios
+    Vec::from_iter(scenarios.into_iter().map(Scenario::allow_sampled_variants))
 }
 
 /// Fenced writes whose shards vote in their reports, as in a gateway's first attempt.

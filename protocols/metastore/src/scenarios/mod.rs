@@ -62,7 +62,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             restores::create_lost_decision(),
         ],
     ];
-    groups.into_iter().flatten().collect()
+    Vec::from_iter((groups.into_iter().flatten()).map(Scenario::allow_sampled_variants))
 }
 
 fn list_plain_scenarios() -> Vec<Scenario> {

@@ -33,6 +33,7 @@ pub fn configure_log(scenario: Scenario) -> Scenario {
         .set_parameter("always_suspect_leader", true)
         .set_parameter("election_rank", 0)
         .set_parameter("catch_up_buffer_bytes", 0)
+        .allow_sampled_protocols(&["ReplicatedLog"])
 }
 
 /// Returns the setup step that elects the first leader of the group of `target`.
@@ -67,5 +68,6 @@ pub fn list_scenarios() -> Vec<Scenario> {
     ]
     .into_iter()
     .flatten()
+    .map(Scenario::allow_sampled_variants)
     .collect()
 }

@@ -32,7 +32,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend(list_witness_scenarios());
     scenarios.push(create_accepted_source_loss());
     scenarios.extend(announcements::list_scenarios());
-    scenarios
+    Vec::from_iter(scenarios.into_iter().map(Scenario::allow_sampled_variants))
 }
 
 fn has_mismatch(node: &NodeView, text: &str) -> bool {

@@ -38,7 +38,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend(slices::list_scenarios());
     scenarios.extend(attempts::list_scenarios());
     scenarios.extend(list_larger_scenarios());
-    scenarios
+    Vec::from_iter(scenarios.into_iter().map(Scenario::allow_sampled_variants))
 }
 
 fn list_quick_scenarios() -> Vec<Scenario> {

@@ -109,7 +109,8 @@ impl StepBuilder<'_> {
         node.list_gauges();
         self.repeat_local_messages(node);
         let restart_count = u64::from(self.header.restart_count);
-        let compute_nonce = |restart_count: u64| match self.machine.scenario.variant_index {
+        let variant_index = self.machine.scenario.get_asymmetric_variant_index();
+        let compute_nonce = |restart_count: u64| match variant_index {
             0 => restart_count + 1,
             index => xxhash_rust::xxh3::xxh3_64(&encode(&(index, self.index, restart_count))),
         };
@@ -128,8 +129,7 @@ impl StepBuilder<'_> {
         if !scenario.recovery_mappings.contains_key(kind_name) && !scenario.has_legacy_model {
             let start_count =
                 restart_count - u64::from(kept_count) * u64::from(self.keeps_recovery);
-            recovery.start_time_ms =
-                compute_start_time_ms(scenario.variant_index, self.index, start_count);
+            recovery.start_time_ms = compute_start_time_ms(variant_index, self.index, start_count);
         }
         if (self.machine.plan.get_group(self.index).1.disks).contains(&Disk::Proven) {
             self.header.kept_recovery_count = if kind == Disk::Proven { kept_count } else { 0 };

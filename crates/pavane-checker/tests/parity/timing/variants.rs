@@ -115,7 +115,8 @@ fn durations_vary_independently_and_a_rank_may_be_absent() {
 fn a_search_too_large_for_variants_prints_its_approximations() {
     let list_bounds = |node_count| {
         let scenario = create_peers(node_count)
-            .add_request("peer", compare_durations::Request { case_index: 4 });
+            .add_request("peer", compare_durations::Request { case_index: 4 })
+            .allow_sampled_variants();
         let report = assert_passes(describe_system(), scenario);
         ["nonce assignments", "independent timing values"]
             .map(|name| Some(report.bounds.iter().find(|bound| bound.name == name)?.limit))

@@ -1,0 +1,24 @@
+# An interruption excused the leaks of other iterations and calls
+
+**Found by** a model that reviewed [the earlier fix](frames-lack-their-history.md).
+
+**How it showed.** A `within` expired in the first iteration of a loop. In the second it ended normally, and left a name waiting for ever. The scenario passed.
+The opposite error was there too: a name that a member of a group had bound inside an interrupted region was reported as a leak.
+
+**Cause.** An interruption was recorded by its instance and its statement. A member of a group binds its names in an instance of their own.
+
+**Fix.** Every other name of a region is bound inside it. So an interruption excuses exactly the descendants of the addresses that its owner has derived in that iteration. The generated code reports
+each derivation with its regions and their loop indices. A path is a hash of its parent's, so one table of parents serves the whole search, and checkpoints store it.
+
+| Attempt | Result |
+|---|---|
+| Excuse only the frames that exist at the interruption | Rejected: it misses a leak of an earlier iteration, and frames that a message in flight starts |
+| Keep the children of each open region in the node's state | Rejected: after a failover, another node has the frame but not that list |
+| Compare the indices in the addresses | Rejected: a name that skips iterations counts them differently for bindings and calls |
+| Take the indices from the frame at the interruption | A frame drops an index once no iteration can follow, and `withhold_before_last_iteration` passed. The node's state now has the indices at the entry. Keeping them in the frame would have changed stored frames |
+
+If the interrupting node has not seen the entry, as after a failover, and the frame has dropped the index, the earlier iterations of that frame are still excused.
+
+**Tests.** `parity/leaks.rs`.
+
+**Cost.** States that differ in which iteration was interrupted are distinct.

@@ -1,10 +1,10 @@
-//! The file that keeps a node from starting between the seal of a drain and its stop.
+//! The file that keeps a node from starting between the seal of a drain and `down`.
 //!
 //! A new process would run its `on start` procedures and triggers, and so leave durable instances that the
 //! next build refuses.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, ops::Range};
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,10 @@ pub(crate) struct DrainRecord {
     build_id: String,
     /// The end of the period that this process has stored.
     end_time: Option<SystemTime>,
+    /// The latest end of a seal that a command has given this process, and so the other replicas.
+    announced_deadline: Option<Instant>,
+    /// Whether a replica has passed on a seal, and not yet its end.
+    is_following: bool,
 }
 
 /// Lets the node of `node_directory` start again after a drain.
@@ -61,13 +65,17 @@ impl DrainRecord {
             node_directory,
             build_id: build_id.to_owned(),
             end_time: None,
+            announced_deadline: None,
+            is_following: false,
         })
     }
 
     /// Records that the node is sealed for `ttl`.
     pub fn store_seal(&mut self, ttl: Duration) -> Result<(), String> {
         let now = SystemTime::now();
-        let deadline = now + ttl.min(Duration::from_secs(u32::MAX.into()));
+        let ttl = ttl.min(Duration::from_secs(u32::MAX.into()));
+        let deadline = now + ttl;
+        self.announced_deadline = self.announced_deadline.max(Some(Instant::now() + ttl));
         if self.end_time.is_none_or(|end_time| end_time < deadline) {
             let contents = Contents {
                 build_id: self.build_id.clone(),
@@ -81,7 +89,21 @@ impl DrainRecord {
         Ok(())
     }
 
-    /// Records that the seal has ended, or that the node stops.
+    /// Returns the rest of the command's seal, or 0 if that has ended before the replicas expect it to.
+    #[inline]
+    pub fn get_announced_ttl(&self) -> Option<Duration> {
+        let ttl = (self.announced_deadline?).checked_duration_since(Instant::now())?;
+        Some(self.end_time.map_or(Duration::ZERO, |_| ttl))
+    }
+
+    /// Returns whether the `ttl` of a replica applies. It does not once a command has sealed this process,
+    /// since that reaches it again, and may overtake the replica.
+    pub fn follow_seal(&mut self, ttl: Duration) -> bool {
+        let was_following = std::mem::replace(&mut self.is_following, !ttl.is_zero());
+        self.announced_deadline.is_none() && (was_following || self.is_following)
+    }
+
+    /// Records that the seal has ended.
     pub fn erase_seal(&mut self) {
         if self.end_time.take().is_some()
             && let Err(error) = erase_drain_record(&self.node_directory)

@@ -125,6 +125,8 @@ pub(crate) enum Packet {
     Shortage(pavane_core::Shortage, pavane_core::StorageReport),
     /// The sender, a replica of the same group, has received a further part of a long packet.
     PartialDelivery,
+    /// A drain has sealed the sender, a replica of the same group, for this time. With 0, that seal has ended.
+    Seal { ttl_ms: u64 },
 }
 
 impl Packet {

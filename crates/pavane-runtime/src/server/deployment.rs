@@ -354,7 +354,7 @@ impl Server {
             ControlRequest::PauseRequests { ttl, is_sealed } => {
                 let origins = is_sealed.then(|| self.deployment.system.list_durable_origins());
                 let origins = origins.unwrap_or_default();
-                match origins.is_empty() || self.stop_time.is_some() {
+                match origins.is_empty() {
                     true => self.deployment.drain_record.erase_seal(),
                     false => self.deployment.drain_record.store_seal(ttl)?,
                 }

@@ -73,7 +73,11 @@ impl Server {
             self.send_packet(node_index, Packet::TargetBatch { time_us }, Bytes::new());
         }
         self.metrics.sent_message_count += 1;
-        let packet = match self.membership.get_group_index(node_index) == self.group_index {
+        let is_replica = self.membership.get_group_index(node_index) == self.group_index;
+        if is_replica && node_index != self.node_index {
+            self.announce_seal(node_index);
+        }
+        let packet = match is_replica {
             true => Packet::ReplicaMessage {
                 header,
                 recorded_node_count: self.deployment.get_recorded_node_count() as u32,
@@ -235,6 +239,11 @@ impl Server {
                 if self.membership.get_group_index(source) == self.group_index =>
             {
                 self.record_partial_delivery(source)
+            }
+            Packet::Seal { ttl_ms }
+                if self.membership.get_group_index(source) == self.group_index =>
+            {
+                self.follow_seal(Duration::from_millis(ttl_ms))
             }
             Packet::Shortage(shortage, storage) => (self.shortage_monitor.as_mut())
                 .filter(|_| self.membership.get_group_index(source) == self.group_index)

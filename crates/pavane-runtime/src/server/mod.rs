@@ -8,6 +8,7 @@ mod bootstrap;
 mod certificates;
 mod clients;
 mod deployment;
+mod drain;
 mod input;
 mod long_messages;
 mod messages;
@@ -220,7 +221,6 @@ impl Server {
         if self.stop_time.is_none() && self.control.is_stop_requested.load(Ordering::Relaxed) {
             tracing::info!(node = %self.entry.name, "draining before the stop");
             self.stop_time = Some(self.now);
-            self.deployment.drain_record.erase_seal();
             self.node.handle_stop_request();
         }
         if self.stop_time.is_some() && self.node.has_durable_work() {

@@ -65,7 +65,7 @@ pub async fn sigterm_drains_durable_instances() {
     );
 }
 
-pub async fn node_that_crashes_after_a_drain_does_not_start_before_its_stop() {
+pub async fn node_that_ends_after_a_drain_does_not_start_before_down() {
     let mut cluster = Cluster::start("", &[BACK]).await;
     let pause_requests = async |cluster: &Cluster, is_sealed| {
         let ttl = std::time::Duration::from_secs(3600);
@@ -82,16 +82,15 @@ pub async fn node_that_crashes_after_a_drain_does_not_start_before_its_stop() {
     cluster.kill_node(BACK).await;
     cluster.start_node(BACK).await;
 
-    pause_requests(&cluster, true).await;
-    cluster.send_signal(BACK, Signal::TERM);
-    assert_eq!(cluster.wait_for_exit(BACK).await, Some(0));
-    cluster.start_node(BACK).await;
-
-    pause_requests(&cluster, true).await;
-    cluster.kill_node(BACK).await;
-    assert_contains(&cluster.expect_refusal_to_start(BACK), "is being drained");
-    pavane_runtime::erase_drain_record(&cluster.directory.get_node_directory(BACK)).unwrap();
-    cluster.start_node(BACK).await;
+    for signal in [Signal::TERM, Signal::KILL] {
+        pause_requests(&cluster, true).await;
+        cluster.send_signal(BACK, signal);
+        let exit_code = cluster.wait_for_exit(BACK).await;
+        assert_eq!(exit_code, (signal == Signal::TERM).then_some(0));
+        assert_contains(&cluster.expect_refusal_to_start(BACK), "is being drained");
+        pavane_runtime::erase_drain_record(&cluster.directory.get_node_directory(BACK)).unwrap();
+        cluster.start_node(BACK).await;
+    }
 }
 
 pub async fn sigterm_refuses_requests_that_do_not_end() {

@@ -15,6 +15,7 @@ mod log_lines;
 mod protocol;
 mod relays;
 mod requests;
+mod seals;
 mod transport;
 mod turns;
 mod unhandled_damage;
@@ -98,7 +99,7 @@ fn main() {
         legacy_data::{embedded_node_refuses_data_that_no_command_has_compared},
         lifecycle::{
             acknowledged_writes_survive_a_kill_and_compaction,
-            node_that_crashes_after_a_drain_does_not_start_before_its_stop,
+            node_that_ends_after_a_drain_does_not_start_before_down,
             sigterm_drains_durable_instances,
             sigterm_refuses_requests_that_do_not_end,
             failed_write_stops_the_node_without_an_acknowledgement,
@@ -125,6 +126,9 @@ fn main() {
             http_client_that_expects_continue_gets_it,
             status_names_the_statement_of_stuck_instances,
             embedded_node_delivers_events_and_releases_its_resources,
+        },
+        seals::{
+            replica_that_starts_after_the_seal_starts_no_instance_until_the_seal_ends,
         },
         transport::{
             message_waits_for_a_peer_that_starts_later,

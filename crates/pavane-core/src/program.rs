@@ -278,7 +278,11 @@ pub struct PointInfo {
     pub codec: Codec,
     /// The join of two payloads, if the point is a join gather.
     pub join: Option<JoinFunction>,
+    /// Lists the names that travel with the value in a payload, if the point can be volatile and has any.
+    pub list_names: Option<NameLister>,
 }
+
+type NameLister = fn(&[u8]) -> Vec<(PartId, crate::Name)>;
 
 /// An expression of a procedure header. Its first argument is the role.
 pub type HeaderExpression<T> = fn(&dyn Any, &Context) -> T;

@@ -63,12 +63,16 @@ pub struct Keepalives {
     pub receivers: Vec<(u32, u64)>,
     /// The keys of the instances for whose later calls the node keeps messages.
     pub calling_instances: Vec<u64>,
+    /// The keys of the frames whose waiting messages add their [`MessageAddress::names`] to the receivers.
+    pub buffering_frames: Vec<u64>,
 }
 
 impl Keepalives {
     /// Returns whether they have no effect.
     pub fn is_empty(&self) -> bool {
-        self.receivers.is_empty() && self.calling_instances.is_empty()
+        self.receivers.is_empty()
+            && self.calling_instances.is_empty()
+            && self.buffering_frames.is_empty()
     }
 }
 
@@ -86,7 +90,7 @@ pub struct FrameTimers {
 }
 
 /// The receiver of a message that is not kept for ever.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct MessageAddress {
     /// The key of the frame; see [`FrameTimers::frame_keys`].
     pub frame_key: u64,
@@ -96,4 +100,6 @@ pub struct MessageAddress {
     pub needs_leader: bool,
     /// Whether the receiver stores it until its frame starts.
     pub is_durable: bool,
+    /// The node and the key of each frame whose name travels with the message.
+    pub names: Vec<(u32, u64)>,
 }

@@ -93,18 +93,38 @@ impl<'a> Run<'a> {
         age.is_none()
     }
 
+    /// Lists the names in the messages that the frames with `frame_keys` of `node` would have buffered.
+    fn list_buffered_names(&self, node: u32, frame_keys: &[u64]) -> Vec<(u32, u64)> {
+        let (transitions, mut names) = (self.semantics.transitions, Vec::new());
+        for &message in self.state.network.iter().filter(|_| !frame_keys.is_empty()) {
+            if let Some(address) = transitions.find_address(message)
+                && frame_keys.contains(&address.frame_key)
+                && (transitions.get_message(message).info.destinations).contains(&(node as usize))
+                && transitions.classify_message(self.state.nodes[node as usize], message)
+                    == Readiness::Later
+            {
+                names.extend(&address.names);
+            }
+        }
+        names
+    }
+
     /// Delivers the `keepalives` of the frame `key` of `node` if they are due, and those that pass them on.
     fn send_keepalives(&mut self, node: u32, key: u64, keepalives: &'a Keepalives) {
         let mut senders = VecDeque::from([(node, key, keepalives, 0)]);
         while let Some((node, key, keepalives, hop_count)) = senders.pop_front() {
-            if keepalives.is_empty() || !self.take_keepalive_turn(node, key) {
+            let mut receivers = keepalives.receivers.clone();
+            receivers.extend(self.list_buffered_names(node, &keepalives.buffering_frames));
+            if receivers.is_empty() && keepalives.calling_instances.is_empty()
+                || !self.take_keepalive_turn(node, key)
+            {
                 continue;
             }
             let timeout = self.get_current_frames(node).settings.abandon_timeout;
             for &instance in &keepalives.calling_instances {
                 self.start_period(node, Period::LaterCalls, instance, timeout);
             }
-            for &(node, key) in &keepalives.receivers {
+            for (node, key) in receivers {
                 let state = self.state.nodes[node as usize];
                 let (kept_keys, next) = self.semantics.transitions.trace_keepalive(state, key);
                 let keys = kept_keys.iter().chain([&key]);

@@ -1,6 +1,6 @@
 //! What the continuation needs to know about a long run: what a node reclaims, and what repeats.
 
-use pavane_core::{Delivery, FrameId, FrameStatus, KeepaliveEffect, Message, Node, encode};
+use pavane_core::{Delivery, FrameId, FrameStatus, KeepaliveEffect, Message, Name, Node, encode};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::channels::get_instance_id;
@@ -61,15 +61,21 @@ fn compute_frame_key(frame: FrameId) -> u64 {
 }
 
 impl SystemMachine {
-    fn convert_keepalives(&self, effect: KeepaliveEffect) -> Keepalives {
-        let receivers = effect.receivers.iter().flat_map(|name| {
+    /// Lists the node and the key of each frame that a keepalive for one of `names` can reach.
+    fn locate_names(&self, names: impl IntoIterator<Item = Name>) -> Vec<(u32, u64)> {
+        let frames = names.into_iter().flat_map(|name| {
             let nodes = self.plan.list_member_nodes(name.member).into_iter();
-            nodes.map(|node| (node as u32, compute_frame_key(name.frame)))
+            nodes.map(move |node| (node as u32, compute_frame_key(name.frame)))
         });
-        let instances = effect.calling_instances.iter().copied();
+        frames.collect()
+    }
+
+    fn convert_keepalives(&self, effect: KeepaliveEffect) -> Keepalives {
+        let list_keys = |frames: Vec<_>| frames.into_iter().map(compute_frame_key).collect();
         Keepalives {
-            receivers: receivers.collect(),
-            calling_instances: instances.map(compute_frame_key).collect(),
+            receivers: self.locate_names(effect.receivers),
+            calling_instances: list_keys(effect.calling_instances),
+            buffering_frames: list_keys(effect.buffering_frames),
         }
     }
 
@@ -109,7 +115,7 @@ impl SystemMachine {
     /// See [`Machine::find_address`](crate::machine::Machine::find_address).
     pub(super) fn inspect_address(&self, bytes: &[u8]) -> Option<MessageAddress> {
         let message = Envelope::decode_message(bytes).into_message()?;
-        let (header, (part, _)) = (&message.header, self.find_point(&message)?);
+        let (header, (part, point)) = (&message.header, self.find_point(&message)?);
         let is_durable = header.frame.is_durable();
         // Without channels, one message stands for its retransmissions too.
         let is_reliable = is_durable && header.delivery == Delivery::Once;
@@ -119,6 +125,11 @@ impl SystemMachine {
                 .then(|| compute_frame_key(get_instance_id(header.frame))),
             needs_leader: header.receiver.get_group_index().is_some(),
             is_durable,
+            names: self.locate_names(
+                (point.list_names.into_iter())
+                    .flat_map(|list_names| list_names(&message.payload))
+                    .map(|(_, name)| name),
+            ),
         })
     }
 

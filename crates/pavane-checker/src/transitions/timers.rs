@@ -47,10 +47,10 @@ impl Transitions {
     }
 
     /// See [`Machine::find_address`](crate::machine::Machine::find_address).
-    pub(crate) fn find_address(&self, message: MessageId) -> Option<MessageAddress> {
+    pub(crate) fn find_address(&self, message: MessageId) -> Option<&MessageAddress> {
         let find_address = || (self.machine).find_address(&self.get_message(message).bytes);
         let table = &self.timer_tables.addresses;
-        *table.get_or_insert(&message, find_address).1
+        table.get_or_insert(&message, find_address).1.as_ref()
     }
 
     /// See [`Machine::split_content`](crate::machine::Machine::split_content).

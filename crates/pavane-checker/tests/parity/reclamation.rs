@@ -51,6 +51,24 @@ choreography! {
         front.(()) -> worker._: ();
     }
 
+    /// `helper` awaits the worker, which takes its binding only after the loop.
+    on request bind_early(last_pause: u64) at front: Front {
+        let worker: Worker = front.(context.get_single_member::<Worker>());
+        front.(last_pause) -> worker.last_pause: u64;
+        let mut index: usize = worker.(0);
+        while worker.(index < 4) {
+            sleep worker.(Duration::from_secs(20));
+            worker.{ index += 1; }
+        }
+        sleep worker.(Duration::from_secs(last_pause));
+        let helper: Front = front.(front);
+        front.(()) -> helper._: ();
+        worker.(()) -> helper._: ();
+        helper.(()) -> front._: () timeout (TIMEOUT) else {
+            refuse front.(Refusal::new(RefusalKind::Unknown, "no answer"));
+        }
+    }
+
     /// Nothing but the early message ends the wait.
     on request await_early_message(pause: u64) at front: Front {
         spawn report_late(pause) at front;
@@ -135,6 +153,13 @@ fn a_running_loop_keeps_the_message_of_a_later_call() {
     for (last_pause, is_kept) in [(0, true), (70, false)] {
         let pauses = vec![20; 4];
         assert_progress(send_early::Request { pauses, last_pause }, is_kept);
+    }
+}
+
+#[test]
+fn a_running_loop_keeps_alive_the_name_in_a_waiting_message() {
+    for (last_pause, is_kept) in [(0, true), (70, false)] {
+        assert_progress(bind_early::Request { last_pause }, is_kept);
     }
 }
 

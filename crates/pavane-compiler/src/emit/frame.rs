@@ -297,6 +297,7 @@ impl PartEmitter<'_> {
                     .is_join
                     .then(|| code!(pavane_core::join_encoded::<#payload>)),
             );
+            let list_names = emit_option(self.emit_name_list(id));
             code! {
                 pavane_core::PointInfo {
                     name: #name,
@@ -306,6 +307,7 @@ impl PartEmitter<'_> {
                     arrival: pavane_core::Arrival::#arrival,
                     codec: pavane_core::Codec::of::<#payload>(),
                     join: #join,
+                    list_names: #list_names,
                 }
             }
         });

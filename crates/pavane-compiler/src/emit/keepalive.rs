@@ -1,8 +1,8 @@
 //! The methods by which a frame tells its node which names need keepalives, and the points that
 //! need no earlier message.
 
-use super::naming::PartEmitter;
-use crate::program::{ActionKind, LoopId, NameId};
+use super::naming::{PartEmitter, emit_payload};
+use crate::program::{ActionKind, LoopId, MessageId, NameId};
 use crate::project::{Fact, Local};
 use proc_macro2::TokenStream;
 use std::collections::BTreeSet;
@@ -69,6 +69,30 @@ impl PartEmitter<'_> {
         }))
     }
 
+    /// Returns whether the call or `par` at `node` can get a message for a later iteration of the loop `id`, and
+    /// would wait for it without a timeout. With one, such a message may as well be late.
+    fn has_early_sender(&self, node: usize, id: LoopId) -> bool {
+        let Some(action) = self.graph.get_action(node) else {
+            return false;
+        };
+        let participants = match &self.procedure[action].kind {
+            ActionKind::Call(call) => call.participants.clone(),
+            ActionKind::Par(bodies) => (bodies.iter())
+                .flat_map(|&body| self.procedure[body].participants.iter().copied())
+                .collect(),
+            _ => Vec::new(),
+        };
+        let get_inner_binder = |name: &NameId| {
+            let scope = &self.graph.scopes[name];
+            (scope.binder).filter(|_| self.graph.loops[&id].contains_node(scope.nodes.start))
+        };
+        let can_run_ahead = |name| {
+            !std::iter::successors(Some(name), get_inner_binder).any(|name| name == self.part.name)
+        };
+        !self.procedure.inner_timeouts.contains_key(&action)
+            && participants.into_iter().any(can_run_ahead)
+    }
+
     /// Returns whether one of `calls` may follow the loop that repeats `state`, or one that it waits for.
     /// With `is_iterating`, the former loop is the one that runs.
     fn has_later_calls(&self, state: usize, calls: &[usize], is_iterating: bool) -> bool {
@@ -83,7 +107,10 @@ impl PartEmitter<'_> {
                         .is_some_and(|id| matches!(self.procedure[id].kind, ActionKind::Call(_))))
         });
         (calls.iter().rev()).any(|&call| {
-            call > start && own_loop.is_none_or(|id| !self.graph.loops[&id].is_on_cycle(call))
+            call > start
+                && own_loop.is_none_or(|id| {
+                    !self.graph.loops[&id].is_on_cycle(call) || self.has_early_sender(call, id)
+                })
         })
     }
 
@@ -101,6 +128,31 @@ impl PartEmitter<'_> {
                 code!(skipped_names.extend(::core::iter::repeat(#part).zip(#ident.list_names()));)
             }
             false => code!(skipped_names.push((#part, *#ident));),
+        })
+    }
+
+    /// Returns `PointInfo::list_names` of `message`, if it has one.
+    pub(super) fn emit_name_list(&self, message: MessageId) -> Option<TokenStream> {
+        let (mut patterns, mut statements) = (Vec::new(), Vec::new());
+        for &fact in &self.projection.points[&message].facts {
+            let statement = match fact {
+                Fact::Name(name) => self.emit_skipped_name(name),
+                _ => None,
+            };
+            let ident = self.get_ident(Local::Fact(fact));
+            patterns.push(statement.as_ref().map_or(code!(_), |_| code!(#ident)));
+            statements.extend(statement);
+        }
+        let (pattern, ty) = (
+            emit_payload(code!(_), patterns.into_iter()),
+            self.emit_payload_type(message),
+        );
+        (self.procedure.can_be_volatile() && !statements.is_empty()).then(|| code! {
+            |__payload| {
+                let mut skipped_names = ::std::vec::Vec::new();
+                if let ::core::result::Result::Ok(#pattern) = &pavane_core::decode::<#ty>(__payload) { #(#statements)* }
+                skipped_names
+            }
         })
     }
 

@@ -1,9 +1,11 @@
 //! Keeps volatile names from being abandoned while they wait for a loop that sends them nothing.
 //!
-//! A frame in a loop, and its callers, send keepalives to the names that they still address. A receiver
+//! A frame in a loop, and its callers, send keepalives to the names that they still address, and to those
+//! in their buffered messages, which a name that runs ahead has bound. A receiver
 //! passes one on to its own names, which may wait for it in turn. Durable frames send and pass them on
 //! too, since a keyed instance can have volatile callers.
 
+use super::entry::Entry;
 use super::{RoleExecutor, StepContext};
 use crate::{Delivery, FrameId, Header, Iteration, Message, Name, Output, PartId};
 use std::{collections::BTreeSet, time::Duration};
@@ -18,6 +20,29 @@ pub struct KeepaliveEffect {
     pub receivers: Vec<Name>,
     /// The instances, by an address with the path 0, for whose later calls the node keeps messages.
     pub calling_instances: Vec<FrameId>,
+    /// The frames whose buffered messages may have names, which get one too.
+    pub buffering_frames: Vec<FrameId>,
+}
+
+fn can_buffer_names(entry: &Entry) -> bool {
+    !entry.id.is_durable() && (entry.part.points.iter()).any(|point| point.list_names.is_some())
+}
+
+/// Lists the names in the messages that `entry` has not taken yet, once each.
+fn list_buffered_names(entry: &Entry) -> Vec<(PartId, Name)> {
+    let messages = can_buffer_names(entry).then(|| entry.list_mailbox().iter());
+    let mut names = Vec::new();
+    for Message { header, payload } in messages.into_iter().flatten() {
+        let list_names = entry.part.points[usize::from(header.point)].list_names;
+        names.extend(
+            list_names
+                .into_iter()
+                .flat_map(|list_names| list_names(payload)),
+        );
+    }
+    let mut addresses = BTreeSet::new();
+    names.retain(|(_, name)| addresses.insert((name.member.to_bits(), name.frame)));
+    names
 }
 
 impl RoleExecutor {
@@ -56,7 +81,8 @@ impl RoleExecutor {
         let names = entry
             .frame
             .iter()
-            .flat_map(|frame| frame.list_skipped_names(is_iterating));
+            .flat_map(|frame| frame.list_skipped_names(is_iterating))
+            .chain(list_buffered_names(entry));
         let create_message = |(part, name): (PartId, Name)| {
             let header = Header {
                 sender: self.services.member,
@@ -147,6 +173,10 @@ impl RoleExecutor {
         KeepaliveEffect {
             receivers: names.map(|(_, name)| name).collect(),
             calling_instances: self.list_calling_instances(slots, iterating_slot),
+            buffering_frames: (slots.iter().map(|&slot| &self.entries.slots[slot]))
+                .filter(|entry| can_buffer_names(entry))
+                .map(|entry| entry.id)
+                .collect(),
         }
     }
 

@@ -135,6 +135,30 @@ choreography! {
         b.(()) -> a._: ();
     }
 
+    /// `a` leaves the loop at once. Its messages are for later calls and blocks of `b`, or bind names that await `b`.
+    on request produce_ahead(variant: u8) at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        while a.(self.value < ITERATION_COUNT) {
+            a.{ self.value += 1; }
+            match a.(variant) {
+                0 => { call report() at a with b; }
+                1 => { par { a.(()) -> b._: (); } and { yield b; } }
+                _ => { let c: Peer = a.(get_peer(context, 2)); a.(()) -> c._: (); b.(()) -> c._: (); c.(()) -> b._: (); }
+            }
+            sleep b.(DELAY);
+        }
+        b.(()) -> a._: ();
+    }
+
+    on request bind_after_loop() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        while b.(self.value < ITERATION_COUNT) { sleep b.(DELAY); b.{ self.value += 1; } }
+        let c: Peer = a.(get_peer(context, 2));
+        a.(()) -> c._: ();
+        b.(()) -> c._: ();
+        c.(()) -> a._: ();
+    }
+
     procedure answer_late(delay_count: u32) at a: Peer {
         let b: Peer = a.(get_peer(context, 1));
         a.(delay_count) -> b.delay_count: u32;
@@ -266,6 +290,17 @@ fn an_inner_loop_keeps_alive_the_names_and_messages_of_an_outer_one() {
 #[test]
 fn a_loop_keeps_alive_a_name_that_has_run_ahead() {
     assert_eq!(run_request(produce_items::Request {}).0, [true]);
+}
+
+#[test]
+fn a_loop_keeps_the_messages_and_names_of_its_later_iterations() {
+    let responses = [0, 1, 2].map(|variant| run_request(produce_ahead::Request { variant }).0);
+    assert_eq!(responses, [[true]; 3]);
+}
+
+#[test]
+fn a_loop_keeps_alive_a_name_whose_binding_it_has_not_taken_yet() {
+    assert_eq!(run_request(bind_after_loop::Request {}).0, [true]);
 }
 
 #[test]

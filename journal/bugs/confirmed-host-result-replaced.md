@@ -12,3 +12,6 @@
 **Cost.** A completion for a durable caller waits for one sync, and has one more step in the checker.
 
 **Test.** `completion_is_confirmed_only_once_its_result_is_stored`.
+
+**After a restart.** A call is unknown to its role until the resumed caller takes its first step, so a completion before that was confirmed and dropped. The node runs 4,096 steps at once, and with 5,000 callers
+`completion_before_the_first_step_of_a_restarted_caller_is_its_result` failed. A completion of an unknown call now waits until the loaded frames have had their turn. A `yield` would not do, since it has the same limit.

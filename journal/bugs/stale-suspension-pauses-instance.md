@@ -10,8 +10,18 @@
 
 That alone allows a loop of exits: another leader may end the instance by a timeout, and panic in the next one. So a replica does it once for each procedure, and its next suspension there needs a resolution.
 
-**Not covered.** A step of a frame that was not committed, such as the first one. No stored state shows whether another leader has run it.
+Both rules first left healthy instances paused:
 
-**Cost.** A replicated role hashes each durable frame that it stores. A panic that recurs in new instances can end a replica twice.
+| Case | Evidence now |
+|---|---|
+| The frame was not committed before the step | It is stored with an encoding that this replica never wrote, and has left its initial state |
+| The first step of a timer or condition, or of what it spawns, whose instance no other leader has | The table `Node.frames.terms` has the last term in which such a step ran. A frame would not do, since an instance may end in its first step |
+| The second panic of a procedure, however much later | It counts as a first one if the replica had led for an hour. A loop of exits cannot be that slow |
 
-**Test.** `suspension_ends_only_if_another_leader_has_run_its_step`, which failed with "after 5 s", and `second_suspension_of_a_procedure_needs_a_resolution`.
+Retrying whenever another replica has led was rejected: a deterministic panic would then end each replica twice. Ending the rule for second panics at the first instance that succeeds was too,
+since every other instance may panic. A second panic within the hour needs a resolution, because no stored state tells it from such a loop.
+
+**Cost.** A replicated role hashes each durable frame that it stores, and writes one row in each term for each part that a durable timer or condition starts. A panic that recurs in new instances can end a replica twice, and once more for each hour that it leads.
+
+**Test.** `suspension_ends_only_if_another_leader_has_run_its_step`, which failed with "after 5 s", and `second_suspension_of_a_procedure_needs_a_resolution`. These failed before the three cases:
+`suspension_at_a_first_message_ends_only_if_another_leader_has_run_its_step`, `suspension_of_a_timer_ends_only_if_a_later_leader_has_run_its_first_step` and `second_suspension_of_a_procedure_ends_if_the_replica_has_led_for_an_hour`.

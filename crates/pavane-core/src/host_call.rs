@@ -44,6 +44,12 @@ impl HostCallEvent {
 }
 
 impl crate::Context<'_> {
+    /// Returns whether a stored frame whose condition held at the role's start has not had its turn yet.
+    #[doc(hidden)]
+    pub fn is_resuming_frames(&self) -> bool {
+        self.services.waiters.recovered_count > 0
+    }
+
     /// Returns a random number that is constant in this process, or `None` in the checker.
     #[doc(hidden)]
     pub fn get_process_nonce(&self) -> Option<u64> {

@@ -121,6 +121,7 @@ choreography! {
         /// The encoded result.
         payload: Vec<u8>,
     ) at caller: HostCaller {
+        wait caller.(self.calls.contains_key(&id) || !context.is_resuming_frames());
         if caller.(!self.calls.contains_key(&id) && may_await_resumption(&id, context)) {
             refuse caller.(Refusal::new(RefusalKind::Unknown, "the caller may be paused, so its result is not stored"));
         }

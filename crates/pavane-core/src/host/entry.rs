@@ -1,6 +1,7 @@
 //! The table of a role's frames, with what the node keeps beside each.
 
 use super::pending_returns::PendingReturn;
+use super::step_history::StoredHashes;
 use super::suspension::Attribution;
 use super::{awaited_groups::AwaitedGroups, mailbox::Mailbox, waiters::Registration};
 use crate::Slots;
@@ -49,8 +50,8 @@ pub(super) struct Extras {
     pub pending_return: Option<Box<PendingReturn>>,
     /// The number of the batch that first stores this instance, and the attribution of the step that created it.
     pub creator: Option<(u64, Box<Attribution>)>,
-    /// In a replicated role, the number of batches whose commit includes the frame's last stored encoding, and its hash.
-    pub stored_hash: Option<(u64, u64)>,
+    /// Empty unless the role is replicated.
+    pub stored_hashes: StoredHashes,
     /// The outermost caller, while the entry counts in [`Entries::count_pending_calls`].
     pending_root: Option<FrameId>,
 }

@@ -23,6 +23,7 @@ mod schedule;
 mod services;
 mod state;
 mod step;
+mod step_history;
 mod stored_build;
 mod stored_frames;
 mod stored_keys;
@@ -130,6 +131,8 @@ pub(crate) struct RoleExecutor {
     stored_build: StoredBuild,
     stored_keys: StoredKeys,
     uptime: uptime::Uptime,
+    /// In a replicated role, the last term in which each timer or condition has caused the first step of each part.
+    first_step_terms: crate::Table<u64, u64>,
     collector: collector::Collector,
     triggers: Vec<triggers::Trigger>,
     /// The indices of the triggers on conditions and timers.
@@ -151,6 +154,7 @@ struct AllFields<'a> {
     stored_build: &'a mut StoredBuild,
     stored_keys: &'a mut StoredKeys,
     uptime: &'a mut uptime::Uptime,
+    first_step_terms: &'a mut crate::Table<u64, u64>,
     channels: &'a mut channels::Channels,
 }
 
@@ -164,6 +168,7 @@ impl DurableFields for AllFields<'_> {
             visit("Node.frames.build", &mut self.stored_build.writer);
             visit("Node.frames.code", &mut self.stored_keys.rows);
             visit("Node.frames.uptime", &mut self.uptime.stored_us);
+            visit("Node.frames.terms", self.first_step_terms);
         }
     }
 
@@ -174,6 +179,7 @@ impl DurableFields for AllFields<'_> {
         *self.stored_build = StoredBuild::default();
         *self.stored_keys = StoredKeys::default();
         *self.uptime = Default::default();
+        *self.first_step_terms = Default::default();
         *self.channels = Default::default();
     }
 
@@ -215,6 +221,7 @@ impl RoleExecutor {
             stored_build: StoredBuild::default(),
             stored_keys: StoredKeys::default(),
             uptime: Default::default(),
+            first_step_terms: Default::default(),
             collector: Default::default(),
             tasks: VecDeque::new(),
             held: Default::default(),
@@ -237,6 +244,7 @@ impl RoleExecutor {
             stored_build,
             stored_keys,
             uptime,
+            first_step_terms,
             services,
             storage,
             ..
@@ -249,6 +257,7 @@ impl RoleExecutor {
                 stored_build,
                 stored_keys,
                 uptime,
+                first_step_terms,
                 channels: &mut services.channels,
             },
         )
@@ -367,8 +376,13 @@ impl RoleExecutor {
                 }
             }
         }
-        self.services.waiters.last_ticket = last_ticket;
-        self.services.waiters.ready.extend(later_slots);
+        let waiters = &mut self.services.waiters;
+        waiters.last_ticket = last_ticket;
+        // The checker does not run the queue.
+        if !step_context.environment.is_checked() {
+            waiters.recovered_count = waiters.ready.len();
+        }
+        waiters.ready.extend(later_slots);
     }
 
     /// Drops everything volatile, and refuses the requests that were not answered.

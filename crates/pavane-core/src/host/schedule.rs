@@ -54,6 +54,8 @@ impl RoleExecutor {
             }
             let slot = ready.pop_front().expect("a frame is queued");
             (entry_count, state_count) = (entry_count - 1, state_count - 1);
+            let recovered_count = &mut self.services.waiters.recovered_count;
+            *recovered_count = recovered_count.saturating_sub(1);
             if !self.entries.slots.contains(slot) || self.pause_if_congested(slot) {
                 continue;
             }

@@ -165,7 +165,6 @@ impl RoleExecutor {
     ) -> io::Result<Vec<usize>> {
         let (mut restored, mut outdated_slots) = (Vec::new(), Vec::new());
         let mut caller_indices = BTreeMap::new();
-        self.end_stale_suspensions();
         for bytes in self.stored_frames.list_frames() {
             let mut input = bytes.as_slice();
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
@@ -222,6 +221,7 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
             restored.push(entry);
         }
         self.restore_links(&mut restored);
+        self.end_stale_suspensions();
         let is_checked = step_context.environment.is_checked();
         for slot in self.link_keyed_callers(&caller_indices) {
             if self.entries.slots[slot].wait_sequence == 0 && !is_checked {

@@ -338,6 +338,7 @@ impl RoleExecutor {
             }
             None => Wait::Done,
         };
+        self.record_first_step(slot);
         self.complete_step(step_context, slot, wait, is_abandoned);
         Ok(())
     }

@@ -7,12 +7,13 @@
 //! A step counts as one of its outermost caller, which could otherwise call it again.
 
 use super::entry::Entry;
+use super::step_history::StepHistory;
 use super::{RoleExecutor, StepContext};
 use crate::{FrameId, PartInfo, ProcedureInfo, TriggerKind, Wake, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{io, rc::Rc};
+use std::{io, rc::Rc, time::Duration};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The number of suspensions at which the resolved ones are forgotten.
@@ -20,6 +21,9 @@ const SUSPENSION_LIMIT: usize = 256;
 
 /// The number of callers that the attribution of a step visits. It keeps deep recursion linear.
 pub(super) const MAX_CALLER_COUNT: usize = 256;
+
+/// A replica that has led for this long before a panic is in no loop of exits.
+const STABLE_RUNNING_TIME: Duration = Duration::from_secs(3600);
 
 /// An operator's decision about a suspended instance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +65,9 @@ pub struct Suspension {
     resolution: Option<Resolution>,
     /// Version 0.4.0 stored none.
     repeats: Option<Repeats>,
-    /// In a replicated role, the encoded address of the frame that took the step, and a hash of its committed encoding.
+    /// That of the frame that took the step. Without it, only a resolution ends the suspension.
     #[serde(default)]
-    committed_frame: Option<(Vec<u8>, u64)>,
+    history: Option<StepHistory>,
     /// Whether its cause is a message that does not decode. The next process may decode it.
     #[serde(skip)]
     is_transient: bool,
@@ -130,8 +134,9 @@ struct RunningStep {
     site: u32,
     is_triggered: bool,
     is_replicated: bool,
-    /// See [`Suspension::committed_frame`].
-    committed_frame: Option<(FrameId, u64)>,
+    history: Option<StepHistory>,
+    /// Whether the role has run for [`STABLE_RUNNING_TIME`].
+    is_role_stable: bool,
 }
 
 /// The values of `running_step` and `running_caller_paths` in [`Suspensions`].
@@ -209,7 +214,6 @@ impl Suspensions {
         let mut by_frame = self.by_frame.borrow_mut();
         // If each leader ended the instances of the others by their timeouts, the replicas would exit in turn.
         let is_first_panic = !(by_frame.values()).any(|entry| entry.is_stale(&instance.procedure));
-        let committed_frame = step.committed_frame.filter(|_| is_first_panic);
         if by_frame.len() >= SUSPENSION_LIMIT {
             by_frame.retain(|_, entry| entry.resolution.is_none());
         }
@@ -218,7 +222,9 @@ impl Suspensions {
             encoded_frame_id,
             suspends_trigger: step.is_triggered,
             resolution: None,
-            committed_frame: committed_frame.map(|(id, hash)| (encode(&id), hash)),
+            history: step
+                .history
+                .filter(|_| is_first_panic || step.is_role_stable),
             is_transient: repeats.is_none(),
             repeats,
         };
@@ -249,7 +255,7 @@ impl Suspensions {
         };
         if suspension.resolution.is_some() {
             let mut successor = suspension.clone();
-            (suspension.repeats, successor.committed_frame) = (None, None);
+            (suspension.repeats, successor.history) = (None, None);
             successor.instance.id = format_instance_id(entry.id);
             (successor.encoded_frame_id, successor.resolution) = (encode(&entry.id), None);
             by_frame.insert(entry.id, successor);
@@ -339,30 +345,23 @@ impl RoleExecutor {
             site,
             is_triggered,
             is_replicated: self.has_replicated_log,
-            committed_frame: (entry.extras.as_ref())
-                .and_then(|extras| extras.stored_hash)
-                .filter(|&(batch_count, _)| batch_count <= self.held.released_count)
-                .map(|(_, hash)| (entry.id, hash)),
+            history: self.get_step_history(entry),
+            is_role_stable: self.is_stable(),
         }));
         true
     }
 
-    /// Notes that the frame at `slot` has the encoding `bytes` once `batch_count` batches are committed.
-    pub(super) fn record_stored_hash(&mut self, slot: usize, bytes: &[u8], batch_count: u64) {
-        if self.has_replicated_log {
-            self.entries.slots[slot].get_extras().stored_hash = Some((batch_count, xxh3_64(bytes)));
-        }
+    fn is_stable(&self) -> bool {
+        self.uptime.get_running_time() >= STABLE_RUNNING_TIME
     }
 
-    /// Ends the suspensions whose frames another leader has changed or ended since the panic. A role calls it
-    /// when it starts.
+    /// Ends the suspensions whose step another leader has run since the panic. A role calls it once it has
+    /// loaded its frames.
     pub(super) fn end_stale_suspensions(&self) {
         for entry in self.suspended.shared.by_frame.borrow_mut().values_mut() {
             if self.has_replicated_log
                 && entry.resolution.is_none()
-                && let Some((encoded_id, hash)) = &entry.committed_frame
-                && let Ok(id) = decode(encoded_id)
-                && (self.stored_frames.get(&id)).is_none_or(|bytes| xxh3_64(bytes) != *hash)
+                && (entry.history.as_ref()).is_some_and(|history| self.has_run_step(history))
             {
                 (entry.resolution, entry.repeats) = (Some(Resolution::Retry), None);
             }
@@ -397,7 +396,8 @@ impl RoleExecutor {
                     site: frame.map_or(0, |frame| frame.get_site()),
                     is_triggered: false,
                     is_replicated: self.has_replicated_log,
-                    committed_frame: None,
+                    history: None,
+                    is_role_stable: false,
                 };
                 shared.add_suspension(step, &format!("a message does not decode: {cause}"), None);
             }
@@ -431,7 +431,8 @@ impl RoleExecutor {
                     site: child.frame.as_ref().map_or(0, |frame| frame.get_site()),
                     is_triggered: true,
                     is_replicated: self.has_replicated_log,
-                    committed_frame: None,
+                    history: self.get_step_history(child),
+                    is_role_stable: self.is_stable(),
                 };
                 *attribution = Some(Box::new(Attribution(Some(step), Vec::new())));
             }

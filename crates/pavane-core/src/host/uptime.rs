@@ -32,6 +32,11 @@ impl Uptime {
         (self.last_deadline, self.has_recorded_stop) = (Duration::ZERO, false);
     }
 
+    /// Returns the time from the start of the role to its last round.
+    pub fn get_running_time(&self) -> Duration {
+        self.now.saturating_sub(self.start_time)
+    }
+
     fn convert_to_uptime(&self, time: Duration) -> u64 {
         let elapsed_us = time.saturating_sub(self.start_time).as_micros();
         self.start_us

@@ -41,6 +41,8 @@ pub(crate) struct Waiters {
     pub(super) is_poll_due: bool,
     pub(super) round_count: u64,
     pub(super) ready: VecDeque<usize>,
+    /// The frames at the front of `ready` that the role's start has loaded.
+    pub recovered_count: usize,
     pub(super) yielded: Vec<usize>,
 }
 

@@ -53,8 +53,7 @@ fn send_request<C: Call>(node: &mut Node, request: C) {
     node.handle_request(0, index.unwrap(), &pavane::encode(&request));
 }
 
-/// Starts the only node of a new cluster, and returns it with its first call.
-fn start_call(kind: NodeKind, seed: u64) -> (Node, PendingCall<DrawNumber>) {
+fn create_node(kind: &NodeKind, seed: u64) -> Node {
     let membership = Membership::new(&describe_system(), &[(kind.name, 1)]).unwrap();
     let config = NodeConfig {
         membership: membership.into(),
@@ -64,7 +63,12 @@ fn start_call(kind: NodeKind, seed: u64) -> (Node, PendingCall<DrawNumber>) {
         mode: Mode::Production,
         volatile_fields: Vec::new(),
     };
-    let mut node = Node::new(&kind, config);
+    Node::new(kind, config)
+}
+
+/// Starts the only node of a new cluster, and returns it with its first call.
+fn start_call(kind: NodeKind, seed: u64) -> (Node, PendingCall<DrawNumber>) {
+    let mut node = create_node(&kind, seed);
     node.start(seed).unwrap();
     send_request(&mut node, draw::Request {});
     node.run_ready();
@@ -97,6 +101,42 @@ fn completion_is_confirmed_only_once_its_result_is_stored() {
     let responses =
         outputs.filter(|output| matches!(output, Output::Response { result: Ok(_), .. }));
     assert_eq!(responses.count(), 2);
+}
+
+/// The second count is above the number of steps that a node runs at once.
+#[test]
+fn completion_before_the_first_step_of_a_restarted_caller_is_its_result() {
+    for caller_count in [1, 5_000] {
+        let mut node = create_node(&nodes::server(), 1);
+        node.start(1).unwrap();
+        (0..caller_count).for_each(|_| send_request(&mut node, draw::Request {}));
+        let write = node.take_write().unwrap();
+        node.handle_synced(write.offset + write.bytes.len() as u64);
+        let last_call = (0..caller_count)
+            .map(|_| take_call(&mut node))
+            .last()
+            .unwrap();
+
+        let mut node = create_node(&nodes::server(), 2);
+        node.recover(write.offset, &write.bytes).unwrap();
+        node.start(2).unwrap();
+        for output in [7, 8] {
+            send_request(&mut node, last_call.create_completion(&output));
+            let mut results = (0..10).flat_map(|_| {
+                node.run_ready();
+                if let Some(write) = node.take_write() {
+                    node.handle_synced(write.offset + write.bytes.len() as u64);
+                }
+                Vec::from_iter(std::iter::from_fn(|| node.poll_output()))
+            });
+            assert!(results.any(|output| matches!(output, Output::Response { result: Ok(_), .. })));
+            assert_eq!(
+                *node.get_role::<Server>().unwrap().number,
+                7,
+                "{caller_count}"
+            );
+        }
+    }
 }
 
 /// The frames that version 0.6.0 has stored cannot be drained without their host.

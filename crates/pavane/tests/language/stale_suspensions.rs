@@ -10,13 +10,40 @@ choreography! {
     protocol Billing;
 
     role Log { last_index: u64 }
-    role Service { divisor: u64, durable total: Cell<u64> }
+    role Service { divisor: u64, durable total: Cell<u64>, durable variant: Cell<u8> }
     node replica { Log, replicated Service }
 
-    durable on timer bill at service: Service every (Duration::from_secs(3)) {
+    durable on timer bill at service: Service every (Duration::from_secs(3)) when (*self.variant == 0) {
         sleep service.(Duration::from_secs(2));
         service.{ *self.total += 1 / self.divisor; }
     }
+
+    durable on timer audit at service: Service every (Duration::from_secs(3)) when (*self.variant == 1) {
+        service.{ *self.total += 1 / self.divisor; }
+        sleep service.(Duration::from_secs(2));
+    }
+
+    durable on timer count at service: Service every (Duration::from_secs(3)) when (*self.variant == 2) {
+        service.{ *self.total += 1 / self.divisor; }
+    }
+
+    durable procedure add_quotient() at service: Service { service.{ *self.total += 1 / self.divisor; } }
+
+    on timer spawn_count at service: Service every (Duration::from_secs(3)) when (*self.variant == 3) {
+        spawn add_quotient() at service;
+    }
+
+    durable on request send_count() at log: Log {
+        let service: Service = log.(context.get_single_member::<Service>());
+        log.(()) -> service._: ();
+        service.{ *self.total += 1 / self.divisor; }
+        sleep service.(Duration::from_secs(10));
+        service.{ *self.total += 1; }
+    }
+
+    on request select_timer(variant: u8) at service: Service { service.{ *self.variant = variant; } }
+
+    on request clear_divisor() at service: Service { service.{ self.divisor = 0; } }
 
     on request set_divisor() at service: Service { service.{ self.divisor = 1; } }
 
@@ -38,7 +65,7 @@ fn start_leader() -> Cluster {
 
 fn run_leader(cluster: &mut Cluster, second_count: usize) {
     for _ in 0..second_count {
-        cluster.advance_time(Duration::from_secs(1));
+        cluster.run_for(Duration::from_secs(1));
         cluster.send_request(0, commit::Request {});
     }
 }
@@ -56,9 +83,22 @@ fn take_over(second_count: usize, suspensions: &Rc<Suspensions>) -> Cluster {
     let mut cluster = start_leader();
     cluster.send_request(0, set_divisor::Request {});
     run_leader(&mut cluster, second_count);
+    change_leader(&mut cluster, 2, suspensions);
+    cluster
+}
+
+fn change_leader(cluster: &mut Cluster, term: u64, suspensions: &Rc<Suspensions>) {
     cluster.send_request(0, step_down::Request {});
     cluster.nodes[0].set_suspensions(suspensions);
-    cluster.send_request(0, lead::Request { term: 2 });
+    cluster.send_request(0, lead::Request { term });
+}
+
+/// Returns the leader of `term`, on which only the timer `variant` runs.
+fn start_with_timer(variant: u8, term: u64) -> Cluster {
+    let mut cluster = start_leader();
+    cluster.send_request(0, select_timer::Request { variant });
+    cluster.send_request(0, commit::Request {});
+    change_leader(&mut cluster, term, &Rc::default());
     cluster
 }
 
@@ -87,6 +127,56 @@ fn second_suspension_of_a_procedure_needs_a_resolution() {
     let suspensions = suspend_instance(take_over(5, &suspensions), &suspensions);
     assert_eq!(count_further_bills(take_over(5, &suspensions)), 0);
     assert_eq!(suspensions.list_instances().len(), 1);
+}
+
+#[test]
+fn second_suspension_of_a_procedure_ends_if_the_replica_has_led_for_an_hour() {
+    let suspensions = suspend_instance(start_leader(), &Rc::default());
+    let mut cluster = take_over(5, &suspensions);
+    cluster.send_request(0, set_divisor::Request {});
+    run_leader(&mut cluster, 3600);
+    cluster.send_request(0, clear_divisor::Request {});
+    let suspensions = suspend_instance(cluster, &suspensions);
+    assert!(count_further_bills(take_over(5, &suspensions)) > 0);
+}
+
+#[test]
+fn suspension_of_a_timer_ends_only_if_a_later_leader_has_run_its_first_step() {
+    for variant in 1..=3 {
+        for (term, second_count, is_stale) in [(2, 5, false), (4, 1, false), (4, 5, true)] {
+            let suspensions = suspend_instance(start_with_timer(variant, 3), &Rc::default());
+            let mut cluster = start_with_timer(variant, term);
+            cluster.send_request(0, set_divisor::Request {});
+            run_leader(&mut cluster, second_count);
+            change_leader(&mut cluster, 5, &suspensions);
+            let bill_count = count_further_bills(cluster);
+            assert_eq!(
+                bill_count > 0,
+                is_stale,
+                "timer {variant}, term {term}, {second_count} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn suspension_at_a_first_message_ends_only_if_another_leader_has_run_its_step() {
+    let send_count = |term| {
+        let mut cluster = start_with_timer(u8::MAX, term);
+        cluster.send_request(0, send_count::Request {});
+        cluster
+    };
+    for is_stale in [false, true] {
+        let suspensions = suspend_instance(send_count(2), &Rc::default());
+        let mut cluster = send_count(3);
+        match is_stale {
+            true => cluster.send_request(0, set_divisor::Request {}),
+            false => cluster.nodes[0].set_suspensions(&suspensions),
+        }
+        run_leader(&mut cluster, 2);
+        change_leader(&mut cluster, 4, &suspensions);
+        assert_eq!(count_further_bills(cluster) > 0, is_stale);
+    }
 }
 
 /// `resolve` must know that only the leader can end the instance.

@@ -26,10 +26,7 @@ One case of `linearizability_without_any_result_is_unexercised` expected a vacuo
 
 With the fixes undone, each of the tests in `tests/parity` above fails, most with `passed`.
 
-## Still open
-
-An interruption still excuses the frames of the same statement in other iterations and calls of its instance. Their addresses are hashes, from which the interrupted frame cannot be derived without the lineage
-of a search with channels. `an_interruption_does_not_hide_the_leak_of_another_iteration` is expected to fail.
+An interruption still excused [other iterations and calls](interruption-excuses-other-iterations.md).
 
 ## Suspicions that needed no change
 

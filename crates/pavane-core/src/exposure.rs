@@ -112,14 +112,20 @@ pub(crate) fn format_privately(value: &dyn fmt::Debug, mut text: String) -> Stri
     text
 }
 
-/// Returns whether the elements of `sorted_values` that compare as equal have one text.
-pub(crate) fn are_ties_identical<V: Ord + fmt::Debug>(sorted_values: &[V]) -> bool {
+/// Returns the text and the encoding of `value`, without exposing its members. Each may omit a field.
+fn describe_value(value: &(impl fmt::Debug + BorshSerialize)) -> (String, Option<Vec<u8>>) {
+    let encoding = hide_exposure(|| borsh::to_vec(value).ok());
+    (format_privately(value, String::new()), encoding)
+}
+
+/// Returns whether the elements of `sorted_values` that compare as equal have one text and one encoding.
+pub(crate) fn are_ties_identical<V: Ord + fmt::Debug + BorshSerialize>(
+    sorted_values: &[V],
+) -> bool {
     (sorted_values.chunk_by(|left, right| left.cmp(right).is_eq()))
         .filter(|ties| ties.len() > 1)
         .all(|ties| {
-            let mut texts = ties
-                .iter()
-                .map(|value| format_privately(value, String::new()));
+            let mut texts = ties.iter().map(describe_value);
             let first_text = texts.next();
             texts.all(|text| Some(text) == first_text)
         })
@@ -127,13 +133,12 @@ pub(crate) fn are_ties_identical<V: Ord + fmt::Debug>(sorted_values: &[V]) -> bo
 
 /// Returns whether every order of the operands `0..operand_count` has the same join. By induction that
 /// holds if, for each subset, the choice of its last operand does not matter.
-pub(crate) fn is_join_unordered<J: Join + fmt::Debug>(
+pub(crate) fn is_join_unordered<J: Join + fmt::Debug + BorshSerialize>(
     operand_count: usize,
     create_operand: impl Fn(usize) -> J,
 ) -> bool {
-    let format_value = |value: &dyn fmt::Debug| format_privately(value, String::new());
     let mut operands = Vec::from_iter(
-        (0..operand_count).map(|index| (format_value(&create_operand(index)), index)),
+        (0..operand_count).map(|index| (describe_value(&create_operand(index)), index)),
     );
     operands.sort_unstable();
     let classes = Vec::from_iter(operands.chunk_by(|left, right| left.0 == right.0));
@@ -152,7 +157,7 @@ pub(crate) fn is_join_unordered<J: Join + fmt::Debug>(
                 .iter()
                 .chain(&indices[last + 1..])
                 .chain([&indices[last]]);
-            format_value(&order.map(|&index| create_operand(index)).reduce(J::join))
+            describe_value(&order.map(|&index| create_operand(index)).reduce(J::join))
         };
         let positions =
             (0..indices.len()).filter(|&last| indices.get(last + 1) != Some(&indices[last]));
@@ -181,4 +186,57 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut output = Vec::new();
     encode_into(value, &mut output);
     output
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemberMap, Min};
+
+    /// All of them compare as equal, and have one text.
+    #[derive(BorshSerialize)]
+    struct Secret(u8);
+
+    impl fmt::Debug for Secret {
+        fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("redacted")
+        }
+    }
+
+    impl PartialEq for Secret {
+        fn eq(&self, _: &Self) -> bool {
+            true
+        }
+    }
+
+    impl Eq for Secret {}
+
+    impl PartialOrd for Secret {
+        fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+
+    impl Ord for Secret {
+        fn cmp(&self, _: &Self) -> std::cmp::Ordering {
+            std::cmp::Ordering::Equal
+        }
+    }
+
+    #[test]
+    fn ties_with_one_text_expose_their_members_if_their_encodings_differ() {
+        for (values, expected_ids) in [([7, 7], 0), ([7, 8], 0b11)] {
+            let entries = [0, 1].map(|index| (Member::from_node(index), Secret(values[index])));
+            let map = MemberMap::from_iter(entries);
+            track_exposure(u128::MAX);
+            map.list_sorted_values();
+            assert_eq!(
+                track_exposure(u128::MAX),
+                expected_ids,
+                "sorting {values:?}"
+            );
+            map.join_values(|secret| Min(Secret(secret.0)));
+            assert_eq!(track_exposure(0), expected_ids, "joining {values:?}");
+        }
+    }
 }

@@ -142,7 +142,10 @@ impl<V> MemberMap<V> {
     }
 
     /// Returns the join of the transformed values, or `None` if the map is empty.
-    pub fn join_values<J: Join + fmt::Debug>(&self, transform: impl Fn(&V) -> J) -> Option<J> {
+    pub fn join_values<J: Join + fmt::Debug + BorshSerialize>(
+        &self,
+        transform: impl Fn(&V) -> J,
+    ) -> Option<J> {
         self.record_exposure(|| {
             is_join_unordered(self.len(), |index| transform(&self.entries[index].1))
         });
@@ -155,7 +158,7 @@ impl<V> MemberMap<V> {
     /// Returns the values in their own order, which does not depend on member ids.
     pub fn list_sorted_values(&self) -> Vec<&V>
     where
-        V: Ord + fmt::Debug,
+        V: Ord + fmt::Debug + BorshSerialize,
     {
         let mut values: Vec<_> = self.entries.iter().map(|entry| &entry.1).collect();
         values.sort();

@@ -54,3 +54,17 @@ pub struct Decision {
     /// each of its own entries one more than its highest version or its version floor.
     pub version: u64,
 }
+
+/// Hashes `sources` and this crate's own, without their unit tests, comment lines and whitespace. Code that gives stored
+/// bytes their meaning compares the result with a declared one, since a sample shows only some edits.
+pub fn hash_sources(sources: &[&str]) -> u64 {
+    let remove_layout = |source: &str| {
+        let code = source.split("\nmod tests {").next().unwrap_or_default();
+        let lines = code
+            .lines()
+            .filter(|line| !line.trim_start().starts_with("//"));
+        String::from_iter(lines.flat_map(str::split_whitespace))
+    };
+    let sources = sources.iter().copied().chain([include_str!("lib.rs")]);
+    pavane::Recovery::derive_id(&Vec::from_iter(sources.map(remove_layout)))
+}

@@ -380,6 +380,7 @@ impl Durable for Store {
 
     fn describe_format(&mut self) -> String {
         format_sample::describe_deviation(format_sample::SAMPLE)
+            + &format_sample::describe_edit(format_sample::SOURCES)
     }
 
     fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {

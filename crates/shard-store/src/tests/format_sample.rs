@@ -1,7 +1,9 @@
 //! The sample by which a build notices an edit of the store's encodings.
 
 use super::*;
-use crate::format_sample::{CONTENTS_HASH, SAMPLE, Sample, describe_deviation, hash_contents};
+use crate::format_sample::{
+    CONTENTS_HASH, SAMPLE, SOURCES, Sample, describe_deviation, describe_edit, hash_contents,
+};
 
 /// Repeats the operations of the store that wrote [`SAMPLE`]. Returns it, and what this build writes.
 fn write_sample() -> (Store, Sample) {
@@ -76,5 +78,47 @@ fn another_meaning_of_a_change_or_chunk_changes_the_format() {
     chunks.1.iter_mut().flatten().for_each(edit_value);
     for sample in [changes, chunks] {
         assert_ne!(describe_deviation(&encode(&sample)), "");
+    }
+}
+
+#[test]
+fn the_sources_are_declared_compatible() {
+    assert_eq!(
+        describe_edit(SOURCES),
+        "",
+        "if this build reads all stored data as before, set COMPATIBLE_SOURCE_HASH to this hash"
+    );
+}
+
+#[test]
+fn an_edit_of_code_changes_the_format_although_no_sample_shows_it() {
+    let describe_replacement = |old: &str, new: &str| {
+        let sources = Vec::from_iter(SOURCES.iter().map(|source| source.replace(old, new)));
+        assert_ne!(sources, SOURCES);
+        describe_edit(&Vec::from_iter(sources.iter().map(String::as_str)))
+    };
+    assert_ne!(describe_replacement("to_le_bytes", "to_be_bytes"), "");
+    assert_eq!(describe_replacement("/// ", "/// Edited. "), "");
+    assert_eq!(describe_replacement("\n", "\r\n"), "");
+}
+
+#[test]
+fn the_sources_include_every_file() {
+    let mut paths = vec![std::path::PathBuf::from(concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/src"
+    ))];
+    while let Some(path) = paths.pop() {
+        if path
+            .file_stem()
+            .is_some_and(|stem| stem == "tests" || stem == "format_sample")
+        {
+            continue;
+        } else if path.is_dir() {
+            paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+        } else if path.extension().is_some_and(|extension| extension == "rs") {
+            let source = std::fs::read_to_string(&path).unwrap();
+            assert!(SOURCES.contains(&source.as_str()), "SOURCES lacks {path:?}");
+        }
     }
 }

@@ -437,7 +437,8 @@ impl Leader {
             } else {
                 0
             };
-            self.health.is_transfer_due = !self.list_successors(true, context).is_empty();
+            self.health.is_transfer_due =
+                !context.is_leader_pinned() && !self.list_successors(true, context).is_empty();
         }
     }
 

@@ -35,6 +35,8 @@ pub(crate) struct Hints {
     /// Whether this build lacked a stored procedure when the node was last elected.
     pub is_outdated: bool,
     pub busy_time: Duration,
+    /// See [`Context::pin_leader`].
+    pub pin_end_time: Duration,
     /// When the node last started a write.
     pub write_time: Duration,
     pub notice: Option<String>,
@@ -151,6 +153,19 @@ impl Context<'_> {
         let is_listed = (member.get_node_index()).is_some_and(|index| nodes.contains(&index));
         self.environment.settings.reports_shortages
             && self.read_flag(Hint::Congested(member), is_listed)
+    }
+
+    /// Keeps this node from transferring its leadership for `duration`, unless it stops. A replicated role calls it while
+    /// a successor could not serve. It has no effect in the checker.
+    pub fn pin_leader(&mut self, duration: Duration) {
+        if !self.environment.is_checked() {
+            self.environment.hints.pin_end_time = self.environment.now + duration;
+        }
+    }
+
+    /// Whether a call of [`Self::pin_leader`] is in effect.
+    pub fn is_leader_pinned(&self) -> bool {
+        !self.environment.is_checked() && self.environment.now < self.environment.hints.pin_end_time
     }
 
     /// Returns the total time for which this node has waited for input. The difference of two results

@@ -161,9 +161,13 @@ impl Grantor {
         self.participant.source.is_covered(required_count)
     }
 
-    pub(crate) fn create_answer(&self, renewal: &Renewal) -> RenewalAnswer {
-        let source = &self.participant.source;
-        let is_covered = renewal.required_count <= source.get_covered_count();
+    pub(crate) fn create_answer(
+        &mut self,
+        renewal: &Renewal,
+        context: &mut Context,
+    ) -> RenewalAnswer {
+        let source = &mut self.participant.source;
+        let is_covered = source.reveal_entries(renewal.required_count, context);
         RenewalAnswer {
             is_current: renewal
                 .clone()

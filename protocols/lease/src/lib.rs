@@ -151,7 +151,7 @@ choreography! {
             if grantor.(is_retry) {
                 wait grantor.(self.can_answer(&renewal)) timeout (self.participant.wait_timeout) else {}
             }
-            grantor.(renewal.map(|renewal| self.create_answer(&renewal)))? -> coordinator.answer: RenewalAnswer
+            grantor.(renewal.map(|renewal| self.create_answer(&renewal, context)))? -> coordinator.answer: RenewalAnswer
                 timeout (self.get_reply_timeout(failures)) else {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;
@@ -187,6 +187,10 @@ choreography! {
         // A holder learns a token only after its cut, so only the end of one can lack a position.
         wait grantors.(self.participant.source.is_covered(renewal.as_ref().map_or(0, |renewal| renewal.stale_required_count)))
             timeout (self.participant.wait_timeout) else { return; }
+        grantors.{
+            let count = renewal.as_ref().map_or(0, |renewal| renewal.stale_required_count);
+            self.participant.source.reveal_entries(count, context);
+        }
 
         // A second name for the relay, so that a shard that does not answer delays no other.
         let receiver: Relay = grantors.(relay);

@@ -11,7 +11,6 @@ use crate::query::{PageKind, ShardQuery};
 use crate::responses::refuse_as_unavailable;
 use crate::{Gateway, Shard};
 use pavane::prelude::*;
-use sequencer::Sequencer;
 use two_phase_commit::{Commit, Key};
 
 pub(crate) const COMMITS: CreditPool = CreditPool::new("gateway.commits");
@@ -146,8 +145,7 @@ impl Gateway {
     }
 
     pub(crate) fn is_sequencer_stalled(&self, context: &Context) -> bool {
-        let stalled = self.get_stalled_members();
-        !stalled.is_empty() && stalled.contains(context.get_single_member::<Sequencer>())
+        self.coordinator.subscriber.is_sequencer_stalled(context)
     }
 
     fn get_instance_limit(&self) -> CreditLimit {

@@ -417,7 +417,12 @@ choreography! {
             wait shards.(self.has_loaded(&part)) timeout (self.grantor.participant.wait_timeout) else {}
         }
         wait shards.(self.can_answer(&part, gateway)) timeout (self.grantor.participant.wait_timeout) else {}
-        shards.(self.answer_query(&part, gateway)) -> gateway.replies: Option<Answer>
+        let mut answer: Option<Answer> = shards.(self.answer_query(&part, gateway));
+        while shards.(query::is_unfinished(&answer)) {
+            wait shards.(self.grantor.participant.can_continue_scan());
+            shards.{ answer = self.continue_scan(&part, answer.take()); }
+        }
+        shards.(answer) -> gateway.replies: Option<Answer>
             until all or timeout (self.coordinator.get_remaining_timeout(failures));
         return gateway.(Ok((replies.is_complete(), Answers::collect_replies(&snapshot, &parts, replies))));
     }

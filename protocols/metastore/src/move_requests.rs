@@ -62,7 +62,7 @@ choreography! {
                 sleep gateway.(self.coordinator.get_failover_pause(failures));
             }
             let groups: [Shard] = gateway.(context.list_members::<Shard>());
-            wait groups.(self.get_participant().is_ownership_covered()) timeout (self.get_participant().wait_timeout) else {}
+            wait groups.(self.get_participant().are_moves_covered()) timeout (self.get_participant().wait_timeout) else {}
             groups.(self.create_report())? -> gateway.reports: GroupReport until all or timeout (self.coordinator.get_remaining_timeout(failures));
             let watermark: Option<pavane::Watermark> = gateway.(find_common_watermark(&reports));
             let is_verified: bool = call sequencer::await_verification(watermark.unwrap_or_default()) at gateway;
@@ -87,7 +87,9 @@ choreography! {
             }
             let source: Shard = gateway.(self.groups[current.group_index as usize]);
             gateway.((current.interval, current.epoch, group_index)) -> source.request: (HashInterval, u64, u32) when (self.get_participant().can_move());
-            source.(self.get_participant_mut().request_move(request.0, request.1, request.2)) -> gateway.is_accepted: bool timeout (self.coordinator.reply_timeout) else {
+            let is_accepted: bool = source.(self.get_participant_mut().request_move(request.0, request.1, request.2));
+            wait source.(self.get_participant().are_moves_covered()) timeout (self.get_participant().wait_timeout) else {}
+            source.(self.get_participant().are_moves_covered().is_ready().then_some(is_accepted))? -> gateway.is_accepted: bool timeout (self.coordinator.reply_timeout) else {
                 gateway.{ failures.count_missing_reply(); epoch = Some(current.epoch); }
                 continue;
             }
@@ -138,7 +140,7 @@ impl Shard {
     /// Returns the moves of this group, unless old disks could still undo one of them unnoticed.
     fn get_covered_reassignments(&self) -> Option<Reassignments> {
         let participant = self.get_participant();
-        (participant.can_move() && participant.is_ownership_covered().is_ready())
+        (participant.can_move() && participant.are_moves_covered().is_ready())
             .then(|| participant.moves.reassignments.clone())
     }
 

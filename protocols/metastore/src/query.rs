@@ -14,7 +14,7 @@ use crate::scan_page::{
 use crate::{ReadResponse, ScanResponse, Shard};
 use pavane::{Watermark, prelude::*};
 use sequencer::{Frontier, Snapshot};
-use two_phase_commit::{Item, Key, Page, PageLimit, ShardMap, find_tag};
+use two_phase_commit::{Item, Key, Page, PageLimit, Scan, ShardMap, find_tag};
 
 /// A first pass may return this many bytes for each element.
 const FIRST_PASS_ELEMENT_BYTES: usize = 2 << 10;
@@ -80,6 +80,8 @@ pub enum Answer {
     LargeItems(usize),
     /// To `Range`.
     Range(ScanPage),
+    /// To `Range`: the shard has yet to call [`Shard::continue_scan`]. It sends no such answer.
+    UnfinishedRange(Box<Scan>),
     /// To `Log`.
     Fragments(LogPage),
     /// To `Log`: the first fragment exceeds the byte limit, and has this position and size.
@@ -344,7 +346,24 @@ impl Shard {
         if !self.can_answer(part, gateway).is_ready() || !self.can_load(part).is_ready() {
             return Some(Answer::Congested);
         }
-        let answer = self.read_answer(part)?;
+        self.count_answer(part, None)
+    }
+
+    /// Continues the scan of an `answer` that [`is_unfinished`].
+    pub(crate) fn continue_scan(
+        &mut self,
+        part: &ShardQuery,
+        answer: Option<Answer>,
+    ) -> Option<Answer> {
+        let Some(Answer::UnfinishedRange(scan)) = answer else {
+            panic!("answer is {answer:?}, but an unfinished scan is expected");
+        };
+        self.count_answer(part, Some(*scan))
+    }
+
+    /// Reads the answer, and counts it toward `reply_bytes_per_second`.
+    fn count_answer(&mut self, part: &ShardQuery, scan: Option<Scan>) -> Option<Answer> {
+        let answer = self.read_answer(part, scan)?;
         if !matches!(answer, Answer::LargeItems(_)) {
             self.grantor.participant.count_reply(answer.count_bytes());
         }
@@ -364,7 +383,7 @@ impl Shard {
         is_owned && self.grantor.participant.had_shards_at(&part.frontier)
     }
 
-    fn read_answer(&mut self, part: &ShardQuery) -> Option<Answer> {
+    fn read_answer(&mut self, part: &ShardQuery, scan: Option<Scan>) -> Option<Answer> {
         if !self.has_reached(part).is_ready() {
             return None;
         } else if !self.owns_query(part) {
@@ -407,9 +426,13 @@ impl Shard {
                 if last_large_key.is_some() {
                     limit.byte_count = scan_page::PAGE_LIMIT.byte_count;
                 }
-                let page = participant.scan_keys_at(&part.frontier, prefix, start, limit)?;
+                let scan = scan.unwrap_or_else(|| Scan::new(start.clone()));
+                let scan = participant.scan_keys_at(&part.frontier, prefix, scan, limit)?;
+                if !scan.is_finished() {
+                    return Some(Answer::UnfinishedRange(Box::new(scan)));
+                }
                 Some(Answer::Range(ScanPage::new(
-                    page,
+                    scan.page,
                     part.byte_limit,
                     last_large_key,
                 )))
@@ -432,6 +455,10 @@ impl Shard {
     }
 }
 
+pub(crate) fn is_unfinished(answer: &Option<Answer>) -> bool {
+    matches!(answer, Some(Answer::UnfinishedRange(_)))
+}
+
 impl Answer {
     fn count_bytes(&self) -> usize {
         match self {
@@ -439,7 +466,7 @@ impl Answer {
             Self::Range(page) => page.count_bytes(),
             Self::Fragments(page) => page.count_bytes(),
             Self::LargeItems(byte_count) | Self::LargeFragment(_, byte_count) => *byte_count,
-            Self::Congested | Self::WrongGroup => 0,
+            Self::UnfinishedRange(_) | Self::Congested | Self::WrongGroup => 0,
         }
     }
 }

@@ -28,7 +28,7 @@ pub(crate) enum MisroutedRequest {
 #[pavane::data]
 pub(crate) struct OwnershipReport {
     group_index: u32,
-    reassignments: Reassignments,
+    pub(crate) reassignments: Reassignments,
     /// The shards that it may be about to take, or whose release has no position.
     awaited_intervals: Vec<HashInterval>,
 }
@@ -164,7 +164,7 @@ choreography! {
 
 impl Shard {
     /// Omits a release that old disks could still undo unnoticed. The release of a gained shard has its position.
-    fn report_ownership(&self) -> Option<OwnershipReport> {
+    pub(crate) fn report_ownership(&self) -> Option<OwnershipReport> {
         let participant = self.get_participant();
         let mut report = participant.can_move().then(|| OwnershipReport {
             reassignments: participant.moves.reassignments.clone(),

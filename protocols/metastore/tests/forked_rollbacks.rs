@@ -33,6 +33,8 @@ struct Cluster {
     drops_grants: bool,
     /// Whether the messages from the shard to the sequencer are lost.
     drops_reports: bool,
+    /// Whether the requests to store a cut are lost, unlike its slices.
+    drops_witness_requests: bool,
     /// Those of the acknowledged puts.
     watermarks: Vec<Watermark>,
 }
@@ -61,6 +63,7 @@ impl Cluster {
             muted_node: None,
             drops_grants: false,
             drops_reports: false,
+            drops_witness_requests: false,
             watermarks: Vec::new(),
         };
         cluster.run_ticks(2000);
@@ -97,6 +100,10 @@ impl Cluster {
                     && !(self.drops_reports
                         && SHARD.contains(&sender)
                         && SEQUENCER.contains(&index))
+                    && !(self.drops_witness_requests
+                        && SEQUENCER.contains(&sender)
+                        && SHARD.contains(&index)
+                        && pavane::decode::<Watermark>(&message.payload).is_ok())
                     && self.simulation.machines[index].node.is_some()
                 {
                     self.simulation.machines[index].inbox.push_back(message);
@@ -610,9 +617,7 @@ fn rollback_to_before_a_conflict_is_refused() {
     assert_rollback_of_conflict_is_refused(false);
 }
 
-/// A conflict does not wait until the sequencer has stored its count.
 #[test]
-#[should_panic(expected = "the rollback is not refused")]
 fn rollback_to_before_an_unreported_conflict_is_refused() {
     assert_rollback_of_conflict_is_refused(true);
 }

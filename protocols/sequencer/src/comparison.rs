@@ -98,6 +98,13 @@ impl Sequencer {
         self.store_source_terms();
     }
 
+    /// Whether `report` is that of a new leader of `source`, in a session that a later one has replaced.
+    pub(crate) fn has_replaced_session(&self, source: Member, report: &TermReport) -> bool {
+        let number = self.get_session_number(source);
+        self.is_serving()
+            && (report.history.as_ref()).is_some_and(|history| history.last_session.number < number)
+    }
+
     /// Stores the term of `report`, unless its history differs. Returns `None` if its session has ended.
     pub(crate) fn store_announced_term(
         &mut self,
@@ -349,7 +356,7 @@ impl Sequencer {
     }
 
     /// An acceptance that some disk has already recorded belongs to an earlier loss.
-    fn has_new_acceptance(&self) -> bool {
+    pub(crate) fn has_new_acceptance(&self) -> bool {
         self.accepts_loss && self.operator_time_ms > self.get_last_restore_time_ms()
     }
 
@@ -598,7 +605,9 @@ impl Sequencer {
             return mismatch.or_else(|| self.get_mismatch().cloned()).map(Err);
         };
         // A source that lacks the grant of its recovery has not served since, unless its disks have lost it.
-        let lacks_grant = claim.last_session.source_recovery != claim.recovery_id;
+        // Nor has a new leader that awaits its comparison.
+        let lacks_grant = claim.last_session.source_recovery != claim.recovery_id
+            || (claim.prepared.is_some() && claim.last_session.id != session.id);
         if lacks_grant && self.compare_claim(source, claim).is_source_behind {
             return self.describe_mismatch(source, claim, context).map(Err);
         }
@@ -628,7 +637,11 @@ impl Sequencer {
         };
         let lacking_sources = differing
             .select_members(|source, claim| self.compare_claim(source, claim).is_source_behind);
-        if !lacking_sources.is_empty() {
+        // The receiver of a handover may have returned to the same time as the sequencer, and so lack that data.
+        let releasing_sources = differing.select_members(|source, claim| {
+            claim.handover_count > self.batch.get_count(&self.ledger, source)
+        });
+        if !lacking_sources.is_empty() || !releasing_sources.is_empty() {
             self.discard_epochs();
         }
         // Each of these slices stands for all that its source has received. The next cut drops them.

@@ -27,6 +27,10 @@ pub struct FailureDetector {
     pub(crate) absent_members: MemberSet,
     /// Those of which that also held at the probe before. A failover loses only one.
     pub stalled_members: MemberSet,
+    /// The calls of `ping_absent_members` that had a receiver.
+    pub(crate) absence_ping_count: u64,
+    /// The last of them that each of `absent_members` has answered, unless that is outdated.
+    pub(crate) slow_members: MemberMap<u64>,
 }
 
 impl FailureDetector {

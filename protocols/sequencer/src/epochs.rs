@@ -218,4 +218,28 @@ mod tests {
         let response = sequencer.classify_watermarks(&watermarks);
         assert_eq!(response.status, HistoryStatus::Intact);
     }
+
+    #[test]
+    fn accepted_loss_ends_the_watermarks_of_an_epoch_of_version_0_6_0() {
+        let mut sequencer = Sequencer::create(&Default::default());
+        let epoch = RecoveryId::hash_parts(&1);
+        sequencer.epochs.ends.push_back((epoch, 10));
+        let list_intact_counts = |sequencer: &Sequencer| {
+            Vec::from_iter([5, 6, 10, 11].into_iter().filter(|&count| {
+                let watermark = Watermark {
+                    epoch,
+                    restore_time_ms: 0,
+                    count,
+                };
+                sequencer.classify_watermark(watermark) == HistoryStatus::Intact
+            }))
+        };
+        assert_eq!(list_intact_counts(&sequencer), [5, 6, 10]);
+        sequencer.truncate_epochs(20);
+        assert_eq!(list_intact_counts(&sequencer), [5, 6, 10]);
+        sequencer.truncate_epochs(5);
+        assert_eq!(list_intact_counts(&sequencer), [5]);
+        sequencer.discard_epochs();
+        assert_eq!(list_intact_counts(&sequencer), [0; 0]);
+    }
 }

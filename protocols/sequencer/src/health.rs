@@ -13,6 +13,8 @@ pub(crate) const CONTACT_PROBLEM: &str = "this node cannot reach the cluster";
 const MAX_LISTED_COUNT: usize = 8;
 /// Naming a member takes time for each group, and a recovery reports its state after each claim.
 const MAX_NAMED_COUNT: usize = 64;
+/// An absent member counts as slow until this many pings have followed the last one that it has answered.
+const MAX_PING_LAG: u64 = 4;
 const PROBED: Signal = Signal::new("subscriber.probed");
 
 /// Whether a source or the sequencer serves, and why not.
@@ -58,13 +60,60 @@ impl Subscriber {
         self.contact.is_lost || !self.mismatches.is_empty()
     }
 
-    /// Holds while none of `members` is among [`FailureDetector::stalled_members`](crate::FailureDetector::stalled_members).
+    /// Holds while none of `members` is among [`FailureDetector::stalled_members`](crate::FailureDetector::stalled_members),
+    /// apart from those that answer late.
     pub fn are_responsive(&self, members: &MemberSet) -> Condition {
         let stalled = &self.contact.stalled_members;
-        PROBED.until(
-            stalled.is_empty()
-                || (stalled.select_members(|member| members.contains(member))).is_empty(),
+        let is_silent =
+            |member| members.contains(member) && self.contact.slow_members.get(member).is_none();
+        PROBED.until(stalled.is_empty() || stalled.select_members(is_silent).is_empty())
+    }
+
+    /// Whether the sequencer has missed the last two probes.
+    pub fn is_sequencer_stalled(&self, context: &Context) -> bool {
+        let stalled = &self.contact.stalled_members;
+        !stalled.is_empty() && stalled.contains(context.get_single_member::<Sequencer>())
+    }
+
+    /// Returns the longest wait for a snapshot.
+    pub(crate) fn get_snapshot_timeout(&self, is_retry: bool, context: &Context) -> Duration {
+        let sequencer = context.get_single_member::<Sequencer>();
+        self.cut_timeout
+            * match self.contact.slow_members.get(sequencer) {
+                Some(_) => crate::WITNESS_TIMEOUT_FACTOR,
+                None if is_retry => 3,
+                None => 1,
+            }
+    }
+
+    /// Returns the sources and the sequencer, or none, to which `ping_absent_members` is sent.
+    pub(crate) fn begin_absence_ping(&mut self, context: &Context) -> (MemberSet, MemberSet) {
+        let (contact, sequencer) = (&mut self.contact, context.get_single_member::<Sequencer>());
+        let absent = &contact.absent_members;
+        contact.absence_ping_count += u64::from(!absent.is_empty());
+        contact.slow_members.retain(|member, &number| {
+            absent.contains(member) && contact.absence_ping_count < number + MAX_PING_LAG
+        });
+        (
+            absent.select_members(|member| member != sequencer),
+            absent.select_members(|member| member == sequencer),
         )
+    }
+
+    /// Records that `member` has answered the ping `number` of `ping_absent_members`.
+    pub(crate) fn confirm_slow_member(
+        &mut self,
+        (member, number): (Member, u64),
+        context: &mut Context,
+    ) {
+        let contact = &mut self.contact;
+        // A higher number is that of an earlier process.
+        let lag = contact.absence_ping_count.checked_sub(number);
+        if contact.absent_members.contains(member) && lag.is_some_and(|lag| lag < MAX_PING_LAG) {
+            let last_number = contact.slow_members.get_or_default(member);
+            *last_number = number.max(*last_number);
+            context.notify(PROBED);
+        }
     }
 
     pub(crate) fn report_problem(&self, context: &mut Context) {
@@ -111,7 +160,7 @@ impl Subscriber {
     pub(crate) fn select_probed_sources(&mut self, context: &Context) -> MemberSet {
         let sources = context.list_members::<Source>();
         let suspected = std::mem::take(&mut self.suspected_sources);
-        if self.remaining_probe_count == 0 {
+        if self.remaining_probe_count == 0 || self.is_sequencer_stalled(context) {
             let period = (sources.len() as u32).div_ceil(SOURCES_PER_PROBE);
             self.remaining_probe_count = period.clamp(1, MAX_SWEEP_PERIOD) - 1;
             return sources;

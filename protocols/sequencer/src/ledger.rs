@@ -157,6 +157,8 @@ impl Changeable for SequencerState {
             ledger.apply_change(create_cut(&ledger, 3, 70, 3));
         }
         pavane::Recovery::derive_id(&ledger) == 13_808_465_183_228_777_735
+            && global_order::hash_sources(&[include_str!("ledger.rs")])
+                == crate::COMPATIBLE_LEDGER_HASH
     }
 
     fn apply_change(&mut self, cut: Cut) {
@@ -231,6 +233,11 @@ mod tests {
 
     #[test]
     fn cuts_have_the_effect_that_they_had_in_version_0_6_0() {
+        assert_eq!(
+            global_order::hash_sources(&[include_str!("ledger.rs")]),
+            crate::COMPATIBLE_LEDGER_HASH,
+            "if `apply_change` gives every cut the same effect as before, update COMPATIBLE_LEDGER_HASH"
+        );
         assert!(SequencerState::has_legacy_behaviour());
     }
 

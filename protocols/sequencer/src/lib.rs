@@ -49,7 +49,7 @@ pub use session::{
     TransactionIds,
 };
 pub use source::AppliedState;
-pub use subscriber::RecentRuns;
+pub use subscriber::{RecentCommit, RecentRuns};
 pub use types::*;
 pub use verification::{CommonWatermark, Verification, WatermarkState};
 pub use votes::{DirectVote, PartialVotes};
@@ -64,6 +64,9 @@ pub const RETAINED_BYTES: u64 = 2 << 30;
 /// The default of `min_retained_bytes`.
 pub const MIN_RETAINED_BYTES: u64 = 256 << 20;
 
+/// Declares that the ledger.rs with this result of `hash_sources` replays the cuts of version 0.6.0 as that did.
+const COMPATIBLE_LEDGER_HASH: u64 = 15_211_486_064_769_992_822;
+
 /// The time between two attempts to open a session, or to report a term.
 const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 /// The sources that the sequencer asks for a claim in that time, on average.
@@ -74,6 +77,8 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 const WITNESS_TIMEOUT_FACTOR: u32 = 8;
 /// The longest wait of a new leader for the watermarks of all members, apart from the time of their syncs.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(100);
+/// The time for which a source keeps its leader after a probe from a subscriber without the sequencer.
+const LEADER_PIN_DURATION: Duration = Duration::from_secs(5);
 
 /// Returns the time between two requests of the sequencer to the members that have not answered.
 fn get_repeat_interval(context: &Context) -> Duration {
@@ -175,6 +180,10 @@ choreography! {
         durable witnessed: Cell<Watermark>,
         /// The number of calls of [`Source::count_change`].
         durable change_count: Cell<u64>,
+        /// The highest such number that the sequencer is known to have stored.
+        stored_change_count: u64,
+        /// The length of the local log after the last handover of data to or from another source. The including role sets it.
+        handover_count: u64,
         /// The first local entry that still needs a new version after a restore.
         durable unproven_index: Cell<Option<u64>>,
         /// Whether the including role gives such entries new versions.
@@ -197,12 +206,10 @@ choreography! {
         recovery_id: RecoveryId,
         /// The transactions that were undecided at the start, until the histories are compared.
         recovered_transactions: TransactionIds,
-        /// Whether the source had prepared transactions at an accepted loss, and has had no session since.
-        durable is_resolution_due: Cell<bool>,
         /// Whether the claim waits for [`Source::end_resolution`].
         is_resolving: bool,
-        /// The decisions of those transactions at other sources, after an accepted loss.
-        resolution: Resolution,
+        /// The decisions of the prepared transactions at other sources, from then until the grant.
+        resolution: Option<Resolution>,
         /// Whether the including role is still rebuilding its volatile state.
         is_restoring: bool,
         /// The position of the last transaction in a slice, or 0.
@@ -256,6 +263,8 @@ choreography! {
         proposals: Vec<Transaction>,
         /// The verdicts that frames wait for, each with the watermark of its cut.
         verdicts: BTreeMap<TransactionId, Option<(Verdict, Watermark)>>,
+        /// The last of those verdicts that were commits.
+        recent_commits: VecDeque<RecentCommit>,
         /// The number in the last transaction id.
         attempt_count: u64,
         /// Why sources or the sequencer refused to serve at the last probe.
@@ -370,6 +379,12 @@ choreography! {
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
         source.(self.create_term_report()) -> sequencer.report: TermReport;
         wait sequencer.(self.has_announced());
+        if sequencer.(self.has_replaced_session(source, &report)) {
+            // The leader's disk precedes the end of that session, so it would not claim another.
+            let claimant: Source = sequencer.(source);
+            sequencer.(report.session) -> claimant.id: SessionId when (self.has_session() && self.session.id == id);
+            claimant.{ self.end_session(); }
+        }
         let answer: Option<TermAnswer> = sequencer.(self.store_announced_term(source, &report, context));
 
         // As in `pull`, no frame waits for the answer.
@@ -402,7 +417,7 @@ choreography! {
     }
 
     /// Returns the end of the global log at some time after the call, or `None` after a timeout, which is
-    /// three times as long if the fetch `is_slow`. A sequencer's rounds can exceed `cut_timeout`.
+    /// longer if the fetch `is_slow` or the sequencer answers late. Its rounds can exceed `cut_timeout`.
     /// Call `await_witness` before revealing what was read at it.
     procedure fetch_snapshot(is_slow: bool) -> Option<Snapshot> at subscriber: Subscriber {
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
@@ -410,7 +425,7 @@ choreography! {
         wait sequencer.(self.has_announced());
         sequencer.(self.is_serving().then(|| Snapshot { watermark: self.get_watermark(), ..self.get_snapshot() }))?
             -> subscriber.snapshot: Snapshot
-            timeout (self.cut_timeout * if is_slow { 3 } else { 1 }) else
+            timeout (self.get_snapshot_timeout(is_slow, context)) else
         {
             return subscriber.(None);
         }
@@ -517,7 +532,7 @@ choreography! {
 
     /// Compares the histories of a source and the sequencer. The sequencer's frame dies with its
     /// process, so a claim that reaches it was made after its recovery.
-    on condition open_session at source: Source when (self.is_claim_due && !self.is_resolving) {
+    on condition open_session at source: Source when (self.is_claim_due) {
         source.{
             self.is_claim_due = false;
             self.claim_timer.set(CLAIM_INTERVAL, context);
@@ -526,9 +541,9 @@ choreography! {
         source.(()) -> sequencer._: ();
         wait sequencer.(self.has_announced());
         let session: SessionId = sequencer.(self.get_session_id(source));
-        sequencer.(()) -> source._: () timeout (CLAIM_TIMEOUT) else { return; }
+        sequencer.(self.needs_resolutions()) -> source.needs_resolution: bool timeout (CLAIM_TIMEOUT) else { return; }
 
-        source.(self.create_claim()) -> sequencer.claim: HistorySummary;
+        source.(self.prepare_claim(needs_resolution))? -> sequencer.claim: HistorySummary;
         sequencer.{
             // Otherwise the claim may be from a process that a later one has replaced.
             if session == self.get_session_id(source) {
@@ -569,12 +584,34 @@ choreography! {
         let probed_sources: MemberSet = subscriber.(self.select_probed_sources(context));
         par {
             let sources: [Source] = subscriber.(probed_sources.clone());
+            subscriber.(self.is_sequencer_stalled(context)) -> sources.is_sequencer_stalled: bool;
+            // A new leader would answer nothing until the sequencer has compared its history.
+            sources.{ if is_sequencer_stalled && self.is_serving() { context.pin_leader(LEADER_PIN_DURATION); } }
             sources.(self.get_health()) -> subscriber.replies: Health
                 until all or timeout (2 * self.probe_interval);
         } and {
             let sequencer_health: Option<Health> = call probe_sequencer() at subscriber;
+        } and {
+            call ping_absent_members() at subscriber;
         }
         subscriber.{ self.handle_probe(probed_sources, replies.into_map(), sequencer_health, context); }
+    }
+
+    /// Finds the members that have missed a probe only because their rounds exceed its timeout.
+    procedure ping_absent_members() at subscriber: Subscriber {
+        let absent: (MemberSet, MemberSet) = subscriber.(self.begin_absence_ping(context));
+        let sources: [Source] = subscriber.(absent.0);
+        subscriber.(self.contact.absence_ping_count) -> sources.number: u64 when (self.is_serving());
+        // Further names for the subscriber, so that an answer counts after that timeout.
+        let source_receiver: Subscriber = sources.(subscriber);
+        sources.((context.get_member(), number)) -> source_receiver.answer: (Member, u64);
+        source_receiver.{ self.confirm_slow_member(answer, context); }
+
+        let sequencers: [Sequencer] = subscriber.(absent.1);
+        subscriber.(self.contact.absence_ping_count) -> sequencers.number: u64 when (self.is_serving());
+        let sequencer_receiver: Subscriber = sequencers.(subscriber);
+        sequencers.((context.get_member(), number)) -> sequencer_receiver.answer: (Member, u64);
+        sequencer_receiver.{ self.confirm_slow_member(answer, context); }
     }
 
     /// Pings the sequencer, and everyone if the last ping has no answer. The including role calls it

@@ -3,7 +3,7 @@
 //! Copies of a group's disks can end with entries that were never committed, and no recovery can always tell. Other
 //! entries have then had their versions. An entry is known to be committed once another role has heard of it.
 
-use crate::session::{HistorySummary, SERVING};
+use crate::session::SERVING;
 use crate::{Cut, Sequencer, Slice, Source};
 use pavane::prelude::*;
 
@@ -49,10 +49,11 @@ impl Sequencer {
         // The cut number of a source with another history may be that of a replacement.
         let mut claims = self.claims.clone();
         claims.retain(|source, claim| self.is_matching_claim(source, claim));
-        let get_cut = |claim: &HistorySummary| {
-            Max(claim.cut.max(self.find_cut(claim.witnessed).unwrap_or(0)))
-        };
-        let proven_cut = claims.join_values(get_cut).map_or(0, |cut| cut.0);
+        let cuts = claims.map_values(|source, claim| {
+            let stored_cut = claim.cut.max(self.find_cut(claim.witnessed).unwrap_or(0));
+            stored_cut.max(self.find_resolved_cut(source, claim))
+        });
+        let proven_cut = cuts.join_values(|&cut| Max(cut)).map_or(0, |cut| cut.0);
         let first_position = self.ledger.sources.join_values(|record| {
             let slices = record.slices.iter().filter(|slice| slice.cut > proven_cut);
             Min(slices

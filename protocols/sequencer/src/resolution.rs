@@ -30,12 +30,17 @@ pub struct Resolution {
 }
 
 impl Source {
-    /// Withholds the claim until [`Self::end_resolution`], if an operator has accepted a loss since the last session. A role that can find
-    /// the decisions of other sources calls it after [`Self::restore_transactions`].
-    pub fn begin_resolution(&mut self, context: &Context) {
-        let is_due = *self.is_resolution_due || context.get_recovery().accepts_loss;
-        self.is_resolving = self.has_prepared && self.is_recovering() && is_due;
-        self.is_resolution_due.set(self.is_resolving);
+    /// Returns the claim, unless the sequencer `needs_resolution` and the including role has yet to call [`Self::end_resolution`].
+    pub(crate) fn prepare_claim(&mut self, needs_resolution: bool) -> Option<HistorySummary> {
+        let is_withheld = needs_resolution && self.has_prepared && self.resolution.is_none();
+        // With a session, the sequencer's answer is late, or `end_sessions` will cause another attempt.
+        self.is_resolving = is_withheld && !self.has_session();
+        (!is_withheld).then(|| self.create_claim())
+    }
+
+    /// Whether this source has taken every decision that it can get from the lost sequencer.
+    pub fn has_final_decisions(&self) -> bool {
+        !self.has_session() && self.inbox.iter().all(|slice| slice.decisions.is_empty())
     }
 
     /// Returns the lowest position that a prepared transaction can have. Slices arrive in order.
@@ -47,15 +52,37 @@ impl Source {
     pub fn end_resolution(&mut self, mut decisions: Vec<FoundDecision>) {
         if std::mem::take(&mut self.is_resolving) {
             decisions.sort_by_key(|found| found.decision.position);
-            self.resolution = Resolution {
+            self.resolution = Some(Resolution {
                 decisions,
                 first_position: self.applied.first_position,
-            };
+            });
+            self.is_claim_due = true;
         }
     }
 }
 
 impl Sequencer {
+    /// Whether its recovery will adopt the claims. A source does not know that if the operator's command has not reached it.
+    pub(crate) fn needs_resolutions(&self) -> bool {
+        !self.has_recovered() && self.has_new_acceptance()
+    }
+
+    /// Returns the last cut with a decision that the source of `claim` has also found at another source, or 0.
+    pub(crate) fn find_resolved_cut(&self, source: Member, claim: &HistorySummary) -> u64 {
+        let found = &claim.resolution.decisions;
+        let is_found = |decision: &Decision| {
+            let index = found.partition_point(|found| found.decision.position < decision.position);
+            found
+                .get(index)
+                .is_some_and(|found| found.decision == *decision)
+        };
+        let record = self.ledger.sources.get(source);
+        let mut slices = record.into_iter().flat_map(|record| &record.slices);
+        slices
+            .rfind(|slice| slice.decisions.iter().any(is_found))
+            .map_or(0, |slice| slice.cut)
+    }
+
     /// Lists the decisions of `claim` that follow the last slice of `source`, and that no slice has decided or aborted.
     fn list_lost_decisions(&self, source: Member, claim: &HistorySummary) -> Vec<FoundDecision> {
         let record = self.ledger.sources.get(source).cloned().unwrap_or_default();

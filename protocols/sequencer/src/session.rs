@@ -110,6 +110,8 @@ pub struct HistorySummary {
     pub(crate) terms: Terms,
     pub(crate) progress: Progress,
     pub(crate) change_count: u64,
+    /// [`Source::handover_count`].
+    pub(crate) handover_count: u64,
     /// The cut of its last slice.
     pub(crate) cut: u64,
     /// [`Source::witnessed`].
@@ -245,6 +247,10 @@ impl Source {
             true => self.term_timer.set(Duration::ZERO, context),
             false => self.announce_term(context),
         }
+        // A role without terms announces none.
+        if self.stored_change_count < *self.change_count && !self.term_timer.is_set() {
+            self.term_timer.set(Duration::ZERO, context);
+        }
     }
 
     pub(crate) fn is_recovering(&self) -> bool {
@@ -283,8 +289,6 @@ impl Source {
     fn forget_compared_transactions(&mut self) {
         if !self.is_uncompared() {
             self.recovered_transactions = TransactionIds::default();
-            self.resolution = Resolution::default();
-            self.is_resolution_due.set(false);
         }
     }
 
@@ -330,6 +334,7 @@ impl Source {
             },
             progress: self.progress,
             change_count: *self.change_count,
+            handover_count: self.handover_count,
             cut: self.get_received_cut(),
             witnessed: *self.witnessed,
             covered_count: self.get_covered_count(),
@@ -340,7 +345,7 @@ impl Source {
             prepared: self
                 .is_uncompared()
                 .then(|| self.recovered_transactions.clone()),
-            resolution: self.resolution.clone(),
+            resolution: self.resolution.clone().unwrap_or_default(),
         }
     }
 
@@ -375,6 +380,7 @@ impl Source {
             }
             self.session.set(session);
             self.has_session_ended.set(false);
+            (self.is_resolving, self.resolution) = (false, None);
             self.begin_term_reports(context);
             self.forget_compared_transactions();
             self.publish_evidence(context);

@@ -8,6 +8,7 @@ use crate::{Progress, Report, Run, Slice, Source, TermAnswer, TransactionId};
 use pavane::prelude::*;
 
 const COVERED: Signal = Signal::new("source.covered");
+const CHANGE_STORED: Signal = Signal::new("source.change_stored");
 
 /// A source without entries of its own acknowledges its slices once in this many cuts.
 const ACKNOWLEDGEMENT_CUT_COUNT: u64 = 64;
@@ -65,9 +66,24 @@ impl Source {
     pub fn count_change(&mut self, context: &Context) {
         if !self.trusts_disks.0 {
             *self.change_count += 1;
-            if !self.term_timer.is_set() {
-                self.term_timer.set(Duration::ZERO, context);
-            }
+            self.term_timer.set(Duration::ZERO, context);
+        }
+    }
+
+    /// Returns the number of calls of [`Self::count_change`].
+    pub fn get_change_count(&self) -> u64 {
+        *self.change_count
+    }
+
+    /// Holds once the sequencer refuses the disks that lack one of the first `change_count` changes.
+    pub fn is_change_stored(&self, change_count: u64) -> Condition {
+        CHANGE_STORED.until_level(self.stored_change_count, change_count)
+    }
+
+    fn confirm_changes(&mut self, change_count: u64, context: &mut Context) {
+        if change_count > self.stored_change_count && change_count <= *self.change_count {
+            self.stored_change_count = change_count;
+            context.notify_level(CHANGE_STORED, change_count);
         }
     }
 
@@ -84,6 +100,7 @@ impl Source {
             Ok(change_count) => {
                 self.end_comparison(None, context);
                 self.confirmed_term = term;
+                self.confirm_changes(change_count, context);
                 if change_count == *self.change_count {
                     self.term_timer.cancel();
                 }

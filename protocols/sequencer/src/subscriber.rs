@@ -12,6 +12,12 @@ const DECIDED: Signal = Signal::new("subscriber.decided");
 /// The runs kept for each source, for replies that arrive after their cut.
 const RUN_LIMIT: usize = 256;
 
+/// The commits kept for sources that have missed their slices.
+const MAX_RECENT_COMMIT_COUNT: usize = 1 << 14;
+
+/// A committed transaction, its version, and the watermark of its cut.
+pub type RecentCommit = (TransactionId, u64, Watermark);
+
 /// The last runs of one source by index, with gaps where a cut was missed.
 #[pavane::data]
 #[derive(Default)]
@@ -149,6 +155,22 @@ impl Subscriber {
             return Verdict::Unknown;
         };
         context.raise_watermark(watermark);
+        if let Verdict::Committed { version, .. } = verdict
+            && !self.skips_evidence.0
+        {
+            if self.recent_commits.len() == MAX_RECENT_COMMIT_COUNT {
+                self.recent_commits.pop_front();
+            }
+            self.recent_commits.push_back((id, version, watermark));
+        }
         verdict
+    }
+
+    /// Lists the recent commits among the sorted `ids`.
+    pub fn list_recent_commits(&self, ids: &[TransactionId]) -> Vec<RecentCommit> {
+        let commits = self.recent_commits.iter().copied();
+        commits
+            .filter(|commit| ids.binary_search(&commit.0).is_ok())
+            .collect()
     }
 }

@@ -44,8 +44,8 @@ impl CutNotification {
 }
 
 impl Source {
-    /// The conditions are those of a slice.
-    pub(crate) fn can_witness(&self, watermark: Watermark) -> bool {
+    /// Whether the cut of `watermark` belongs to this source's history. The conditions are those of a slice.
+    pub fn can_witness(&self, watermark: Watermark) -> bool {
         self.has_session_with(watermark.epoch) && !self.needs_comparison
     }
 
@@ -57,11 +57,15 @@ impl Source {
         }
     }
 
-    /// Stores the last received cut, unless its slice was taken. Call it in the step that reveals a result of [`Self::find_position`].
-    pub fn store_received_cut(&mut self, context: &mut Context) {
-        if !self.inbox.is_empty() {
+    /// Returns whether the first `count` entries have positions, and if so stores their cut, unless its slice was taken.
+    /// Call it in the step that reveals their writes or positions.
+    #[inline]
+    pub fn reveal_entries(&mut self, count: u64, context: &mut Context) -> bool {
+        let is_covered = count <= self.get_covered_count();
+        if is_covered && count > self.applied.count {
             self.store_watermark(self.get_received_watermark(), context);
         }
+        is_covered
     }
 }
 

@@ -100,7 +100,7 @@ impl From<Reply> for CommitReply {
     }
 }
 
-/// The answers to a [`Batch`], in its order. An operation without one had no effect.
+/// The answers to a [`Batch`], in its order. An operation without one has written nothing.
 #[pavane::data]
 #[derive(Default)]
 pub struct BatchReply {
@@ -211,6 +211,7 @@ impl Participant {
             batch.get_read_mark(),
             is_congested,
             &mut reply.values,
+            context,
         );
         reply.has_foreign_key = (keys.iter().zip(&reply.reads))
             .any(|(key, result)| result.is_none() && !self.can_read(key));
@@ -221,7 +222,7 @@ impl Participant {
         let commits = take(&mut batch.commits).into_iter();
         (reply.commits)
             .extend(commits.map(|commit| self.try_commit(commit, &mut reply.prepared, context)));
-        (reply.session, reply.watermark) = (self.source.get_origin(), self.source.get_watermark());
+        (reply.session, reply.watermark) = (self.source.get_origin(), self.get_read_watermark());
     }
 
     /// Frees the results of `reply` that this shard knows to be covered from the wait for a cut. Any
@@ -229,17 +230,17 @@ impl Participant {
     pub(crate) fn resolve_positions(&mut self, reply: &mut BatchReply, context: &mut Context) {
         let covered_count = self.source.get_covered_count();
         for result in reply.reads.iter_mut().flatten() {
-            if result.required_count <= covered_count {
+            if self.source.reveal_entries(result.required_count, context) {
                 result.required_count = 0;
             }
         }
         for answer in reply.commits.iter_mut().flatten() {
             *answer = match answer.required_count <= covered_count {
-                true => self.resolve_position(answer.reply, context).into(),
+                true => self.resolve_position(*answer, context).into(),
                 false => Reply::TimedOut.into(),
             };
         }
-        (reply.session, reply.watermark) = (self.source.get_origin(), self.source.get_watermark());
+        (reply.session, reply.watermark) = (self.source.get_origin(), self.get_read_watermark());
     }
 
     fn is_position_forgotten(&self, reply: Reply) -> bool {
@@ -266,6 +267,12 @@ impl Participant {
             // In a further attempt, the coordinator could not rule out that this one has committed.
             Some(BlockReason::Answered(receipt)) if self.is_position_forgotten(receipt.reply) => {
                 Some(Reply::Finished(Outcome::Expired).into())
+            }
+            // A conflict waits in a batch of its own, so that it delays no other operation.
+            Some(BlockReason::Answered(receipt))
+                if self.is_unstored_conflict(&attempt.commit, Some(receipt.reply)) =>
+            {
+                None
             }
             Some(BlockReason::Answered(receipt)) => Some(receipt),
             Some(BlockReason::Blocked(_) | BlockReason::Full | BlockReason::UnconfirmedTerm) => {

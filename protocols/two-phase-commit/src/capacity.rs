@@ -58,6 +58,11 @@ impl Participant {
         )
     }
 
+    /// Holds unless this turn has taken `step_weight_limit`.
+    pub fn can_continue_scan(&self) -> Condition {
+        TURN_ENDED.until(self.heavy_weight < self.step_weight_limit.max(1))
+    }
+
     /// Holds unless `commit` is heavy, and others have taken `step_weight_limit` in this turn of the event loop.
     pub(crate) fn can_check(&self, commit: &Commit) -> Condition {
         TURN_ENDED.until(

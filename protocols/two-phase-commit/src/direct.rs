@@ -191,7 +191,7 @@ impl Participant {
             Some(BlockReason::Answered(receipt))
                 if receipt.required_count <= self.source.get_covered_count() =>
             {
-                Some(self.resolve_position(receipt.reply, context))
+                Some(self.resolve_position(receipt, context))
             }
             Some(_) => {
                 waiting_parts.push(part);

@@ -11,6 +11,7 @@ mod backoff;
 mod batch;
 mod capacity;
 mod claims;
+mod conflicts;
 mod direct;
 mod expiry;
 mod gauges;
@@ -30,6 +31,7 @@ mod routes;
 pub mod scenarios;
 mod shard_export;
 mod shard_import;
+mod shared_verdicts;
 mod slices;
 mod transaction;
 mod uncovered;
@@ -37,12 +39,13 @@ mod undo;
 
 pub use backoff::Failures;
 pub use batch::{Batch, BatchReply, CommitReply};
+pub use conflicts::RecentConflicts;
 pub use direct::{DirectPart, PartReplies};
 pub use locks::{Blocker, Locks, PrepareSequenceNumber, Waiter};
 pub use outcome_ages::ImportedAges;
 pub use ownership::{MOVE_CLIENT_ID, Moves};
 pub use participant::Counters;
-pub use reads::{Page, PageLimit, ReadResult};
+pub use reads::{Page, PageLimit, ReadResult, Scan};
 pub use reply::{Reply, RequestError, convert_expiry, convert_verdict};
 pub use resolution::CommittedParts;
 pub use scenarios::{describe_system, list_scenarios, nodes};
@@ -55,6 +58,7 @@ pub use shard_store::{
     Reassignments, RefusalReason, ShardMap, Store, Value, Write, compute_shard_index, find_tag,
     json_integer,
 };
+pub use shared_verdicts::SharedVerdicts;
 pub use slices::Passes;
 pub use transaction::Plan;
 pub use uncovered::{Deletions, Sizes};
@@ -160,6 +164,8 @@ choreography! {
         probe_timers: Timers<TransactionId>,
         /// The expired parts for which `expire_part` has tried to withdraw the vote.
         withdrawn_parts: BTreeSet<TransactionId>,
+        /// What coordinators have told it during an outage of the sequencer.
+        shared_verdicts: SharedVerdicts,
         /// Recently replaced entries.
         undo_queue: UndoQueue,
         /// The versions of the log's last entries, which may have no position yet.
@@ -170,6 +176,8 @@ choreography! {
         uncovered_sizes: Sizes,
         /// The keys that those entries delete.
         uncovered_deletions: Deletions,
+        /// The conflicts that may not be revealed yet.
+        recent_conflicts: RecentConflicts,
         /// The bytes of large replies in the current `REPLY_INTERVAL`.
         reply_bytes: usize,
         /// The coordinators whose links were congested at the start of that interval.
@@ -231,7 +239,13 @@ choreography! {
         coordinator.(batch) -> participant.mut batch: Batch;
         let mut reply: BatchReply = participant.(BatchReply::default());
         if let Some(attempt) = participant.(batch.take_waiting_attempt()) {
-            let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participant;
+            let mut admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participant;
+            if participant.(self.is_unstored_conflict(&admission.0.commit, admission.1)) {
+                participant.{ admission.0.commit = admission.0.commit.clone_ids(); }
+                wait participant.(self.is_conflict_stored(&admission.0.commit)) timeout (self.wait_timeout) else {
+                    participant.{ admission.1 = Some(Reply::TimedOut); }
+                }
+            }
             participant.{ self.end_admission(admission, &mut reply, context); }
         } else if participant.(batch.may_wait) {
             wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {}
@@ -351,7 +365,7 @@ choreography! {
         wait participant.(self.source.is_covered(receipt.required_count)) timeout (self.wait_timeout) else {
             return participant.(Reply::TimedOut);
         }
-        return participant.(self.resolve_position(receipt.reply, context));
+        return participant.(self.resolve_position(receipt, context));
     }
 
     /// Runs an attempt whose keys are all on `shard` in batches of its own, until it has an outcome.
@@ -507,7 +521,8 @@ choreography! {
     /// After an accepted loss, only another shard may still have the decision of a prepared part.
     on condition resolve_parts at participant: Participant when (self.can_resolve_parts()) interval (Duration::from_millis(100)) {
         let peers: [Participant] = participant.(context.list_members::<Participant>());
-        participant.(self.create_decision_query()) -> peers.query: DecisionQuery when (self.deferred_decisions.is_empty());
+        participant.(self.create_decision_query()) -> peers.query: DecisionQuery
+            when (self.source.has_final_decisions() && self.deferred_decisions.is_empty());
         peers.(self.find_committed_parts(&query)) -> participant.replies: join CommittedParts
             until all or timeout (4 * self.wait_timeout);
         participant.{
@@ -563,6 +578,18 @@ choreography! {
         participant.{ self.end_probe(id, nonce == id.boot_nonce, context); }
     }
 
+    /// Keeps the keys of acknowledged transactions readable while the sequencer cannot send their slices.
+    on timer share_verdicts at coordinator: Coordinator every (self.subscriber.probe_interval) when (self.has_verdicts_to_share(context)) {
+        let participants: [Participant] = coordinator.(context.list_members::<Participant>());
+        coordinator.(context.get_boot_nonce().to_bits()) -> participants.nonce: u64 when (self.source.has_prepared);
+        // Further names, so that no frame waits for a message that may not come.
+        let responder: Coordinator = participants.(coordinator);
+        participants.((context.get_member(), self.list_undecided_parts(nonce, context))) -> responder.query: (Member, Vec<TransactionId>);
+        let receiver: Participant = responder.(query.0);
+        responder.(self.subscriber.list_recent_commits(&query.1)) -> receiver.commits: Vec<sequencer::RecentCommit>;
+        receiver.{ self.add_shared_verdicts(commits); }
+    }
+
     /// Makes the puts on a key wait once, if they alone have kept each other prepared since the last run.
     on timer age_hot_keys at participant: Participant every (locks::HOT_KEY_INTERVAL) when (self.locks.has_hot_keys()) {
         participant.{ self.locks.age_hot_keys(); }
@@ -595,7 +622,7 @@ choreography! {
     on timer expire_versions at participant: Participant every (self.version_retention)
         when (!self.undo_queue.is_empty())
     {
-        participant.{ self.undo_queue.expire_elements(); }
+        participant.{ self.expire_versions(); }
     }
 
     /// Returns the newest item of `key` once it has a position.

@@ -341,6 +341,11 @@ impl Locks {
         self.claims.is_empty() || self.is_hash_current(xxh3_64(key), mark).is_ready()
     }
 
+    /// Iterates over the undecided parts that write `key`, or another key with its hash.
+    pub(crate) fn iter_writers(&self, key: &[u8]) -> impl Iterator<Item = TransactionId> {
+        (self.claims.iter_holders((xxh3_64(key), Mode::Write))).map(|writer| writer.1)
+    }
+
     /// Returns the first mark at which the key with `hash` is not current.
     ///
     /// A part that was prepared after a mark committed after it, and slices apply in order. So on a

@@ -39,7 +39,7 @@ pub struct Moves {
     /// The length of the group's log after the last marker.
     marker_count: u64,
     /// The same for the last marker that changed its shards.
-    ownership_count: u64,
+    pub(crate) ownership_count: u64,
     /// Whether the table may have keys that are neither owned nor being imported.
     pub(crate) needs_purge: bool,
     /// [`Recovery::operator_time_ms`] at the last [`Participant::reconcile_ownership`].
@@ -54,6 +54,9 @@ pub struct Moves {
     /// The outcomes that moves have left here, beyond those of this group's shards.
     #[pavane(added)]
     pub(crate) outcome_surplus: OutcomeSurplus,
+    /// The length of the group's log after the marker of the last start or cancellation of a move.
+    #[pavane(added)]
+    request_count: u64,
 }
 
 impl Moves {
@@ -156,6 +159,18 @@ impl Participant {
         self.source.is_covered(self.moves.ownership_count)
     }
 
+    /// The same for the last marker that changed those, or started or cancelled a move.
+    pub fn are_moves_covered(&self) -> Condition {
+        (self.source).is_covered(self.moves.ownership_count.max(self.moves.request_count))
+    }
+
+    /// Appends the marker of the start or the cancellation of a move.
+    pub(crate) fn append_request_marker(&mut self) -> MarkerId {
+        let marker_id = self.append_marker();
+        self.moves.request_count = marker_id.entry_count;
+        marker_id
+    }
+
     pub(crate) fn append_marker(&mut self) -> MarkerId {
         let marker = Commit {
             client_id: MOVE_CLIENT_ID.into(),
@@ -175,6 +190,7 @@ impl Participant {
         self.update_owned_shards();
         let marker_id = self.append_marker();
         self.moves.ownership_count = marker_id.entry_count;
+        self.source.handover_count = marker_id.entry_count;
         marker_id
     }
 

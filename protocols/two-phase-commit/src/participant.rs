@@ -75,12 +75,13 @@ impl Participant {
         }
         self.source.set_progress(self.counters.progress);
         self.source.enable_renumbering();
+        self.source.handover_count = self.moves.ownership_count;
+        self.restore_conflicts();
         let prepared = self.store.get_parts().keys().copied().collect();
         let last_position = (self.deferred_decisions.get_last())
             .map_or(self.counters.transaction_position, |last| last.position);
         self.source
             .restore_transactions(prepared, last_position, context);
-        self.source.begin_resolution(context);
         self.undo_queue = UndoQueue::new(
             self.counters.progress.count,
             self.counters.transaction_position,
@@ -127,10 +128,7 @@ impl Participant {
                 if !self.source.is_confirmed() {
                     return Some(BlockReason::UnconfirmedTerm);
                 }
-                self.detect_first_outcome();
-                self.store
-                    .record_conflict(&attempt.commit, content_hash, self.get_retry_limits());
-                self.source.count_change(context);
+                self.record_conflict(&attempt.commit, content_hash, required_count, context);
                 self.confirm_conflict(attempt);
             }
             return Some(BlockReason::Answered(CommitReply::create_conflict(
@@ -223,7 +221,7 @@ impl Participant {
                 return None;
             }
             RequestStatus::Expired => Reply::Finished(Outcome::Expired).into(),
-            RequestStatus::Conflict => CommitReply::create_conflict(self.counters.progress.count),
+            RequestStatus::Conflict => self.repeat_conflict(&attempt.commit),
             RequestStatus::Committed {
                 location: Location::Index(index),
                 version,
@@ -235,13 +233,16 @@ impl Participant {
         })
     }
 
-    pub(crate) fn resolve_position(&mut self, reply: Reply, context: &mut Context) -> Reply {
-        let Reply::Appended { index, version } = reply else {
-            return reply;
+    /// Returns the reply of `receipt`, whose entries have positions.
+    pub(crate) fn resolve_position(
+        &mut self,
+        receipt: CommitReply,
+        context: &mut Context,
+    ) -> Reply {
+        self.source.reveal_entries(receipt.required_count, context);
+        let Reply::Appended { index, version } = receipt.reply else {
+            return receipt.reply;
         };
-        if index >= self.source.applied.count {
-            self.source.store_received_cut(context);
-        }
         let position = self.source.find_position(index);
         Reply::Finished(
             position.map_or(Outcome::Expired, |position| Outcome::Committed {
@@ -392,6 +393,10 @@ impl Participant {
             Some(Reply::Finished(outcome)) => {
                 let tally = match outcome {
                     Outcome::Conflict if !attempt.is_home() => VoteOutcome::Conflict,
+                    // The coordinator frees the other shards' keys, and then waits for the count.
+                    _ if self.is_unstored_conflict(&attempt.commit, rejection) => {
+                        VoteOutcome::Conflict
+                    }
                     Outcome::Conflict if self.has_confirmation(&attempt) => {
                         VoteOutcome::ConfirmedConflict
                     }
@@ -488,6 +493,7 @@ impl Participant {
         }
         self.prepare_timers.cancel(&id);
         self.forget_expiry(id);
+        self.shared_verdicts.versions.remove(&id);
         self.source.has_prepared = !self.store.get_parts().is_empty();
         old_weight - self.locks.get_weight()
     }

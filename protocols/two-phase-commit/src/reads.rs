@@ -74,6 +74,30 @@ impl Page<Item> {
     }
 }
 
+/// A scan at one shard. It takes several steps if its range has many keys that a move hides.
+#[pavane::data]
+pub struct Scan {
+    /// The items so far.
+    pub page: Page<Item>,
+    /// The key at which it continues.
+    next_key: Option<Key>,
+}
+
+impl Scan {
+    /// Begins at `start`, which must be at least the scan's prefix.
+    pub fn new(start: Key) -> Self {
+        Self {
+            page: Page::new(),
+            next_key: Some(start),
+        }
+    }
+
+    /// Whether `page` is full, or has the last item of the range.
+    pub fn is_finished(&self) -> bool {
+        self.next_key.is_none()
+    }
+}
+
 impl Participant {
     /// Returns the newest value and version of `key`, which may not have a position yet.
     pub fn get_newest<'a>(&'a self, key: &'a [u8]) -> Option<(&'a [u8], u64)> {
@@ -103,17 +127,28 @@ impl Participant {
     }
 
     /// Appends the value of `key` to `values`.
-    fn read_newest(&self, key: &[u8], values: &mut Vec<u8>) -> ReadResult {
-        let entry = self.store.get_entry(key);
-        let (count, start) = (self.get_required_count(entry), values.len() as u32);
+    fn read_newest(
+        &mut self,
+        key: &[u8],
+        values: &mut Vec<u8>,
+        context: &mut Context,
+    ) -> ReadResult {
+        let (entry, count) = self
+            .find_committed_write(key)
+            .map(|entry| (entry, 0))
+            .unwrap_or_else(|| {
+                let entry = self.store.get_entry(key);
+                (entry, self.get_required_count(entry))
+            });
+        let start = values.len() as u32;
         values.extend_from_slice(entry.value);
+        let version = entry.get_version();
         ReadResult {
-            value: entry.get_version().map(|_| start..values.len() as u32),
-            version: entry.get_version(),
-            required_count: if count > self.source.get_covered_count() {
-                count
-            } else {
-                0
+            value: version.map(|_| start..values.len() as u32),
+            version,
+            required_count: match self.source.reveal_entries(count, context) {
+                true => 0,
+                false => count,
             },
         }
     }
@@ -127,11 +162,13 @@ impl Participant {
         mark: PrepareSequenceNumber,
         is_congested: bool,
         values: &mut Vec<u8>,
+        context: &mut Context,
     ) -> Vec<Option<ReadResult>> {
         let is_serving = self.source.is_serving();
         let read_key = |key: &Key| {
-            let is_readable =
-                is_serving && values.len() <= BATCH_BYTES && self.locks.is_current(key, mark);
+            let is_readable = is_serving
+                && values.len() <= BATCH_BYTES
+                && (self.locks.is_current(key, mark) || self.find_committed_write(key).is_some());
             if !is_readable
                 || !self.can_read(key)
                 || (!self.can_reply().is_ready() && self.has_large_value(key))
@@ -139,7 +176,7 @@ impl Participant {
             {
                 return None;
             }
-            let result = self.read_newest(key, values);
+            let result = self.read_newest(key, values, context);
             self.count_reply(result.value.as_ref().map_or(0, ExactSizeIterator::len));
             Some(result)
         };
@@ -152,6 +189,14 @@ impl Participant {
             self.counters.transaction_position,
             frontier.transaction_position,
         )
+    }
+
+    pub(crate) fn expire_versions(&mut self) {
+        self.undo_queue.expire_elements(&Frontier {
+            count: self.source.get_covered_count(),
+            transaction_position: self.counters.transaction_position,
+            ..Frontier::default()
+        });
     }
 
     /// Returns whether many writes follow `frontier`. Such a read indexes some, and counts toward its turn.
@@ -188,47 +233,84 @@ impl Participant {
         Some(page)
     }
 
-    /// Returns the items at `frontier` whose keys start with `prefix` and are at least `start`, or
-    /// `None` if those versions are no longer kept. `start` must be at least `prefix`.
+    /// Adds to `scan` the items at `frontier` whose keys start with `prefix`, or returns `None` if those versions are no
+    /// longer kept. Unless the result [is finished](Scan::is_finished), pass it again once [`Self::can_continue_scan`] holds.
     pub fn scan_keys_at(
         &mut self,
         frontier: &Frontier,
         prefix: &[u8],
-        start: &[u8],
+        mut scan: Scan,
         limit: PageLimit,
-    ) -> Option<Page<Item>> {
-        if !self.prepare_read(frontier) {
-            return self.scan_range(frontier, (prefix, start, None), limit);
+    ) -> Option<Scan> {
+        if self.owned_shards.get_hashes().is_empty() {
+            scan.next_key = None;
         }
         // Only the keys up to the end of the page are restored. Some of the newest may not have existed yet.
-        let mut key_count = limit.length.saturating_add(2);
-        loop {
-            let keys = self.list_keys_from(prefix, start, key_count);
-            let end = keys.get(key_count - 1).map(|key| &**key);
-            let page = self.scan_range(frontier, (prefix, start, end), limit)?;
-            let selection = Selection::Range { prefix, start, end };
-            self.heavy_weight += self.undo_queue.compute_weight(frontier, &selection);
-            if page.is_truncated || end.is_none() {
-                return Some(page);
+        let is_distant = self.prepare_read(frontier);
+        let (mut key_count, mut hidden_budget) = (
+            limit.length.saturating_add(2),
+            self.step_weight_limit.max(1),
+        );
+        while hidden_budget > 0
+            && let Some(start) = scan.next_key.take()
+        {
+            let end = match is_distant || self.may_have_foreign_keys() {
+                true => self.find_range_end((prefix, &start), key_count, &mut hidden_budget),
+                false => None,
+            };
+            let range = (prefix, &*start, end.as_deref());
+            self.scan_range(frontier, range, limit, &mut scan.page)?;
+            if is_distant {
+                let selection = Selection::Range {
+                    prefix,
+                    start: &start,
+                    end: range.2,
+                };
+                self.heavy_weight += self.undo_queue.compute_weight(frontier, &selection);
             }
+            scan.next_key = end.filter(|_| !scan.page.is_truncated);
             key_count = key_count.saturating_mul(16);
         }
+        if !scan.is_finished() {
+            self.heavy_weight += self.step_weight_limit.max(1);
+        }
+        Some(scan)
     }
 
-    /// Returns the page of the keys with `prefix` from `start` to `end`.
+    /// Returns the key with `prefix` that follows `key_count` visible keys from `start` on, or `hidden_budget` hidden ones.
+    fn find_range_end(
+        &self,
+        (prefix, start): (&[u8], &[u8]),
+        mut key_count: usize,
+        hidden_budget: &mut usize,
+    ) -> Option<Key> {
+        let (may_be_foreign, mut end) = (self.may_have_foreign_keys(), None);
+        self.store.visit_entries(start, |entry| {
+            if !entry.key.starts_with(prefix) {
+                return false;
+            } else if key_count == 0 || *hidden_budget == 0 {
+                end = Some(entry.key.into());
+            } else if may_be_foreign && !self.owned_shards.contains_key(entry.key) {
+                *hidden_budget -= 1;
+            } else {
+                key_count -= 1;
+            }
+            end.is_none()
+        });
+        end
+    }
+
+    /// Adds the keys with `prefix` from `start` to `end` to `page`.
     fn scan_range(
         &self,
         frontier: &Frontier,
         (prefix, start, end): (&[u8], &[u8], Option<&[u8]>),
         limit: PageLimit,
-    ) -> Option<Page<Item>> {
+        page: &mut Page<Item>,
+    ) -> Option<()> {
         let selection = Selection::Range { prefix, start, end };
         let restored = self.undo_queue.restore_entries(frontier, &selection)?;
         let mut restored = restored.into_values().peekable();
-        let mut page = Page::new();
-        if self.owned_shards.get_hashes().is_empty() {
-            return Some(page);
-        }
         let may_be_foreign = self.may_have_foreign_keys();
         let mut add_entry = |entry: Entry| {
             entry.get_version().is_none()
@@ -244,6 +326,6 @@ impl Participant {
                 && add_entry(restored.next_if(|entry| entry.key == key).unwrap_or(newest))
         });
         restored.all(add_entry);
-        Some(page)
+        Some(())
     }
 }

@@ -214,7 +214,8 @@ impl Export {
 
 impl Participant {
     /// Starts to move the shard with `interval` to the group at `group_index`, or cancels its move if that is this
-    /// group's own index. Returns false if this group lacks the shard in `epoch`, or runs another move. It must serve.
+    /// group's own index. Returns false if this group lacks the shard in `epoch`, or runs another move. It must serve,
+    /// and the result must wait for [`Self::are_moves_covered`].
     pub fn request_move(&mut self, interval: HashInterval, epoch: u64, group_index: u32) -> bool {
         if !self.owned_shards.contains_interval(interval)
             || self.moves.find_request_epoch(interval) != epoch
@@ -236,6 +237,7 @@ impl Participant {
                     && outgoing.reassignment.group_index == group_index
             }
             None => {
+                self.append_request_marker();
                 self.moves.outgoing = Some(OutgoingMove {
                     reassignment,
                     phase: MovePhase::Copying,
@@ -255,7 +257,7 @@ impl Participant {
             group_index: self.owned_shards.group_index,
         };
         self.moves.cancellations.add_reassignment(cancellation);
-        let marker_id = self.append_marker();
+        let marker_id = self.append_request_marker();
         if self.is_copying_interval(interval)
             && let Some(outgoing) = &mut self.moves.outgoing
         {
@@ -454,7 +456,7 @@ impl Participant {
         if chunk.is_last && export.stage != Stage::Streaming {
             let (phase, version) = (MovePhase::Released, self.counters.version);
             self.keep_log_limit();
-            self.set_outcome_surplus(self.get_outcome_surplus(), context);
+            self.extend_outcome_surplus(context);
             let marker_id = self.change_ownership(outgoing.reassignment);
             self.moves.outgoing = Some(OutgoingMove {
                 phase,

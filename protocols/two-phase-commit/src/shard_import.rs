@@ -111,7 +111,7 @@ impl Participant {
         }
         let (interval, chunk_count) = (Some(chunk.interval), chunk.index + 1);
         let window_count = incoming.window_count.max(chunk.window_count);
-        let mut surplus = self.get_outcome_surplus();
+        let mut surplus = self.prepare_outcome_surplus(chunk.interval, incoming.interval.is_none());
         // The window of the moving shard is not a surplus.
         surplus.foreign_count += window_count.saturating_sub(incoming.window_count.max(1));
         self.moves.incoming.insert(

@@ -24,7 +24,7 @@ pub(crate) enum VoteOutcome {
     /// A version before 0.3.0 recorded a conflict under these ids, and the conditions at that shard hold.
     /// Unless one fails elsewhere, the request may have other content.
     UnconfirmedConflict,
-    /// A shard other than the home has found a conflict.
+    /// A shard other than the home has found a conflict, or the home may not reveal its own yet.
     Conflict,
     /// A shard is short of memory or disk. Only the home would know of an earlier outcome.
     Full(RefusalReason),

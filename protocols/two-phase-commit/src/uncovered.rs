@@ -125,6 +125,7 @@ impl Participant {
         self.uncovered_sizes.drop_entries(covered_count);
         self.uncovered_deletions
             .drop_covered(applied_count, MAX_DROPPED_COUNT);
+        self.drop_recent_conflicts();
     }
 
     pub(crate) fn can_renumber_entries(&self) -> bool {

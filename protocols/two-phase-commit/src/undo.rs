@@ -58,7 +58,7 @@ pub struct UndoQueue {
     /// By block. Only reads at distant frontiers build them, so they cost other writes nothing.
     indices: BTreeMap<u64, Index>,
     byte_count: usize,
-    /// The number of elements that were already queued at the last call of `expire_elements`.
+    /// The number of elements that already had positions at the last call of `expire_elements`.
     old_count: usize,
     /// A frontier can be restored only if it has at least this `count`.
     min_count: u64,
@@ -132,10 +132,11 @@ impl UndoQueue {
         }
     }
 
-    /// Drops the elements that were queued before the previous call.
-    pub(crate) fn expire_elements(&mut self) {
+    /// Drops the elements that were within `frontier` at the previous call. However slow the sequencer is, its next
+    /// snapshot may precede the others.
+    pub(crate) fn expire_elements(&mut self, frontier: &Frontier) {
         self.drop_oldest(self.old_count);
-        self.old_count = self.elements.len();
+        self.old_count = self.count_visible_prefix(frontier);
     }
 
     fn drop_oldest(&mut self, count: usize) {
@@ -424,6 +425,10 @@ mod tests {
     fn the_byte_limit_drops_the_oldest_entries_and_leaves_newer_ones_their_time() {
         let mut queue = UndoQueue::new(0, 0);
         let value = &vec![0; BYTE_LIMIT / 5];
+        let frontier = Frontier {
+            count: 6,
+            ..Frontier::default()
+        };
         for index in 0..6 {
             queue.push(
                 Location::Index(index),
@@ -434,7 +439,7 @@ mod tests {
                 },
             );
             if index == 2 {
-                queue.expire_elements();
+                queue.expire_elements(&frontier);
             }
         }
         let list_versions = |queue: &UndoQueue| {
@@ -449,7 +454,7 @@ mod tests {
             }))
         };
         assert_eq!(list_versions(&queue), [3, 4, 5, 6]);
-        queue.expire_elements();
+        queue.expire_elements(&frontier);
         assert_eq!(list_versions(&queue), [4, 5, 6]);
     }
 }

@@ -1,5 +1,7 @@
 //! The move of shard 0 to group 1, beside the requests that it can race with.
 
+mod outages;
+
 use super::whole_store::add_groups;
 use super::{
     INTACT, SHARD_COUNT, add_plain_nodes, apply_commit, create_commit, create_deletion,
@@ -402,7 +404,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let lookup = || get_lease::Request {
         name: get_lease_name(),
     };
-    vec![
+    let mut scenarios = vec![
         create_running_move("put-during-move").add_client(write_and_read(create_commit(
             2,
             &[],
@@ -586,7 +588,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     Ok(())
                 },
             ),
-    ]
+    ];
+    scenarios.extend(outages::list_scenarios());
+    scenarios
 }
 
 fn create_idle_commit() -> commit::Request {

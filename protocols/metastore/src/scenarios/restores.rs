@@ -28,9 +28,7 @@ pub fn create_scenario() -> Scenario {
         .allow_restarts("sequencer", 1, INTACT)
         .map_recoveries("shard", mark_restore)
         .map_recoveries("sequencer", mark_restore)
-        .allow_losses(0)
-        .limit_timeouts(0)
-        .limit_abandonments(0)
+        .set_engine(Engine::Decoupled)
         .limit_starts("reconcile_ownership", 1)
         .add_global_invariant(
             "no entry gets a new version once it has a position",
@@ -87,10 +85,41 @@ pub fn create_lost_decision() -> Scenario {
             })
         })
         .expect_node("a later slice repeats the decision", |node| {
-            node.get_role::<Participant>().is_some_and(|shard| {
-                (shard.source.inbox.iter())
-                    .any(|slice| slice.cut > 1 && !slice.decisions.is_empty())
+            (node.get_role::<sequencer::Sequencer>()).is_some_and(|sequencer| {
+                let frontiers = sequencer.ledger.get_snapshot().frontiers;
+                sequencer.accepts_loss
+                    && frontiers.count_values(|frontier| frontier.transaction_position > 0) == 2
             })
         })
+        .set_suite(Suite::Nightly)
+}
+
+/// The sequencer keeps the cut of a transaction, and lacks a later one of the only shard that has applied it.
+pub fn create_retained_decision() -> Scenario {
+    let mut put = create_commit(2, &[], &[0]);
+    put.writes[0].key = format!("{{{}}}", find_key(0)).into();
+    create_nodes("accepted-loss-after-a-decision", 1)
+        .set_parameter("trusts_disks", false)
+        .add_setup(Setup::exclude("apply_decisions"))
+        .add_setup(Setup::request("gateway", create_commit(1, &[], &[0, 1])))
+        .add_setup(Setup::request("gateway", put))
+        .allow_restarts("shard", 1, INTACT)
+        .allow_restarts("sequencer", 1, &[Disk::Old])
+        .map_recoveries("shard", mark_acceptance)
+        .map_recoveries("sequencer", mark_acceptance)
+        .limit_starts("reconcile_ownership", 1)
+        .limit_starts("resolve_parts", 1)
+        .limit_starts("pull", 1)
+        .allow_losses(0)
+        .limit_timeouts(0)
+        .limit_abandonments(0)
+        .add_global_invariant(
+            "a transaction has one version",
+            |node| {
+                let shard = node.get_role::<Participant>()?;
+                (0..2).find_map(|index| Some(shard.get_newest(&find_key(index))?.1))
+            },
+            |versions: &[u64]| versions.iter().all(|&version| version == versions[0]),
+        )
         .set_suite(Suite::Nightly)
 }

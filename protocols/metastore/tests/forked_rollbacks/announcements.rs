@@ -1,7 +1,7 @@
 //! The sequencer lacks cuts that a running shard or gateway has seen.
 
 use crate::{Cluster, GATEWAY, SEQUENCER, SHARD};
-use metastore::commit;
+use metastore::{commit, read};
 use sequencer::HistoryStatus;
 use std::ops::Range;
 
@@ -164,6 +164,57 @@ fn rollback_of_an_acknowledged_cut_is_refused_after_all_nodes_are_killed() {
         assert!(
             problem.contains(SEQUENCER_IS_BEHIND),
             "problem is {problem:?}"
+        );
+    }
+}
+
+/// The sequencer's cut reaches only the shard's inbox before the read.
+#[test]
+fn rollback_of_a_cut_that_a_read_has_revealed_is_refused() {
+    let mut revealed_count = 0;
+    for tick_count in 0..30 {
+        let mut cluster = Cluster::start();
+        cluster.commit_put(1);
+        let disks = cluster.copy_disks();
+        cluster.drops_witness_requests = true;
+        cluster.send_put(2);
+        cluster.run_ticks(tick_count);
+        let keys = vec!["key".into()];
+        let token = (cluster.simulation).send_request(GATEWAY, &read::Request { keys });
+        let response = (0..1000).find_map(|_| {
+            cluster.run_ticks(1);
+            cluster.simulation.take_response::<read::Request>(token)
+        });
+        if response.unwrap().unwrap().items[0].value == Some("2".into()) {
+            revealed_count += 1;
+            let problem = cluster.roll_back_group(SEQUENCER, &disks);
+            assert!(
+                problem.contains(SEQUENCER_IS_BEHIND),
+                "problem is {problem:?} at tick_count {tick_count}"
+            );
+        }
+    }
+    assert!(revealed_count > 20, "revealed_count is {revealed_count}");
+}
+
+/// An open bug: the sequencer must serve beside a silent group, which may have the only evidence.
+#[test]
+#[should_panic(expected = "the log ends before an acknowledged commit")]
+fn new_leader_that_lacks_cuts_gives_no_answer_while_their_witness_is_silent() {
+    let mut cluster = fail_over(&[SEQUENCER], true);
+    cluster.simulation.restart_node(GATEWAY);
+    cluster.drops_reports = true;
+    cluster.run_ticks(3000);
+    let request = metastore::read_log::Request { from: 4, limit: 1 };
+    let token = cluster.simulation.send_request(GATEWAY, &request);
+    cluster.run_ticks(1000);
+    if let Some(Ok(response)) = cluster
+        .simulation
+        .take_response::<metastore::read_log::Request>(token)
+    {
+        assert_eq!(
+            response.next_position, 4,
+            "the log ends before an acknowledged commit"
         );
     }
 }

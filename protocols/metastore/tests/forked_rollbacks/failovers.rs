@@ -90,3 +90,71 @@ fn leader_with_a_replaced_entry_does_not_answer() {
         }
     }
 }
+
+/// The first leader has the lowest rank. With the sequencer, it gets the leadership back.
+#[test]
+fn returning_replica_leads_again_only_while_the_sequencer_serves() {
+    let mut cluster = Cluster::start();
+    cluster.commit_put(1);
+    let first_leader = cluster.find_leader(SHARD).unwrap();
+    cluster.simulation.kill_node(first_leader);
+    for index in SHARD.filter(|&index| index != first_leader) {
+        cluster.simulation.get_node(index).set_rank(1);
+    }
+    cluster.run_ticks(3000);
+    crate::SEQUENCER.for_each(|index| cluster.simulation.kill_node(index));
+    cluster.simulation.start_node(first_leader);
+    cluster.run_ticks(25_000);
+    let keys = vec!["key".into()];
+    let items = cluster
+        .call_gateway(&metastore::read::Request { keys })
+        .items;
+    assert_eq!(items[0].value, Some("1".into()));
+
+    crate::SEQUENCER.for_each(|index| cluster.simulation.start_node(index));
+    cluster.run_ticks(12_000);
+    assert_eq!(cluster.find_leader(SHARD), Some(first_leader));
+}
+
+/// Like `fail_over`, but the snapshot precedes the shard's last session.
+fn fail_over_to_earlier_session(has_commit: bool) -> Cluster {
+    let mut cluster = Cluster::start_with_restart_proofs();
+    cluster.commit_put(1);
+    let leader = cluster.find_leader(SHARD).unwrap();
+    let [resumed, lagging] = [1, 2].map(|step| (leader + step) % SHARD.len());
+    let snapshot = cluster.simulation.machines[resumed].copy_disk();
+    cluster.simulation.kill_node(lagging);
+    crate::SEQUENCER.for_each(|index| cluster.simulation.kill_node(index));
+    for index in crate::SEQUENCER {
+        let recovery = &mut cluster.simulation.machines[index].recovery;
+        (recovery.continuity_id, recovery.start_time_ms) = (None, 7_200_000);
+        cluster.simulation.start_node(index);
+    }
+    cluster.run_ticks(4000);
+    if has_commit {
+        cluster.commit_put(2);
+    }
+    cluster.simulation.kill_node(leader);
+    cluster.simulation.kill_node(resumed);
+    cluster.simulation.machines[resumed].replace_disk(snapshot);
+    cluster.simulation.start_node(resumed);
+    cluster.simulation.start_node(lagging);
+    cluster.run_ticks(5000);
+    cluster
+}
+
+#[test]
+fn leader_with_a_replaced_session_reports_the_rollback() {
+    let mut cluster = fail_over_to_earlier_session(true);
+    assert_eq!(read_value(&mut cluster), None);
+    let problem = cluster.simulation.get_node(GATEWAY).get_problem();
+    assert!(
+        problem.is_some_and(|problem| problem.contains("is behind the sequencer")),
+        "problem is {problem:?}"
+    );
+}
+
+#[test]
+fn leader_with_a_replaced_session_and_every_commit_serves() {
+    fail_over_to_earlier_session(false).commit_put(2);
+}

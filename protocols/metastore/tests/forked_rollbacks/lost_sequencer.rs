@@ -76,3 +76,61 @@ fn accepted_loss_of_the_sequencer_completes_a_transaction_that_one_shard_has_app
         assert!(!results[0] && results[9], "{results:?}");
     }
 }
+
+/// Returns a cluster whose second shard is paused and lacks the slice of an acknowledged transaction, and that version.
+fn start_with_missed_slice(transaction: &commit::Request) -> (Cluster, u64) {
+    let mut cluster = Cluster::start_with_groups(&[("shard", 1)]);
+    cluster.commit_until_answered(&create_commit(1, 2));
+    let token = cluster.simulation.send_request(GATEWAY, transaction);
+    while cluster.simulation.get_node(LAGGING_SHARD).list_gauges()["prepared_transactions"] == 0 {
+        cluster.run_ticks(1);
+    }
+    cluster.run_ticks(3);
+    cluster.simulation.machines[LAGGING_SHARD].is_paused = true;
+    cluster.run_ticks(200);
+    let response = cluster.simulation.take_response::<commit::Request>(token);
+    let Some(Ok(CommitResponse::Committed { version, .. })) = response else {
+        panic!("response is {response:?}");
+    };
+    let gauges = cluster.simulation.get_node(LAGGING_SHARD).list_gauges();
+    assert_eq!(gauges["prepared_transactions"], 1);
+    (cluster, version)
+}
+
+fn assert_version(cluster: &mut Cluster, transaction: &commit::Request, version: u64) {
+    cluster.run_ticks(8000);
+    let keys = Vec::from_iter(transaction.writes.iter().map(|write| write.key.clone()));
+    let items = cluster.call_gateway(&read::Request { keys }).items;
+    assert!(
+        items.iter().all(|item| item.version == Some(version)),
+        "expected version {version}: {items:?}"
+    );
+}
+
+#[test]
+fn shard_that_has_missed_the_acceptance_completes_its_transaction() {
+    let transaction = create_commit(2, 2);
+    let (mut cluster, version) = start_with_missed_slice(&transaction);
+    let mut disks = cluster.copy_disks();
+    SEQUENCER.for_each(|index| disks[index] = Records::new());
+    cluster.simulation.machines[LAGGING_SHARD].is_paused = false;
+    cluster.restore_disks(disks, None, true);
+    cluster.simulation.machines[LAGGING_SHARD].recovery = Default::default();
+    cluster.simulation.restart_node(LAGGING_SHARD);
+    assert_version(&mut cluster, &transaction, version);
+}
+
+#[test]
+fn transaction_keeps_its_version_if_only_a_shard_ahead_of_the_sequencer_has_applied_it() {
+    let transaction = create_commit(2, 2);
+    let (mut cluster, version) = start_with_missed_slice(&transaction);
+    let old_disks = cluster.copy_disks();
+    let mut later_put = create_commit(3, 1);
+    later_put.writes[0].key = format!("{{{}}}", later_put.writes[0].key).into();
+    cluster.commit_until_answered(&later_put);
+    let mut disks = cluster.copy_disks();
+    SEQUENCER.for_each(|index| disks[index] = old_disks[index].clone());
+    cluster.simulation.machines[LAGGING_SHARD].is_paused = false;
+    cluster.restore_disks(disks, None, true);
+    assert_version(&mut cluster, &transaction, version);
+}

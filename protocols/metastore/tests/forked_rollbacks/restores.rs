@@ -267,6 +267,16 @@ fn surviving_gateway_acknowledges_a_replaced_version_only_with_a_discarded_water
     }
 }
 
+/// An open bug: the gateway had all that it needs for the response before its pause.
+#[test]
+#[should_panic(expected = "the gateway acknowledges a replaced version")]
+fn surviving_gateway_acknowledges_no_replaced_version() {
+    assert!(
+        !verify_surviving_gateway(2, 44, true),
+        "the gateway acknowledges a replaced version"
+    );
+}
+
 /// Moves shard 0, and accepts a loss that undoes the move on all nodes except the gateway.
 /// Returns whether the gateway then serves a read of that shard.
 fn serves_shard_after_undone_move(restarts_gateway: bool) -> bool {

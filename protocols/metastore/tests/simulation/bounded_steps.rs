@@ -374,3 +374,33 @@ fn a_turn_takes_few_wide_reads_whose_cuts_precede_some_thousand_writes() {
         assert_eq!(cluster.wait_for_response::<read::Request>(token), expected);
     }
 }
+
+/// An open bug: a shard notices a congested link only in its next interval. A link of 100 Mbit/s takes 4 MiB in a third of a second.
+#[test]
+#[should_panic(expected = "a small reply would wait behind")]
+fn a_burst_of_large_reads_leaves_a_slow_link_to_small_replies() {
+    let mut cluster = Cluster::start(0, &[]);
+    let (key, value) = (find_key("key", 0), "x".repeat(500 << 10));
+    cluster.call(&create_put(1, &[(&key, &value)])).unwrap();
+    cluster.run_for(Duration::from_millis(100));
+    cluster.isolated_nodes = vec![crate::cluster::GATEWAYS[1]];
+    for _ in 0..40 {
+        cluster.send_request(&metastore::read::Request {
+            keys: vec![key.as_str().into()],
+        });
+    }
+    let mut byte_count = 0;
+    for _ in 0..40 {
+        cluster.run_tick();
+        let replies = cluster.take_messages(|sender, _| sender == 0);
+        byte_count += replies
+            .iter()
+            .map(|reply| reply.payload.len())
+            .sum::<usize>();
+        cluster.deliver_messages(replies);
+    }
+    assert!(
+        byte_count <= 4 << 20,
+        "a small reply would wait behind {byte_count} bytes"
+    );
+}

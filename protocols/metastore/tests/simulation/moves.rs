@@ -357,23 +357,59 @@ fn a_copy_is_not_merged_with_that_of_another_source() {
     assert_eq!(items.iter().find(|item| item.value.is_some()), None);
 }
 
-/// The old disk has a cancellation and a later request that were never committed. Their epoch exceeds that of the release.
+/// Starts each node on its disk, and restarts the gateways, which would detect that.
+fn roll_back_nodes(cluster: &mut Cluster, disks: [(usize, Records); 2]) {
+    cluster.messages.clear();
+    for (index, disk) in disks {
+        cluster.kill_node(index);
+        cluster.machines[index].replace_disk(disk);
+        cluster.start_node(index);
+    }
+    GATEWAYS
+        .into_iter()
+        .for_each(|index| cluster.restart_node(index));
+}
+
+#[test]
+fn an_accepted_loss_that_empties_a_moved_shard_discards_its_watermarks() {
+    let mut cluster = Cluster::start(0, &[]);
+    let key = find_key("key", 0);
+    let token = cluster.send_request(&create_put(1, &[(&key, "1")]));
+    cluster.run_for(Duration::from_millis(100));
+    let watermarks = vec![cluster.watermarks[&token]];
+    let old_disks = [1, SEQUENCER].map(|index| (index, cluster.machines[index].copy_disk()));
+    run_move(&mut cluster, 0, 1);
+    roll_back_nodes(&mut cluster, old_disks);
+    let disk = cluster.machines[0].copy_disk();
+    accept_loss(&mut cluster, disk, &[0, 1, 2, 3, SEQUENCER]);
+
+    let keys = vec![key.into()];
+    assert_eq!(
+        cluster.call(&read::Request { keys }).unwrap().items[0].value,
+        None
+    );
+    let response = cluster.call(&metastore::verify_history::Request { watermarks });
+    assert_eq!(
+        response.unwrap().status,
+        metastore::HistoryStatus::Discarded
+    );
+}
+
+/// The old disk has a cancellation and a later request of another history. Their epoch exceeds that of the release.
 #[test]
 fn a_group_drops_its_move_of_a_shard_that_it_has_lost() {
     let mut cluster = Cluster::start(0, &[]);
     let key = find_key("key", 0);
     cluster.call(&create_put(1, &[(&key, "1")])).unwrap();
     cluster.run_for(Duration::from_millis(100));
-    let first_disk = cluster.machines[0].copy_disk();
-    cluster.broken_links = vec![(0, SEQUENCER)];
+    let first_disks = [0, SEQUENCER].map(|index| (index, cluster.machines[index].copy_disk()));
+    cluster.broken_links = vec![(0, 2)];
     request_move(&mut cluster, 0, 0).unwrap();
     let epoch = describe_shard(&mut cluster, 0).epoch;
     request_move(&mut cluster, 2, epoch).unwrap();
     let forked_disk = cluster.machines[0].copy_disk();
-    cluster.kill_node(0);
-    cluster.machines[0].replace_disk(first_disk);
+    roll_back_nodes(&mut cluster, first_disks);
     cluster.broken_links.clear();
-    cluster.start_node(0);
     cluster.run_for(Duration::from_secs(1));
     run_move(&mut cluster, 0, 1);
 

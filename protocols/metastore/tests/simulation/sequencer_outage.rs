@@ -1,12 +1,13 @@
 //! Without the sequencer, a write that has no position blocks only the reads of its own keys.
 
-use crate::cluster::{Cluster, SEQUENCER, SHARD_COUNT};
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::{create_put, find_key};
 use metastore::{
     LeaseResponse, acquire_lease, assign_leases, get_holder_statistics, move_shard, read,
     release_lease, renew_lease,
 };
 use pavane::{RecoveryId, RefusalKind};
+use pavane_simulation::Simulation;
 use std::time::Duration;
 use two_phase_commit::Participant;
 
@@ -252,20 +253,97 @@ fn an_unordered_write_blocks_no_key_of_a_transaction_with_its_version() {
     }
 }
 
-/// An open bug: only the sequencer can tell a group that its prepared part has committed.
-#[test]
-#[should_panic(expected = "the key of an acknowledged transaction is not served")]
-fn the_key_of_an_acknowledged_transaction_is_served_although_its_slice_is_lost() {
+fn assert_key_is_served_without_its_slice(loses_gateway: bool) {
     let mut cluster = Cluster::start(0, &[]);
     cluster.broken_links = vec![(SEQUENCER, 0)];
     let keys = [0, 1].map(|index| find_key("key", index));
     let request = create_put(1, &[(&keys[0], "1"), (&keys[1], "1")]);
-    cluster.call(&request).unwrap();
+    let token = Simulation::send_request(&mut cluster, GATEWAYS[0], &request);
+    let response = cluster.wait_for_response::<metastore::commit::Request>(token);
+    let Ok(metastore::CommitResponse::Committed { version, .. }) = response else {
+        panic!("response is {response:?}");
+    };
     cluster.isolated_nodes = vec![SEQUENCER];
+    if loses_gateway {
+        cluster.isolated_nodes.push(GATEWAYS[0]);
+    }
     let keys = vec![keys[0].as_str().into()];
-    let result = cluster.call(&read::Request { keys });
-    assert!(
-        result.is_ok(),
-        "the key of an acknowledged transaction is not served"
+    let response = cluster.call(&read::Request { keys });
+    let item = response
+        .expect("the key of an acknowledged transaction is not served")
+        .items
+        .remove(0);
+    assert_eq!(
+        (item.value, item.version),
+        (Some("1".into()), Some(version))
+    );
+}
+
+#[test]
+fn the_key_of_an_acknowledged_transaction_is_served_although_its_slice_is_lost() {
+    assert_key_is_served_without_its_slice(false);
+}
+
+/// An open bug: apart from the sequencer, only the transaction's gateway has the verdict for that group.
+#[test]
+#[should_panic(expected = "the key of an acknowledged transaction is not served")]
+fn the_key_of_an_acknowledged_transaction_is_served_although_its_gateway_is_lost_too() {
+    assert_key_is_served_without_its_slice(true);
+}
+
+#[test]
+fn reads_of_several_keys_outlast_the_failover_of_a_sequencer_with_slow_syncs() {
+    let mut cluster = Cluster::start(0, &[]);
+    // A failover keeps the id of the recovery.
+    cluster.machines[SEQUENCER].recovery.id = RecoveryId::hash_parts(&0);
+    cluster.restart_node(SEQUENCER);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.machines[SEQUENCER].sync_latency = Duration::from_millis(1500);
+    let keys = Vec::from_iter((0..2).map(|index| find_key("key", index)));
+    let request = read::Request {
+        keys: keys.iter().map(|key| key.as_str().into()).collect(),
+    };
+    let tokens = Vec::from_iter((0..60).map(|request_id| {
+        if request_id == 30 {
+            cluster.restart_node(SEQUENCER);
+        }
+        cluster.run_for(Duration::from_millis(300));
+        cluster.send_request(&create_put(
+            request_id,
+            &[(&keys[request_id as usize % 2], "1")],
+        ));
+        cluster.send_request(&request)
+    }));
+    let refusals = tokens
+        .into_iter()
+        .filter_map(|token| cluster.wait_for_response::<read::Request>(token).err());
+    assert_eq!(refusals.count(), 0);
+}
+
+/// An open bug: only an abort floor ends a part whose vote is lost, and that also ends the shard's other old parts.
+#[test]
+#[should_panic(expected = "another transaction is aborted")]
+fn votes_that_the_sequencer_has_lost_abort_no_other_transaction() {
+    let mut cluster = Cluster::start(0, &[]);
+    let create_transaction = |request_id: u64, other_index| {
+        let keys = [0, other_index].map(|index| find_key(&format!("key{request_id}/"), index));
+        create_put(request_id, &[(&keys[0], "1"), (&keys[1], "1")])
+    };
+    cluster.machines[2].sync_latency = Duration::from_millis(300);
+    cluster.isolated_nodes = vec![SEQUENCER];
+    Simulation::send_request(&mut cluster, GATEWAYS[0], &create_transaction(1, 1));
+    cluster.run_for(Duration::from_millis(300));
+    cluster.isolated_nodes.clear();
+    let token = Simulation::send_request(&mut cluster, GATEWAYS[1], &create_transaction(2, 2));
+    cluster
+        .wait_for_response::<metastore::commit::Request>(token)
+        .unwrap();
+    let gateway = cluster
+        .get_node(GATEWAYS[1])
+        .get_role::<sequencer::Subscriber>();
+    assert_eq!(
+        gateway.unwrap().attempt_count,
+        1,
+        "another transaction is aborted"
     );
 }

@@ -173,3 +173,24 @@ fn slow_witnesses_fail_no_read_of_several_keys() {
         );
     }
 }
+
+/// Each answer to a probe is late, since the shards always have a round in progress.
+#[test]
+fn transactions_commit_at_shards_whose_rounds_exceed_the_timeout_of_a_probe() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.set_shard_rounds(Duration::from_millis(700), Duration::from_millis(700));
+    let tokens = Vec::from_iter((0..60).map(|index| {
+        cluster.run_for(Duration::from_millis(300));
+        let prefix = format!("key{index}/");
+        cluster.send_request(&create_put(1000 + index as u64, &[(&prefix, "1")]));
+        let keys = [index, index + 1].map(|index| find_key(&prefix, index % SEQUENCER));
+        cluster.send_request(&create_put(
+            index as u64,
+            &[(&keys[0], "1"), (&keys[1], "1")],
+        ))
+    }));
+    for token in tokens {
+        let response = cluster.wait_for_response::<metastore::commit::Request>(token);
+        assert_eq!(response.err(), None);
+    }
+}

@@ -72,6 +72,17 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     has_stalled_member(subscriber, "no answer from writer")
                 }),
             ),
+        create_cluster("slow-writer", 1, 0)
+            .limit_starts("probe", 2)
+            .limit_timeouts(2)
+            .expect_node(
+                "a stalled writer that answers late gets transactions",
+                find_subscriber(|subscriber| {
+                    let stalled = &subscriber.contact.stalled_members;
+                    has_stalled_member(subscriber, "no answer from writer")
+                        && subscriber.are_responsive(stalled).is_ready()
+                }),
+            ),
         create_cluster("recovering-writer", 1, 0)
             .allow_restarts("writer", 1, &[Disk::Intact])
             .limit_starts("probe", 2)

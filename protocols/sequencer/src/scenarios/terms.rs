@@ -38,6 +38,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_repeated_announcement(),
         create_failover_to_old_disk(),
         create_lost_change(),
+        create_replaced_session(),
         create_late_proposal(),
         create_forked_failover(),
         create_lost_vote(),
@@ -197,6 +198,24 @@ fn create_failover_to_old_disk() -> Scenario {
                     .get_role::<Source>()
                     .is_some_and(|source| source.needs_comparison)
         })
+}
+
+/// The new leader's disk can precede the end of its session.
+fn create_replaced_session() -> Scenario {
+    allow_writer_failover(
+        create_cluster("failover-to-replaced-session", 1, 0),
+        &[Disk::Old],
+    )
+    .allow_restarts("sequencer", 1, &[Disk::Intact])
+    .require_progress(&["report_term", "repeat_claim", "repeat_end_sessions"])
+    .add_progress_goal(
+        "the writer serves, or has the reason why it does not",
+        |node| {
+            (node.get_role::<Source>())
+                .map(|source| source.is_serving() || source.mismatch.is_some())
+        },
+        |views: &[bool]| !views.contains(&false),
+    )
 }
 
 /// A restart that keeps the id of the recovery stands for a failover. It takes two reports of a term.

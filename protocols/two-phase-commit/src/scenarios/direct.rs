@@ -1,6 +1,6 @@
 //! Transactions whose first attempt is [direct](crate::direct), as those of a gateway are.
 
-use super::driver::get;
+use super::driver::{get, stall_sequencer};
 use super::{
     Bounds, GATE, INTACT, create_client_scenario, create_contended_scenario, create_put,
     create_restart_scenario, create_scenario, create_transaction,
@@ -99,6 +99,7 @@ pub fn list_scenarios() -> impl Iterator<Item = Scenario> {
         .chain(list_counted_scenarios())
         .map(|scenario| scenario.set_parameter("is_direct", true))
         .chain([create_withdrawal("withdrawn-gathered-vote")])
+        .chain([create_shared_verdict()])
 }
 
 /// One shard has a retry, so it tries to withdraw the vote of an expired part.
@@ -140,5 +141,22 @@ fn list_counted_scenarios() -> impl Iterator<Item = Scenario> {
             scenario
                 .set_parameter("counts_votes", true)
                 .set_suite(Suite::Nightly)
+        })
+}
+
+/// Either slice can be late, and the shard can have the verdict of only the first transaction.
+fn create_shared_verdict() -> Scenario {
+    let client = (1..3).fold(Client::new(), |client, number| {
+        client.send("driver", create_transaction(number, false))
+    });
+    create_scenario("shared-verdict", 1, 1, 1)
+        .set_parameter("trusts_disks", false)
+        .set_parameter("skips_evidence", false)
+        .add_setup(Setup::request("driver", stall_sequencer::Request {}))
+        .add_client(client.send("driver", get::Request {}))
+        .limit_starts("share_verdicts", 1)
+        .expect_node("a key is readable before its slice", |node| {
+            (node.get_role::<Participant>())
+                .is_some_and(|shard| shard.find_committed_write(b"key").is_some())
         })
 }

@@ -116,9 +116,26 @@ choreography! {
         participant.{ self.retried_parts.insert(Default::default()); }
     }
 
+    /// Stands for two probes that the sequencer has not answered.
+    on request stall_sequencer() at driver: Driver {
+        driver.{ self.initiator.coordinator.subscriber.contact.stalled_members.insert(context.get_single_member::<Sequencer>()); }
+    }
+
     /// Stands for a failover, since a role without the log has no terms.
     on request raise_term() at participant: Participant {
         participant.{ self.source.pending_terms.source += 1; self.source.announce_term(context); }
+    }
+
+    /// Reads from the only shard, and verifies that it has stored the cut of a value that it reveals.
+    on request verify_read() -> bool at driver: Driver {
+        let shard: Participant = driver.(context.get_single_member::<Participant>());
+        let result: Result<Item, crate::RequestError> = call crate::read_key(shard, KEY.into()) at driver;
+        driver.(result.is_ok_and(|item| item.value.is_some())) -> shard.has_value: bool;
+        shard.{ assert!(!has_value || self.source.applied.count > 0 || self.source.witnessed.count > 0); }
+        shard.(has_value) -> driver.has_value: bool timeout (self.initiator.coordinator.reply_timeout) else {
+            return driver.(false);
+        }
+        return driver.(has_value);
     }
 
     /// Reads from any shard.

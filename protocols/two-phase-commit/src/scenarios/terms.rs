@@ -1,15 +1,46 @@
-//! A conflict appends no entry, so only the term of its leader shows that an old disk lacks it.
+//! A conflict or a read appends no entry, so only a term, a count or a stored cut shows that an old disk precedes it.
 
-use super::driver::{put, raise_term};
-use super::{create_put, create_scenario};
+use super::driver::{put, raise_term, verify_read};
+use super::{create_deletion, create_nodes, create_put, create_scenario};
 use crate::{Outcome, Participant};
 use pavane::checker::prelude::*;
 
-pub fn list_scenarios() -> [Scenario; 2] {
+pub fn list_scenarios() -> [Scenario; 5] {
     [
         create_conflict("conflict-in-new-term"),
         create_conflict("conflict-in-new-term-with-timeout").limit_timeouts_in("admit_attempt", 1),
+        create_counted_conflict("rollback-after-conflict")
+            .add_client(
+                Client::new()
+                    .send("driver", create_put(2, true))
+                    .send("driver", create_deletion(3))
+                    .send("driver", create_put(2, true)),
+            )
+            .allow_restarts("participant", 1, &[Disk::Old]),
+        create_counted_conflict("late-count-of-conflict")
+            .add_request("driver", create_put(2, true))
+            .limit_timeouts(1),
+        create_nodes("read-of-received-cut", 1, 1, 1)
+            .set_parameter("trusts_disks", false)
+            .set_parameter("skips_evidence", false)
+            .add_setup(Setup::settle())
+            .add_request("driver", create_put(1, false))
+            .add_request("driver", verify_read::Request {})
+            .expect_response(
+                "the read has the value",
+                |_: &verify_read::Request, has_value| *has_value,
+            ),
     ]
+}
+
+fn create_counted_conflict(name: &str) -> Scenario {
+    create_scenario(name, 1, 1, 1)
+        .set_parameter("trusts_disks", false)
+        .add_setup(Setup::request("driver", create_put(1, false)))
+        .limit_starts("report_term", 1)
+        .expect_response("the put conflicts", |_: &put::Request, outcome| {
+            *outcome == Outcome::Conflict
+        })
 }
 
 fn create_conflict(name: &str) -> Scenario {
@@ -19,7 +50,8 @@ fn create_conflict(name: &str) -> Scenario {
         .add_setup(Setup::request("driver", create_put(1, false)))
         .add_setup(Setup::request("participant", raise_term::Request {}))
         .add_request("driver", create_put(2, true))
-        .limit_starts("report_term", 1)
+        // One report has the term, and one the count of the conflict.
+        .limit_starts("report_term", 2)
         .add_pair_invariant(
             "the sequencer has the term of a leader that records a conflict",
             |node| {

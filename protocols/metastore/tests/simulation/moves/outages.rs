@@ -115,3 +115,39 @@ fn a_gateway_learns_of_an_earlier_move_during_handovers_at_both_groups() {
         assert!(!group.is_ownership_covered().is_ready());
     }
 }
+
+/// Asks to move shard 0 to `group` while its source cannot reach the sequencer, and then rolls the source back.
+fn assert_revealed_request_outlasts_rollback(mut cluster: Cluster, group: u32) {
+    let disk = cluster.machines[0].copy_disk();
+    let before = super::describe_shard(&mut cluster, 0);
+    cluster.broken_links.push((0, SEQUENCER));
+    let result = super::request_move(&mut cluster, group, 0);
+    let listing = cluster.call(&metastore::list_shards::Request {});
+    let describe =
+        |shard: &metastore::ShardDescription| (shard.epoch, shard.running_move.is_some());
+    let is_revealed =
+        result.is_ok() || listing.is_ok_and(|shards| describe(&shards[0]) != describe(&before));
+    cluster.kill_node(0);
+    cluster.machines[0].replace_disk(disk);
+    cluster.start_node(0);
+    cluster.broken_links.clear();
+    cluster.run_for(Duration::from_secs(1));
+    assert!(
+        !is_revealed || cluster.get_node(0).get_problem().is_some(),
+        "the rollback undoes a revealed request: {result:?}"
+    );
+}
+
+#[test]
+fn a_rollback_undoes_no_revealed_start_of_a_move() {
+    assert_revealed_request_outlasts_rollback(Cluster::start(0, &[]), 1);
+}
+
+#[test]
+fn a_rollback_undoes_no_revealed_cancellation() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.broken_links = vec![(0, 1)];
+    super::request_move(&mut cluster, 1, 0).unwrap();
+    cluster.run_for(Duration::from_millis(200));
+    assert_revealed_request_outlasts_rollback(cluster, 0);
+}

@@ -119,9 +119,12 @@ fn outcomes_outlast_moves_from_several_sources_and_a_further_move() {
     verify_retries_after(&[(0, 1), (8, 1), (0, 3), (12, 1)]);
 }
 
-/// An open bug: an import reuses the window of a shard that has left, whose outcomes are still in the queue.
 #[test]
-#[should_panic(expected = "kind: Expired")]
 fn a_target_keeps_its_outcomes_although_a_shard_has_just_passed_through_it() {
     verify_retries_after(&[(0, 1), (0, 0), (8, 1)]);
+}
+
+#[test]
+fn a_target_keeps_its_outcomes_although_several_shards_have_passed_through_it() {
+    verify_retries_after(&[(0, 1), (0, 0), (8, 1), (8, 2), (12, 1), (12, 0), (1, 1)]);
 }

@@ -98,3 +98,42 @@ fn a_move_waits_for_a_full_target_unless_its_own_copy_may_have_filled_it() {
     let target = cluster.get_node(1).get_role::<Participant>().unwrap();
     assert_eq!(target.store.count_keys(), 0);
 }
+
+/// Group 1 has a partial copy of the keys `{TAG}0` to `{TAG}99`, between keys of its own.
+#[test]
+fn a_scan_skips_the_hidden_keys_of_a_copy_in_bounded_steps() {
+    let mut cluster = Cluster::start(0, &[("step_weight_limit", 2)]);
+    let own_keys = ["a", "b", "}", "~"].map(|prefix| crate::find_key(prefix, 1));
+    let pairs = Vec::from_iter(own_keys.iter().map(|key| (key.as_str(), "1")));
+    cluster.call(&create_put(2, &pairs)).unwrap();
+    let writes = fill_shard(&mut cluster).writes.into_iter();
+    let mut expected_keys = Vec::from_iter(
+        writes
+            .map(|write| write.key)
+            .chain(own_keys.map(Into::into)),
+    );
+    expected_keys.sort();
+    request_move(&mut cluster, 1, 0).unwrap();
+    while cluster.get_node(1).list_gauges()["keys"] < 84 {
+        cluster.run_tick();
+    }
+    cluster.broken_links = vec![(0, 1)];
+
+    let start_time = cluster.now;
+    let request = metastore::scan::Request {
+        prefix: "".into(),
+        after: None,
+        limit: 200,
+    };
+    let items = cluster.call(&request).unwrap().items;
+    assert_eq!(
+        Vec::from_iter(items.into_iter().map(|item| item.key)),
+        expected_keys
+    );
+    // A turn takes one tick.
+    let duration = cluster.now - start_time;
+    assert!(
+        duration >= Duration::from_millis(40),
+        "duration is {duration:?}"
+    );
+}

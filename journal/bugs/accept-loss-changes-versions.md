@@ -11,3 +11,9 @@
 **Test.** `surviving_gateway_acknowledges_a_replaced_version_only_with_a_discarded_watermark` in the store's `forked_rollbacks/restores.rs` requires that intact disks replace no version.
 
 **Cost.** That of the witness: [a third round](../cost-of-0.7.0.md) in each commit.
+
+## No fix exists for a gateway that outlives the loss of the sequencer
+
+Such a gateway can have the verdict and its witness when it is paused, and respond after `accept-loss` has replaced that version. Whatever it verifies first, the pause can fall between that verification and the write to the socket,
+and the response can as well be delayed on its way. It is then a correct acknowledgement from before the loss, which the operator has discarded with the others. Only its client can tell, and its watermark is `discarded`.
+The version cannot be kept either, since the decision was only on the lost disks. `surviving_gateway_acknowledges_no_replaced_version` is expected to fail.

@@ -16,7 +16,12 @@ A second cut covers the shard's entries on the same keys before the trim point. 
 | The shard commits its part as a new transaction | It gets another version, and a read at an earlier cut sees one half |
 | Cover all entries of that shard | Those after the part may be uncommitted, and must get new versions |
 
-The first version tested only the shard's own last recovery. A model that wrote none of the code started the shards twice before the sequencer, and the transaction was split. A durable flag now lasts until the next session.
+The first version tested only the shard's own last recovery. A model that wrote none of the code started the shards twice before the sequencer, and the transaction was split. A durable flag until the next session did not suffice either:
+another such model stopped a shard before its rebuild had stored the flag, and the scenario showed a shard that the command had not reached. The sequencer now asks for the resolution when it asks for the claim,
+since only it knows that it will adopt the claims. A shard answers another only once its own session has ended, so that no late slice follows.
+
+That model also found one transaction with two versions. The sequencer had kept its cut, but the only shard that had applied it was ahead, and so proved nothing. A found decision that equals a retained one now proves that cut.
+The tests are the last two of `forked_rollbacks/lost_sequencer.rs`, and the scenario `accepted-loss-after-a-decision` has a mutation.
 
 **Limits.** The histories have the ids of requests, not of attempts. A found transaction must therefore follow every position that the shard knows, and exceed the version of each key of the part, which excludes a retry of an applied request.
 Only its home also compares the content. A shard that lost its part, or that lagged by more than `min_retained_bytes`, still lacks its half.

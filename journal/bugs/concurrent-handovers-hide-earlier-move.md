@@ -14,6 +14,7 @@ A group whose last change of ownership had no position reported none of its move
 ## Test
 
 In the simulation's `moves/outages.rs`, `a_gateway_learns_of_an_earlier_move_during_handovers_at_both_groups` got `Unavailable`.
+The scenario `gain-without-position` has a mutation.
 
 ## Cost
 

@@ -16,7 +16,9 @@ versions and positions. The sequencer declares `HAS_STABLE_CHANGES`, so an edit 
 
 The store's sample is read and not written, so a new kind of record changes nothing. The sequencer's result is no part of its type, since an edit is harmless once a value has superseded the cuts.
 
-**Not covered.** An edit that affects no sampled value. The sample has none of the records that only earlier releases wrote, and no forgotten client; the stored clusters of those releases test them.
+A sample misses an edit that affects none of its values, such as one of a record that only earlier releases wrote. So both results also depend on a hash of the code, without tests, comment lines and whitespace:
+all of `shard-store` and `global-order`, and the sequencer's `ledger.rs`. A build with another hash than the declared one counts as edited. A larger sample was rejected, since no sample is complete.
+The test is `an_edit_of_code_changes_the_format_although_no_sample_shows_it`. The price is that a harmless edit also needs a new declaration, which a unit test names.
 
 **Cost.** Each start of a role replays its sample. The stored type of an unedited store is the same.
 

@@ -9,7 +9,8 @@
 
 Withdrawing only at the sequencer let nothing commit: the second attempt gathers its votes at the gateway, and still has the short timeout. Extending first attempts while their gateway answers was rejected: a transaction with a dead group would hold its keys at the healthy ones four times as long.
 
-**What remains.** After its failover, the sequencer lacks the votes. It cannot rule out that one is still on its way to a later leader, so it needs the durable floor, which aborts the shard's other old transactions.
+**What remains.** After its failover, the sequencer lacks the votes. It cannot rule out that one is still on its way to a later leader, so it needs the durable floor, which aborts the shard's other old transactions. Their gateways repeat them.
+`votes_that_the_sequencer_has_lost_abort_no_other_transaction` is expected to fail.
 
 **Tests.** `expired_first_attempts_do_not_abort_the_retries_of_others` and `the_retry_of_a_dead_gateway_expires_early` in the store's simulation, and the scenarios `withdrawn-vote`, `withdrawn-gathered-vote` and `probed-coordinator`.
 

@@ -12,3 +12,7 @@ claim's was rejected, because the claim may belong to another history. An accept
 **Test.** The scenario `accepted-source-loss`, with the mutation `discarded-entry-is-intact`.
 
 **Cost.** A watermark from before the lost commits is `discarded` too. The global log is trimmed to its end in that case.
+
+**A moved shard.** A model that wrote none of the code returned the sequencer and the target of a move to one snapshot. Neither was behind the other, but the source had released and purged the shard, so its keys were absent with `intact` watermarks.
+A claim now has the length of the log at its last handover, and the sequencer also forgets the epochs if it lacks that entry. It cannot tell whether the target has kept the data, so that case is `discarded` too.
+The test is `an_accepted_loss_that_empties_a_moved_shard_discards_its_watermarks`. No scenario reaches it.

@@ -12,9 +12,9 @@ imports those of all shards of the source. Its limit grew by the window of only 
 A chunk carries the source's multiple of `outcome_window`. The target adds it to its own until the imported outcomes have left its queue, up to one window for each shard of the store.
 A group also keeps the window of a released shard, or of a cancelled copy, for that time. `outcome_retention` and `min_outcome_count` drop outcomes as before.
 
-The next import reuses the window of a shard that has left. So a group that gains a shard, releases it and gains another within `outcome_retention` can still drop outcomes early, if its shards are near
-`outcome_window`. `a_group_without_commits_keeps_imported_outcomes_within_its_limits` requires that bound on memory. Both at once need the shard of each outcome.
-`a_target_keeps_its_outcomes_although_a_shard_has_just_passed_through_it` shows this case, and is expected to fail.
+The next import at first reused the window of a shard that had left, so a group that gained, released and gained a shard dropped its own outcomes early. Each import now adds a window.
+It starts from none if the queue has only outcomes of one shard that has left, which keeps the bound of `a_group_without_commits_keeps_imported_outcomes_within_its_limits`.
+`a_target_keeps_its_outcomes_although_a_shard_has_just_passed_through_it` failed before. The scenario `outcomes-of-two-source-shards` has a mutation for the source's windows.
 
 ## Tests and cost
 

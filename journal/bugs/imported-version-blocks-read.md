@@ -15,3 +15,4 @@ returned. `get_required_count` finds a key's unordered entry by its version, and
 
 In the simulation's `moves/outages.rs`, `an_unordered_write_blocks_no_imported_key_with_its_version` and
 `a_new_leader_serves_imported_keys_with_the_versions_of_unordered_writes` got `Err(Unavailable)` for an imported key. A read of such a version decodes one entry of the log.
+The scenario `imported-version` has a mutation.

@@ -25,7 +25,8 @@ The first attempt counted only the failures of a frozen shard. With syncs of 2.5
 
 All six tests of the simulation's `moves/progress.rs` failed with "the move has not ended". A step that copies changes can be 16 times as large as before. A handover to a slow target can hold a shard's commits for 8 s instead of 2 s.
 
-## Still open
+## Scans of hidden keys
 
-A scan skips the hidden keys of a copy or a purge in one step, without a bound. A shard's page would have to end at a hidden key, and a merged page could then be empty, which gives a client no `after`.
-A second pass at the gateway needs the same cut, whose versions are kept for only 1 s. This was not attempted.
+A scan skipped the hidden keys of a copy or a purge in one step, without a bound. A page that ends at a hidden key was rejected, since the merged page could be empty, which gives a client no `after`.
+The shard instead continues the same page in its next turn after each `step_weight_limit` hidden keys, at the same cut. If that takes longer than `version_retention` on a busy shard, the scan starts again, and is finally refused.
+The test is `a_scan_skips_the_hidden_keys_of_a_copy_in_bounded_steps`, and the scenario `scan-of-hidden-keys` has a mutation.

@@ -8,10 +8,16 @@
 
 **Fix.** A shard counts its conflicts, and repeats the count with its term until the sequencer has stored it. A claim with a lower count is behind.
 
-**What remains.** The conflict is answered before that, so a rollback within about 100 ms, or while the shard cannot reach the sequencer, is still not detected.
-Waiting would add a round of the sequencer and another of the shard to each conflict, and to the reads of its batch. That was not built. A watermark does not cover a conflict either.
+That first left a window: the conflict was answered before its count was stored, so a rollback within about 100 ms, or while the shard could not reach the sequencer, went undetected.
+The answer now waits for the count, which the shard sends at once.
 
-**Tests.** `rollback_to_before_a_conflict_is_refused` in the store's `forked_rollbacks.rs`, and the scenario `lost-change` with a mutation.
-`rollback_to_before_an_unreported_conflict_is_refused` is expected to fail.
+| Where the conflict is found | How it waits |
+|---|---|
+| In a batch | It has no result, and the gateway sends it again by itself. So it delays no read of that batch |
+| At the home of a transaction | The home votes like another shard. The gateway aborts the other parts, and only then asks the home for the recorded conflict. A wait before the vote would have kept their keys locked |
 
-**Cost.** A batch with conflicts stores one more number. A shard with conflicts makes the sequencer write at most once for each of its rounds, and ten times a second under load.
+A retry needs the counts of its own conflict, which the leader keeps until they hold. With the shard's latest counts, as the retry of a conflict used before for its entries, it would never end on a busy shard whose rounds exceed `wait_timeout`.
+
+**Tests.** `rollback_to_before_a_conflict_is_refused` and `rollback_to_before_an_unreported_conflict_is_refused` in the store's `forked_rollbacks.rs`. The scenarios `lost-change` and `rollback-after-conflict` have a mutation each.
+
+**Cost.** A conflict takes three majority rounds instead of one, and a frame of its own. Without the sequencer it ends as `unknown`. The sequencer writes once for each round of a shard that has conflicts.

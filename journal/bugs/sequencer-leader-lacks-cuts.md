@@ -34,3 +34,14 @@ The older scenarios set `skips_evidence`, which omits the question of a new lead
 The cluster tests of the clients' detection restart their gateways for that reason.
 
 **Cost.** A failover or recovery of the sequencer takes one round trip longer, or the whole wait if a member is silent. A report has 8 more bytes.
+
+## No fix exists for a silent witness
+
+The manual promises that a stopped shard group affects only the requests that touch it, also after a failover of the sequencer. Take groups A and B, and three replicas of the sequencer.
+
+1. B and one replica are cut off. A put on A must commit, so its evidence is only on A, its gateway and the other two replicas.
+2. That gateway restarts, A and the sequencer's leader are cut off, and the other replica resumes a snapshot of its memory from before the put. B and the first replica return.
+
+Every node that now runs has the state and the messages of a history without the put, in which that replica was only paused. There the store must serve B. So it serves B here too, and repeats the position.
+Requiring a second witness breaks step 1 with two groups, and with more it only needs one more silent group. Waiting for all groups lets one dead group stop the store at each failover.
+`new_leader_that_lacks_cuts_gives_no_answer_while_their_witness_is_silent` is expected to fail.

@@ -19,10 +19,13 @@ The shard now notes the highest version that a transaction shares with an unorde
 
 `sequencer_outage::an_unordered_write_blocks_no_key_of_a_transaction_with_its_version` failed with `left: Err(Unavailable)`, `right: Ok(())`.
 
-## Still open: a lost slice
+## With a lost slice
 
-The sequencer sends a cut to the gateways and its slices to the groups independently. If it stops in between, an acknowledged transaction stays prepared at a group, and its keys cannot be read there.
-The test is `sequencer_outage::the_key_of_an_acknowledged_transaction_is_served_although_its_slice_is_lost`. No answer is wrong.
+The sequencer sends a cut to the gateways and its slices to the groups independently. If it stopped in between, an acknowledged transaction stayed prepared at a group, and its keys could not be read there.
 
-The group's state is the same as for a transaction that was never decided, so it must learn the verdict from a node that survives. Only the transaction's own gateway gets that verdict, and it keeps none after its response.
-Forwarding slices through gateways would cover the case while that gateway runs, and send every decision to it once more. A complete fix acknowledges a transaction only once each of its groups has the slice, which adds a round trip to every one. Neither was built.
+A gateway now keeps its last 16,384 commits. While the sequencer is stalled, it asks the groups for their prepared parts and returns their versions. A group answers a read from those parts if all prepared writers of the key have committed.
+It does not apply them, since earlier slices may be missing. The test is `sequencer_outage::the_key_of_an_acknowledged_transaction_is_served_although_its_slice_is_lost`, and the scenario `shared-verdict` has a mutation.
+Such a read takes about 2.5 s at first, until the probes have found the outage.
+
+**Still open:** that gateway is lost too. `the_key_of_an_acknowledged_transaction_is_served_although_its_gateway_is_lost_too` is expected to fail. The group's state is then that of an undecided transaction.
+Acknowledging only once every group has its slice was rejected: in the same fault the key would be as unreadable, and the transaction would also end as `unknown`.

@@ -33,8 +33,11 @@ A shard that reveals a position in a retry stores it in the same step.
 
 Routing the notices through the witness was rejected, since its failure would lose the verdicts of other shards. So was a confirmation by every shard of the cut, which takes a message from each to each gateway.
 
-**What remains.** A read of one key can return a write whose cut no shard has stored. If all nodes are then killed and the sequencer is rolled back, that write is kept, but may follow a later one.
-A rollback of the sequencer together with the witness is one of several groups, which only gateways and clients detect.
+A read of one key at first still returned a write whose slice was only in the shard's inbox. After a kill of all nodes and a rollback of the sequencer, that write could follow a later one.
+Now every answer that depends on such a slice stores its watermark in the same step (`reveal_entries`): a read, a conflict and a renewal. That costs a sync for a read within `inbox_timeout` of its key's write.
+The test is `rollback_of_a_cut_that_a_read_has_revealed_is_refused`, and the scenario `read-of-received-cut` has a mutation.
+
+**What remains.** A rollback of the sequencer together with the witness is one of several groups, which only gateways and clients detect.
 
 **Tests.** `rollback_of_an_acknowledged_cut_is_refused_after_all_nodes_are_killed` in the store's `forked_rollbacks/announcements.rs`, and the scenario `witnessed-cut` with two mutations.
 

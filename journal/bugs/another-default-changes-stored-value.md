@@ -21,14 +21,21 @@ The first version also changed the ids of `legacy_types`, so the store refused t
 
 ## A default that the chunks omit
 
-**Open. Found by** a model that wrote none of the code, reviewing this fix. `another_default_without_chunks_does_not_change_a_stored_value` is expected to fail.
+**Found by** a model that wrote none of the code, reviewing this fix.
 
-A type may write no chunk for a value that equals its default. The hash of the chunks is then the same for each default, so a build with another one is accepted: a confirmed balance of 15 became 505.
+A type may write no chunk for a value that equals its default. The hash of the chunks is then the same for each default, so a build with another one was accepted: a confirmed balance of 15 became 505.
 
-The encoding differs and the chunks are equal. The same holds for a valid edit: a type gains a variant of its records, and a field that is empty by default. The two hashes cannot tell these apart. None of these was built:
+The encoding differs and the chunks are equal. The same holds for a valid edit: a type gains a variant of its records, and a field that is empty by default. The two hashes cannot tell these apart.
 
-| Option | Fails because |
+**Fix.** Such a build is refused. The error gives an id of both formats, with which `legacy_types` declares that the value is the same. A later edit has another id.
+
+| Rejected option | Fails because |
 |---|---|
-| Require an equal encoding | It refuses the valid edit, for which the manual requires no migration. The store's `Archive` has this check too |
-| Require it only if the chunks are empty | It refuses the same edit of an empty map, and misses a type that omits only one of its fields |
+| Require an equal encoding, without a declaration | The valid edit would need a migration |
+| Require it only if the chunks are empty | It misses a type that omits only one of its fields |
 | Store the encoding, and decode it in the new build | No schema describes it, so after the valid edit it does not decode |
+| Accept an encoding that has only gained zero bytes | It accepts a change from 1 to 256 beside a new field |
+
+**Cost.** The valid edit needs the attribute for one deployment. The earlier build then refuses the data, as it does after a new variant.
+
+**Tests.** `another_default_without_chunks_does_not_change_a_stored_value`, which was expected to fail, and `another_encoding_of_the_default_needs_its_own_declaration`.

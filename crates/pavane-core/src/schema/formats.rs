@@ -5,10 +5,14 @@
 
 use super::graph::{Kind, TypeNode};
 use crate::{Durable, PHASE_COUNT};
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Precedes the hashes of a default value's encoding and of its chunks.
 const DEFAULT_PREFIX: &str = "default ";
+
+const REMEDY: &str =
+    "restore the code that stored it, or migrate its value to a field with another name";
 
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -34,7 +38,12 @@ fn parse_default(format: &str) -> Option<(&str, &str)> {
 }
 
 /// Fails if the container `current` would read the records of `stored` as another value.
-pub(super) fn verify_format(stored: &TypeNode, current: &TypeNode) -> Result<(), String> {
+/// `declared_ids` are the arguments of the role's `legacy_types`.
+pub(super) fn verify_format(
+    stored: &TypeNode,
+    current: &TypeNode,
+    declared_ids: &BTreeSet<u32>,
+) -> Result<(), String> {
     // The detail of a legacy type is a sample of its values.
     let [stored, current] = [stored, current].map(|node| match node.kind {
         Kind::Container => node.detail.as_str(),
@@ -42,14 +51,19 @@ pub(super) fn verify_format(stored: &TypeNode, current: &TypeNode) -> Result<(),
     });
     let cause = match (parse_default(stored), parse_default(current)) {
         _ if stored == current => return Ok(()),
-        // A build may change the encoding or, by a new variant, the chunks of an equal value.
-        (Some(old), Some(new)) if old.0 == new.0 || old.1 == new.1 => return Ok(()),
+        // A new variant may change the chunks of an equal value.
+        (Some(old), Some(new)) if old.0 == new.0 => return Ok(()),
+        // Chunks may omit what equals the default, so only the build can tell whether it has the same value.
+        (Some(old), Some(new)) if old.1 == new.1 => {
+            let id = xxh3_64(format!("{stored} {current}").as_bytes()) as u32;
+            return declared_ids.contains(&id).then_some(()).ok_or_else(|| format!(
+                "its type has another `Default`, from which a replay starts, or another encoding of it; if the value is the same, as after the addition of an empty field, put `#[pavane(legacy_types({id:#010x}))]` before the role; otherwise {REMEDY}"
+            ));
+        }
         // Version 0.6.0 and earlier ones describe no default.
         (None, Some(_)) if stored.is_empty() => return Ok(()),
         (Some(_), Some(_)) => "its type has another `Default`, from which a replay starts",
         _ => "its type decodes a fixed sample of records to another value",
     };
-    Err(format!(
-        "{cause}; restore the code that stored it, or migrate its value to a field with another name"
-    ))
+    Err(format!("{cause}; {REMEDY}"))
 }

@@ -305,7 +305,8 @@ impl RoleSchema {
         let (index, conversion) =
             (self.select_target(&stored, &candidates)).map_err(create_error)?;
         let container = &self.hasher.graph.nodes[self.targets[index].root];
-        verify_format(&stored.nodes[0], container).map_err(create_error)?;
+        verify_format(&stored.nodes[0], container, &self.hasher.graph.legacy_ids)
+            .map_err(create_error)?;
         Ok((index, conversion))
     }
 

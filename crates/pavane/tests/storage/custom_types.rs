@@ -238,7 +238,6 @@ fn build_with_another_default_refuses_the_stored_value() {
 }
 
 #[test]
-#[should_panic(expected = "the stored value has changed")]
 fn another_default_without_chunks_does_not_change_a_stored_value() {
     let mut cluster = omitted_default::start_node(Log::new());
     cluster.send_request(0, omitted_default::put::Request { change: (1, None) });
@@ -251,6 +250,64 @@ fn another_default_without_chunks_does_not_change_a_stored_value() {
         ),
         Err(error) => assert!(error.to_string().contains("another `Default`"), "{error}"),
     }
+}
+
+/// Defines a build whose custom type has `$padding` in its encoding, but not in its records.
+macro_rules! define_padded {
+    ($name:ident, $padding:ty $(, $attribute:meta)?) => {
+        define_build!($name { use super::Padded; } {
+            $(#[$attribute])?
+            role Store { durable rows: Padded<$padding> }
+        } |store, key| store.rows.0.put_row((key, Some(1))));
+    };
+}
+
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(crate = "pavane::borsh")]
+pub struct Padded<T>(Rows<PLAIN>, T);
+
+impl<T> DurableSchema for Padded<T> {
+    type Records = (Change,);
+}
+
+impl<T: pavane::Data> Durable for Padded<T> {
+    fn has_changes(&self) -> bool {
+        self.0.has_changes()
+    }
+
+    fn take_changes(&mut self, output: &mut Vec<u8>, offset: Option<u64>) {
+        self.0.take_changes(output, offset);
+    }
+
+    fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()> {
+        self.0.apply_changes(changes, offset)
+    }
+
+    fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
+        self.0.write_chunk(cursor, byte_limit, output)
+    }
+
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.0.apply_chunk(chunk)
+    }
+}
+
+define_padded!(unpadded, ());
+define_padded!(undeclared, u8);
+define_padded!(declared, u8, pavane(legacy_types(0xc940e3b1)));
+define_padded!(edited_again, u16, pavane(legacy_types(0xc940e3b1)));
+
+#[test]
+fn another_encoding_of_the_default_needs_its_own_declaration() {
+    let log = &mut Log::new();
+    unpadded::run(log, &[1]).unwrap();
+    let error = undeclared::run(log, &[]).unwrap_err();
+    assert!(error.contains("legacy_types(0xc940e3b1)"), "{error}");
+    let error = edited_again::run(log, &[]).unwrap_err();
+    assert!(error.contains("another `Default`"), "{error}");
+    let fields = declared::run(log, &[]).unwrap();
+    assert!(fields.contains("{1: 1}"), "{fields}");
+    assert_eq!(undeclared::run(log, &[]), Ok(fields));
 }
 
 define_build!(replaced { use super::{PLAIN, Rows}; } {

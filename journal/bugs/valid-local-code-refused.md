@@ -12,4 +12,23 @@
 
 **Cost.** A procedure whose `par` block uses such a variable has another fingerprint, unless it has `#[resume_legacy_frames]`. No shipped protocol has one.
 
-**Still open.** A variable that is moved, and assigned again after a `yield`, is refused, because liveness counts the assignment as a use. If a `macro_rules!` gets a procedure's name as an argument, `self` in the macro's own text is not found.
+## `self` in a `macro_rules!`
+
+If the macro got a procedure's name as an argument, `self` and `context` in its own text were not found: generated code declares them with the hygiene of that name.
+Each occurrence in local code now gets that hygiene. One inside a format string, as in `"{self:?}"`, does not, since the string's other variables need theirs.
+
+**Test.** `self_and_context_resolve_in_a_macro_that_gets_the_name_of_a_procedure` in `local_code.rs`, which failed with E0424.
+
+## A variable that is moved, and assigned again in a later step
+
+Liveness counted the assignment as a use, so the frame held the moved variable. An assignment now defines the variable, but only if a frame would hold it after code has passed it by value.
+Doing so for every variable would have changed the fingerprint and the stored frames of valid programs.
+
+The macro cannot tell which types are `Copy`. The first version took nine variables of the shipped protocols for moved ones. A variable that is read again after it was passed by value is now exempt, which leaves none.
+
+**Test.** `a_moved_variable_can_be_assigned_again_in_a_later_step` in `local_code.rs`, which failed with E0382.
+
+**Cost.** A procedure has another fingerprint if it passes a mutable variable of its own `Copy` type by value, and only assigns it after the next step.
+
+**Still open.** The macro sees no signatures. So it misses a move by a pattern, a macro, a field, or a method other than `into*`, `try_into`, `unwrap*` and `expect*`.
+An assignment inside an `if` of local code, or in a `par` block, still counts as a use. `a_variable_that_a_method_consumes_can_be_assigned_again` is expected to fail. A new `let` avoids the error.

@@ -26,6 +26,10 @@ pub(crate) struct Analysis {
     pub escapes: Vec<(Span, &'static str)>,
     /// The variables that a `match`, `if let` or `matches!` binds and that nothing uses.
     pub unused_bindings: Vec<Ident>,
+    /// The free identifiers that the code passes by value, which moves them unless they are `Copy`.
+    pub moved: Vec<Ident>,
+    /// The free identifiers on the left of an `=`.
+    pub assigned: Vec<Ident>,
 }
 
 /// Analyzes `expression`, in which the variables of `pattern` are bound.
@@ -69,6 +73,87 @@ pub(crate) fn resolve_as_items(expression: &Expr, items: Vec<(Ident, Usage)>) ->
         .visit_expr_mut(&mut expression);
     }
     expression
+}
+
+/// Gives each `self` and `context` in `expression` the hygiene of `span`, with which generated code declares them.
+/// In a `macro_rules!`, a procedure's name and its code may have different ones.
+pub(crate) fn resolve_implicit_variables(mut expression: Expr, span: Span) -> Expr {
+    struct Resolver(Span);
+    impl Resolver {
+        fn resolve_tokens(&mut self, tokens: TokenStream) -> TokenStream {
+            let resolve_token = |mut token| {
+                match &mut token {
+                    TokenTree::Ident(ident) => self.visit_ident_mut(ident),
+                    TokenTree::Group(group) => {
+                        let (span, contents) = (group.span(), self.resolve_tokens(group.stream()));
+                        *group = proc_macro2::Group::new(group.delimiter(), contents);
+                        group.set_span(span);
+                    }
+                    _ => {}
+                }
+                token
+            };
+            tokens.into_iter().map(resolve_token).collect()
+        }
+    }
+    impl VisitMut for Resolver {
+        fn visit_ident_mut(&mut self, ident: &mut Ident) {
+            if ident == "self" || ident == "context" {
+                ident.set_span(ident.span().resolved_at(self.0));
+            }
+        }
+
+        fn visit_macro_mut(&mut self, invocation: &mut syn::Macro) {
+            invocation.tokens = self.resolve_tokens(invocation.tokens.clone());
+        }
+
+        fn visit_item_mut(&mut self, _: &mut syn::Item) {}
+    }
+    Resolver(span).visit_expr_mut(&mut expression);
+    expression
+}
+
+/// Lists the free identifiers that `expression` always assigns, before any other use of them.
+pub(crate) fn list_overwritten_variables(expression: &Expr) -> Vec<Ident> {
+    let mut statements = match expression {
+        Expr::Block(block) if block.label.is_none() => block.block.stmts.clone(),
+        _ => vec![syn::Stmt::Expr(expression.clone(), None)],
+    };
+    let (mut visitor, mut overwritten) = (Visitor::default(), Vec::new());
+    for statement in &mut statements {
+        visitor.visit_stmt_mut(statement);
+        if let syn::Stmt::Expr(Expr::Assign(assignment), _) = statement
+            && let Some(ident) = visitor.find_free_ident(&assignment.left)
+        {
+            let identifiers = visitor.analysis.identifiers.iter();
+            let use_count = identifiers.filter(|(used, _)| *used == ident).count();
+            overwritten.extend((use_count == 1).then_some(ident));
+        }
+    }
+    overwritten
+}
+
+/// Returns whether a method with this name takes its receiver by value, by the conventions of Rust.
+fn is_consuming_method(name: &str) -> bool {
+    let first_word = name.split('_').next();
+    matches!(first_word, Some("into" | "unwrap" | "expect")) || name == "try_into"
+}
+
+/// Lists the operands that `expression` takes by value.
+fn list_value_operands(expression: &Expr) -> Vec<&Expr> {
+    match expression {
+        Expr::Array(array) => array.elems.iter().collect(),
+        Expr::Assign(assignment) => vec![&assignment.right],
+        Expr::Call(call) => call.args.iter().collect(),
+        Expr::ForLoop(repetition) => vec![&repetition.expr],
+        Expr::MethodCall(call) => {
+            let receiver = is_consuming_method(&call.method.to_string()).then_some(&*call.receiver);
+            call.args.iter().chain(receiver).collect()
+        }
+        Expr::Struct(literal) => literal.fields.iter().map(|field| &field.expr).collect(),
+        Expr::Tuple(tuple) => tuple.elems.iter().collect(),
+        _ => Vec::new(),
+    }
 }
 
 /// Lists the identifiers of `pattern` that are constants or else variables, each with whether it
@@ -163,6 +248,15 @@ impl Visitor {
             self.analysis.identifiers.push((ident.clone(), usage));
         }
         is_free
+    }
+
+    /// Returns the identifier that is the whole of `expression`, if it is free.
+    fn find_free_ident(&self, expression: &Expr) -> Option<Ident> {
+        let Expr::Path(path) = expression else {
+            return None;
+        };
+        let ident = path.path.get_ident()?;
+        (!self.bound.contains(ident)).then(|| ident.clone())
     }
 
     /// Like [`Self::add_identifier`], if `path` is one identifier. Returns it if it is free.
@@ -329,6 +423,12 @@ const EXPRESSION_MACROS: [&str; 19] = [
 
 impl VisitMut for Visitor {
     fn visit_expr_mut(&mut self, expression: &mut Expr) {
+        for operand in list_value_operands(expression) {
+            self.analysis.moved.extend(self.find_free_ident(operand));
+        }
+        if let Expr::Assign(assignment) = expression {
+            (self.analysis.assigned).extend(self.find_free_ident(&assignment.left));
+        }
         match expression {
             Expr::Path(path) => {
                 if let Some(ident) = self.add_path(path, Usage::Value)
@@ -416,6 +516,7 @@ impl VisitMut for Visitor {
 
     fn visit_local_mut(&mut self, local: &mut syn::Local) {
         if let Some(initializer) = &mut local.init {
+            (self.analysis.moved).extend(self.find_free_ident(&initializer.expr));
             self.visit_local_init_mut(initializer);
         }
         self.bind_pattern(&local.pat);

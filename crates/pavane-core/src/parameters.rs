@@ -49,9 +49,14 @@ implement_parameter!(
     u32,
     u64,
     usize,
+    i8,
+    i16,
     i32,
-    i64
+    i64,
+    i128,
+    isize
 );
+implement_parameter!(Integer, |value| *value, u128);
 implement_parameter!(Boolean, |value| u128::from(*value), bool);
 implement_parameter!(Duration, Duration::as_nanos, Duration);
 

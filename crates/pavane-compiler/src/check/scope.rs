@@ -2,7 +2,7 @@
 
 use super::Checker;
 use crate::ast::{Binding, Declaration};
-use crate::local_code::{Usage, analyze_code, resolve_as_items};
+use crate::local_code::{Usage, analyze_code, resolve_as_items, resolve_implicit_variables};
 use crate::program::{Code, Name, NameId, Procedure, Variable, VariableId};
 use std::collections::HashMap;
 use syn::{Expr, Ident, Pat};
@@ -180,8 +180,9 @@ impl Checker<'_> {
         names.sort();
         names.dedup();
         self.log.used_variables.extend(&variables);
+        let span = self.procedure.header.name.span();
         Code {
-            expression: resolve_as_items(expression, items),
+            expression: resolve_implicit_variables(resolve_as_items(expression, items), span),
             variables,
             names,
         }

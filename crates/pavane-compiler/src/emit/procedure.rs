@@ -526,6 +526,7 @@ impl PartEmitter<'_> {
             };
             let (name, initiator) = (create_ident(name), &self.procedure[self.part.name].ident);
             let expression = resolve_as_items(expression, vec![(initiator.clone(), Usage::Callee)]);
+            let expression = crate::local_code::resolve_implicit_variables(expression, role.span());
             methods.push(HeaderMethod {
                 signature: code!(fn #name(&#role, #[allow(unused_variables)] #context: &pavane_core::Context) -> #ty),
                 body: code!(#[allow(unused_variables)] let #initiator = #context.get_member(); #expression),

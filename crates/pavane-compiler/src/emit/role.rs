@@ -41,7 +41,7 @@ pub(super) fn emit_role(
             &format!("The field `{name}`."),
         );
         match field.kind {
-            FieldKind::Include => code!(@name => #attributes pub #name: #ty),
+            FieldKind::Include | FieldKind::Parameter => code!(@name => #attributes pub #name: #ty),
             _ => emit_public_field(&attributes, name, &ty, &type_checks.wrap_type(&field.ty)),
         }
     });

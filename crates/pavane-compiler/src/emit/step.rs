@@ -4,7 +4,7 @@
 use super::naming::{PartEmitter, create_ident, emit_payload};
 use super::procedure::HeaderMethod;
 use crate::program::{
-    ActionId, ActionKind, Procedure, Quorum, RegionId, RegionKind, list_predicates,
+    ActionId, ActionKind, Effect, Procedure, Quorum, RegionId, RegionKind, list_predicates,
 };
 use crate::project::{
     Fact, Flow, Instruction, Local, State, Update, VertexKind, Wake, list_cleanups,
@@ -20,18 +20,16 @@ fn create_label(prefix: &str, vertex: usize) -> Lifetime {
     Lifetime::new(&format!("'{prefix}_{vertex}"), Span::mixed_site())
 }
 
-/// Adds the loop indices that `flow` resets to `locals`.
-fn collect_resets(flow: &Flow, locals: &mut BTreeSet<Local>) {
+/// Visits the instructions of `flow`, and those nested in them.
+fn visit_instructions(flow: &Flow, visit: &mut impl FnMut(&Instruction)) {
     for instruction in flow {
+        visit(instruction);
         match instruction {
-            Instruction::Update(Update::Reset(id)) => {
-                locals.extend([Local::Fact(Fact::Iteration(*id))])
-            }
             Instruction::Run { arms, .. } => {
-                arms.iter().for_each(|arm| collect_resets(arm, locals))
+                arms.iter().for_each(|arm| visit_instructions(arm, visit))
             }
             Instruction::Block { body, .. } | Instruction::Loop { body, .. } => {
-                collect_resets(body, locals)
+                visit_instructions(body, visit)
             }
             _ => {}
         }
@@ -76,9 +74,11 @@ impl PartEmitter<'_> {
             let patterns = joins
                 .iter()
                 .map(|&join| self.emit_fields(join, |local| self.emit_binding(local)));
-            let segments = joins
-                .iter()
-                .map(|&join| self.emit_segment(join, &self.part.flows[&join]));
+            let segments = joins.iter().map(|&join| {
+                let mut segment = self.emit_overwritten_variables(join, join);
+                segment.extend(self.emit_segment(join, &self.part.flows[&join]));
+                segment
+            });
             code! {
                 enum #join_type { #(#variants #declarations),* }
                 let mut join = 'step: { #dispatch };
@@ -122,9 +122,34 @@ impl PartEmitter<'_> {
         })
     }
 
+    /// Declares the variables that the segment at `head` overwrites, and that the vertex `source` does not hold.
+    fn emit_overwritten_variables(&self, head: usize, source: usize) -> TokenStream {
+        let (procedure, vertices) = (self.procedure, &self.part.vertices);
+        let mut locals = BTreeSet::new();
+        visit_instructions(&self.part.flows[&head], &mut |instruction| {
+            if let &Instruction::Run { vertex, .. } = instruction
+                && let VertexKind::Operation(action) = vertices[vertex].kind
+                && let ActionKind::Local(Effect::Run, code) = &procedure[action].kind
+            {
+                let variables = code.variables.iter();
+                let used = variables.map(|&id| Local::Variable(procedure.resolve_variable(id)));
+                locals.extend(used.filter(|local| !vertices[vertex].live.contains(local)));
+            }
+        });
+        let declarations = locals.difference(&vertices[source].live).map(|&local| {
+            let (binding, ty) = (self.emit_binding(local), self.emit_type(local));
+            code!(#[allow(unused_variables)] let #binding: #ty;)
+        });
+        declarations.collect()
+    }
+
     fn emit_segment(&self, head: usize, flow: &[Instruction]) -> TokenStream {
         let mut resets = BTreeSet::new();
-        collect_resets(&self.part.flows[&head], &mut resets);
+        visit_instructions(&self.part.flows[&head], &mut |instruction| {
+            if let &Instruction::Update(Update::Reset(id)) = instruction {
+                resets.insert(Local::Fact(Fact::Iteration(id)));
+            }
+        });
         let indices = resets
             .difference(&self.part.vertices[head].live)
             .map(|&local| self.get_ident(local));
@@ -275,6 +300,7 @@ impl PartEmitter<'_> {
         };
         self.fill_step(*state, wake, &mut step);
         let bindings = self.emit_fields(*state, |local| self.emit_binding(local));
+        let variables = self.emit_overwritten_variables(vertex, *state);
         let StepCode {
             state,
             wake,
@@ -289,6 +315,7 @@ impl PartEmitter<'_> {
                 #decoding
                 #[allow(unused_variables)]
                 let #path #bindings = ::core::mem::replace(frame, #frame_type::Done) else { ::core::unreachable!() };
+                #variables
                 #prologue
                 #rest
             }

@@ -219,8 +219,12 @@ fn emit_assertion(
         Requirement::Parameter => ("IS_PARAMETER", "is a parameter of a request", "data(json)"),
     };
     let constant = Ident::new(constant, locate_at(ty));
-    let message = format!(
+    let mut message = format!(
         "`{spelling}` {usage}: put `#[pavane::{attribute}]` before the definition of each of your types in it"
     );
+    let mut words = spelling.split(|character: char| !character.is_alphanumeric());
+    if words.any(|word| word == "Duration") {
+        message += "; `Duration` has no encoding, so use an integer, or a struct with `#[pavane(encode_as = u64)]`";
+    }
     quote::quote_spanned!(syn::spanned::Spanned::span(ty)=> ::core::assert!(<#module::Probe<#ty>>::#constant, "{}", #message);)
 }

@@ -5,6 +5,7 @@ use super::budget::{Budget, STORED_VALUE_STEP_COUNT};
 use super::graph::Graph;
 use super::knowledge::{Demand, Fact};
 use super::machine::{Edge, Local, State, Update, Vertex, VertexKind, Wake};
+use super::reassignment::{list_held_after_move, list_overwritten};
 use super::{Part, Points};
 use crate::diagnostic::Diagnostics;
 use crate::program::{
@@ -300,20 +301,15 @@ impl Dataflow<'_> {
         (live, updates)
     }
 
-    /// Fills [`Vertex::live`], removes the updates of dead indices, and reports the variables that
-    /// a frame cannot hold. Returns `None` if `budget` is exhausted.
-    pub fn compute_liveness(
+    /// Fills each [`Vertex::live`]. Returns `None` if `budget` is exhausted.
+    fn propagate_uses(
         &self,
         vertices: &mut [Vertex],
+        effects: &[[Vec<Local>; 3]],
         name: NameId,
-        points: &Points,
         budget: &mut Budget,
-        diagnostics: &mut Diagnostics,
     ) -> Option<()> {
-        let effects: Vec<_> = vertices
-            .iter()
-            .map(|vertex| self.get_effects(vertex, name, points))
-            .collect();
+        vertices.iter_mut().for_each(|vertex| vertex.live.clear());
         let mut sources = vec![Vec::new(); vertices.len()];
         for (index, vertex) in vertices.iter().enumerate() {
             vertex
@@ -337,6 +333,38 @@ impl Dataflow<'_> {
                 vertices[index].live = live;
                 pending.extend(&sources[index]);
             }
+        }
+        Some(())
+    }
+
+    /// Fills [`Vertex::live`], removes the updates of dead indices, and reports the variables that
+    /// a frame cannot hold. Returns `None` if `budget` is exhausted.
+    pub fn compute_liveness(
+        &self,
+        vertices: &mut [Vertex],
+        name: NameId,
+        points: &Points,
+        budget: &mut Budget,
+        diagnostics: &mut Diagnostics,
+    ) -> Option<()> {
+        let mut propagate = |vertices: &mut [Vertex], reassigned: &BTreeSet<VariableId>| {
+            let get_effects = |vertex: &Vertex| {
+                let mut effects = self.get_effects(vertex, name, points);
+                for id in list_overwritten(self.procedure, vertex, reassigned) {
+                    effects[0].retain(|&local| local != Local::Variable(id));
+                    effects[1].push(Local::Variable(id));
+                }
+                effects
+            };
+            let effects = Vec::from_iter(vertices.iter().map(get_effects));
+            self.propagate_uses(vertices, &effects, name, budget)?;
+            Some((effects, list_held_after_move(self.procedure, vertices)))
+        };
+        let (mut effects, moved) = propagate(vertices, &BTreeSet::new())?;
+        if !moved.is_empty() {
+            // A variable that is read again after it was passed by value is `Copy`.
+            let copied = propagate(vertices, &moved)?.1;
+            effects = propagate(vertices, &(&moved - &copied))?.0;
         }
         for index in 0..vertices.len() {
             for edge_index in 0..vertices[index].edges.len() {

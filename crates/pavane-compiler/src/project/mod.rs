@@ -31,6 +31,7 @@ mod liveness;
 mod machine;
 mod merge;
 mod next_nodes;
+mod reassignment;
 mod repair;
 mod signature;
 mod sparse_loop;

@@ -39,6 +39,7 @@ mod keys;
 mod labels;
 mod large_rounds;
 mod large_tables;
+mod local_code;
 mod logged_orders;
 mod logged_values;
 mod mailboxes;

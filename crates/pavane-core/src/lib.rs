@@ -49,6 +49,7 @@ mod shortage;
 mod signal;
 mod slots;
 mod split_info;
+mod standard_types;
 mod storage;
 mod system;
 mod system_names;
@@ -118,6 +119,7 @@ pub use signal::{Condition, Signal};
 pub use slots::Slots;
 #[doc(hidden)]
 pub use split_info::SplitInfo;
+pub use standard_types::{InclusiveBounds, SocketAddress, UnscopedAddressV6};
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use system_names::Declaration;
 pub use timer::{Timer, TimerSource, Timers, evaluate_early_timeout_without_effects};

@@ -54,6 +54,7 @@ pub use pavane_core::{
     UndoMethod, WorkerPool, borsh, bytes, convert_stored, decode, find_partition_point,
     prefetch_range, prefetch_value, read_slice, serde, write_slice,
 };
+pub use pavane_core::{InclusiveBounds, SocketAddress, UnscopedAddressV6};
 pub use pavane_macros::*;
 #[doc(inline)]
 pub use pavane_runtime as runtime;

@@ -1,6 +1,7 @@
 //! The schemas of the standard library's types and of Pavane's. Their names are part of the stored format.
 
 use super::{DurableSchema, Schema, SchemaHasher, TypeProbe};
+use crate::standard_types::{CompleteEncoding, InclusiveBounds, SocketAddress, UnscopedAddressV6};
 use crate::{BootNonce, ByteString, Data, RecoveryId, Responder, Timer, Timers};
 use crate::{Cell, Changeable, Logged, Sequence, SpillSequence, Table};
 use crate::{Joined, Max, Member, MemberMap, MemberSet, Min, Refusal, RefusalKind, Replies};
@@ -77,6 +78,15 @@ macro_rules! implement_containers {
     )*};
 }
 
+/// The bound never holds. Its lifetime defers the error to the code that needs the schema.
+macro_rules! refuse_types {
+    ($(<$($parameter:ident)?> $type:ty),*) => {$(
+        impl<$($parameter)?> Schema for $type where for<'a> Self: CompleteEncoding {
+            fn describe_schema(_: &mut SchemaHasher) {}
+        }
+    )*};
+}
+
 fn add_stored_type<T: Schema + Data>(hasher: &mut SchemaHasher) {
     TypeProbe::<T>::add_decoder(hasher);
     hasher.add_type::<T>();
@@ -86,11 +96,14 @@ implement_leaves! {
     u8, u16, u32, u64, u128, usize, i8, i16, i32, i64, i128, isize, f32, f64, bool, (),
     NonZeroU8, NonZeroU16, NonZeroU32, NonZeroU64, NonZeroU128, NonZeroUsize,
     NonZeroI8, NonZeroI16, NonZeroI32, NonZeroI64, NonZeroI128,
-    IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6,
+    IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4,
     BootNonce, Member, MemberSet, RecoveryId, Refusal, RefusalKind, Timer;
+    "SocketAddr" => SocketAddress as SocketAddress;
+    "SocketAddrV6" => UnscopedAddressV6 as UnscopedAddressV6;
     "string" => String as String, str as String;
     "bytes" => bytes::Bytes as bytes::Bytes, ByteString as ByteString;
 }
+refuse_types!(<> SocketAddr, <> SocketAddrV6, <T> RangeInclusive<T>);
 implement_tuples!(A B C D E F G H I J K L);
 implement_pointers!(Box<T>, Rc<T>, Arc<T>, &T, Cow<'_, T>: ToOwned);
 implement_generics! {
@@ -100,7 +113,7 @@ implement_generics! {
     "Option" => <T> Option<T>;
     "Result" => <T, E> Result<T, E>;
     "Range" => <T> Range<T>;
-    "RangeInclusive" => <T> RangeInclusive<T>;
+    "RangeInclusive" => <T> InclusiveBounds<T>;
     "PhantomData" => <; T> PhantomData<T>;
     "MemberMap" => <T> MemberMap<T>;
     "Max" => <T> Max<T>;

@@ -130,6 +130,49 @@ fn a_stored_or_sent_type_without_a_derived_schema_is_an_error() {
 }
 
 #[test]
+fn a_standard_type_whose_encoding_omits_state_is_an_error() {
+    for (ty, replacement) in [
+        ("std::ops::RangeInclusive<u32>", "pavane::InclusiveBounds"),
+        ("std::net::SocketAddr", "pavane::SocketAddress"),
+        ("std::net::SocketAddrV6", "pavane::UnscopedAddressV6"),
+    ] {
+        let field = format!("durable value: Cell<Option<{ty}>>");
+        assert_one_error_within(40, "", &field, "", replacement);
+        let hold = format!(
+            "procedure hold() at a: Peer {{ let value: Option<{ty}> = a.(None); yield a; a.{{ drop(value); }} }}"
+        );
+        assert_one_error_within(40, "", "", &hold, replacement);
+    }
+}
+
+#[test]
+fn a_duration_across_a_step_gives_one_error_with_a_remedy() {
+    let hold = "procedure hold() at a: Peer { let delay: Duration = a.(self.delay); yield a; sleep a.(delay); }";
+    let field = "parameter delay: Duration = Duration::ZERO";
+    assert_one_error("", field, hold, "`Duration` has no encoding");
+}
+
+#[test]
+#[should_panic(expected = "use of moved value")]
+fn a_variable_that_a_method_consumes_can_be_assigned_again() {
+    let errors = compile_source(
+        "use pavane::prelude::*;
+        choreography! {
+            protocol Shop;
+            role Peer {}
+            procedure hold() at a: Peer {
+                let mut name: Option<String> = a.(None);
+                emit a.(name.map(|name| name.len()));
+                yield a;
+                a.{ name = None; }
+                emit a.(name);
+            }
+        }",
+    );
+    assert!(errors.is_empty(), "{errors}");
+}
+
+#[test]
 fn a_missing_json_option_gives_one_error_that_names_it() {
     let echo = "on request echo(order: Order) -> Order at a: Peer { yield a; return a.(order); }";
     for attribute in ["", "#[pavane::data]"] {

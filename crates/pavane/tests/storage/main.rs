@@ -26,6 +26,7 @@ mod namesakes;
 mod parameters;
 mod record_sizes;
 mod rolling_migrations;
+mod standard_types;
 mod types;
 mod undo;
 mod verification;

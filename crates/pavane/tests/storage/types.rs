@@ -58,7 +58,17 @@ fn contents_of_nested_collections_are_converted() {
         replies.add_reply(pavane::Member::from_bits(0), job);
         let joined: pavane::Joined<T> =
             pavane::decode(&pavane::encode(&(Some(job), 2_u32))).unwrap();
-        (sequence, table, cell, replies, joined, job..=job)
+        (
+            sequence,
+            table,
+            cell,
+            replies,
+            joined,
+            pavane::InclusiveBounds {
+                start: job,
+                end: job,
+            },
+        )
     }
     fn assert_same_encoding<New: Data + Schema>(old: impl Data + Schema, expected: New) {
         let converted = convert_stored::<_, New>(&old).unwrap();

@@ -13,6 +13,7 @@ mod hidden_state;
 mod hosts;
 mod inspection;
 mod libraries;
+mod macro_inputs;
 mod manifest;
 mod member_ids;
 mod member_order;
@@ -276,6 +277,7 @@ impl<'a> Harness<'a> {
         workspace_root: &Path,
         prefix: &str,
     ) -> Result<Artifacts> {
+        macro_inputs::record_macro_inputs(&mut command, self.package)?;
         let lock = BuildLock::acquire_lock(self.package)?;
         let first_start_time = lock.read_file_time()?;
         for _ in 0..MAX_CARGO_RUN_COUNT {

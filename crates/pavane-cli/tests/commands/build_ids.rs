@@ -295,7 +295,6 @@ fn create_dependent_project() -> Project {
 }
 
 #[test]
-#[should_panic(expected = "the id omits the file")]
 fn id_depends_on_a_file_that_a_procedural_macro_reads() {
     let source = DECISION_SOURCE.replace("u8 = 1", "u8 = codes::read_code!()");
     let project = create_project("macro-input", &source, "");
@@ -309,13 +308,12 @@ fn id_depends_on_a_file_that_a_procedural_macro_reads() {
             std::fs::read_to_string(path).unwrap().parse().unwrap()
         }"#;
     write_file(&project, "codes/src/lib.rs", library);
-    let [old_id, new_id] = ["1", "0"].map(|code| {
+    let [old_id, new_id, restored_id] = ["1", "0", "1"].map(|code| {
         write_file(&project, "codes/code.txt", code);
-        // The new modification time makes Cargo expand the macro again.
-        write_file(&project, "src/lib.rs", &source);
         get_build_id(&project, &[])
     });
     assert_ne!(old_id, new_id, "the id omits the file");
+    assert_eq!(old_id, restored_id);
 }
 
 #[test]

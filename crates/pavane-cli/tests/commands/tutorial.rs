@@ -72,8 +72,7 @@ fn tutorial_works_as_written() {
                     )
                     .env("STATE", project.parent.path().join("shell-state"))
                     .env("PAVANE_DIRECTORY", Path::new(PAVANE_PATH).parent().unwrap())
-                    // The builds go to the shared target directory, but the traces to the usual path.
-                    .env("PAVANE_TRACE_DIRECTORY", "target/pavane/tickets/traces");
+                    .env_remove("PAVANE_TRACE_DIRECTORY");
                 let expected_exit_code = exit.map_or(0, |(_, code)| code.parse().unwrap());
                 output = run_command(&mut shell, expected_exit_code).stdout;
                 command_count += 1;

@@ -17,3 +17,5 @@ Any remaining change of a running node's address is [refused](pending-host-chang
 
 **After the node with the first port had left,** the lowest port no longer showed the edit, and `init` refused the current topology on every machine. A node's entry now has the `first_port` from which its port was assigned,
 an optional field that travels with the placement (`current_topology_changes_no_address_after_the_node_with_the_first_port_has_left`).
+A model that wrote none of the code then showed that `export` on several machines renumbered those ports differently in each directory, so that the cluster did not start. An entry of 0.6.0 lacks the field,
+so it also keeps its port if the machine's lowest one is less than the node count above `first_port`.

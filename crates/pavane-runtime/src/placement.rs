@@ -14,6 +14,7 @@ use crate::config::{
     save_checksummed,
 };
 use crate::log_text::escape_log_text;
+use crate::wire::WireVersions;
 
 /// Version 1 has no [`NodeEntry::min_data_generation`].
 const RECORD_VERSION: u32 = 2;
@@ -175,6 +176,9 @@ pub(crate) struct PlacementRecord {
     /// Its [`NodeEntry::is_witness`], which release 0.6.0 and earlier did not record.
     #[serde(default)]
     pub is_witness: Option<bool>,
+    /// Its latest wire version, or 0 for those releases.
+    #[serde(default)]
+    wire_version: u8,
     pub placement: Placement,
 }
 
@@ -204,16 +208,17 @@ impl PlacementRecord {
             cluster_id: manifest.cluster_id,
             generation: node.generation,
             is_witness: Some(node.is_witness),
+            wire_version: WireVersions::SUPPORTED.max,
             placement: manifest.get_recorded_placement(),
         };
-        if Self::load(directory, &node.name, manifest.cluster_id)?.as_ref() == Some(&record) {
+        record.save_if_changed(directory, &node.name)
+    }
+
+    fn save_if_changed(&self, directory: &ClusterDirectory, name: &str) -> Result<(), ConfigError> {
+        if Self::load(directory, name, self.cluster_id)?.as_ref() == Some(self) {
             return Ok(());
         }
-        save_checksummed(
-            &Self::get_path(directory, &node.name),
-            RECORD_VERSION,
-            &record,
-        )
+        save_checksummed(&Self::get_path(directory, name), RECORD_VERSION, self)
     }
 }
 
@@ -230,15 +235,21 @@ impl ClusterDirectory {
     /// Adds the placement of `manifest` to the record of the stopped node called `name`, if it has one here.
     pub fn record_placement(&self, name: &str, manifest: &Manifest) -> Result<(), ConfigError> {
         let record = PlacementRecord::load(self, name, manifest.cluster_id)?;
-        let Some((record, index)) = record.zip(manifest.find_node(name)) else {
+        let Some(mut record) = record.filter(|_| manifest.find_node(name).is_some()) else {
             return Ok(());
         };
-        let node = NodeEntry {
-            generation: record.generation,
-            is_witness: (record.is_witness).unwrap_or(manifest.nodes[index].is_witness),
-            ..manifest.nodes[index].clone()
-        };
-        PlacementRecord::save(self, &node, manifest)
+        record.placement = manifest.get_recorded_placement();
+        record.save_if_changed(self, name)
+    }
+
+    /// Returns whether a process of this release has opened the directory of the node called `name`.
+    pub fn is_opened_by_current_release(
+        &self,
+        name: &str,
+        cluster_id: ClusterId,
+    ) -> Result<bool, ConfigError> {
+        let record = PlacementRecord::load(self, name, cluster_id)?;
+        Ok(record.is_some_and(|record| record.wire_version == WireVersions::SUPPORTED.max))
     }
 
     /// Adds what the nodes in this directory have recorded to `manifest`. A node whose record

@@ -208,6 +208,11 @@ fn current_topology_changes_no_address_after_the_node_with_the_first_port_has_le
     let previous = merge_placements(outdated, &current);
     let updated = resolve_machines(&machines, Some(&previous)).unwrap();
     assert_eq!(updated.nodes, current.nodes);
+    // The entries of release 0.6.0 have no `first_port`.
+    let mut legacy = previous.clone();
+    (legacy.nodes.iter_mut()).for_each(|node| node.first_port = None);
+    let nodes = resolve_machines(&machines, Some(&legacy)).unwrap().nodes;
+    assert_eq!(nodes, legacy.nodes);
     let reverted = resolve_machines(&[A, B, C, D], Some(&updated)).unwrap();
     assert_eq!(reverted.nodes[5].address, "c:7000");
 }

@@ -291,3 +291,29 @@ fn missing_certificates_are_not_replaced_by_a_second_authority() {
     machines.start_machines(&["m1", "m2", "m3"]);
     machines.verify_keys();
 }
+
+/// Creates `directory` with executables that describe themselves as those of an earlier release.
+pub(crate) fn create_earlier_release(directory: &Path) {
+    fs::create_dir(directory).unwrap();
+    for kind in ["shard", "sequencer", "gateway"] {
+        let script = format!(
+            "#!/bin/sh\n'{}/{kind}' \"$@\" | sed 's/\"wire_version\"/\"unknown\"/'",
+            *EXECUTABLE_DIRECTORY
+        );
+        fs::write(directory.join(kind), script).unwrap();
+        fs::set_permissions(directory.join(kind), Permissions::from_mode(0o700)).unwrap();
+    }
+}
+
+#[test]
+fn rollback_installs_no_earlier_release_once_a_replica_has_opened_its_data() {
+    let machines = Machines::create();
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3])));
+    create_earlier_release(&machines.get_path("operator/bin.previous"));
+    // These replicas cannot serve without their peers.
+    machines.run_pavane(OPERATOR, "start shard-0-0");
+    machines.run_pavane(OPERATOR, "down");
+    machines.expect_refusal(OPERATOR, "rollback", "has already opened its data");
+    fs::remove_dir_all(machines.get_path("operator/nodes")).unwrap();
+    machines.run_pavane(OPERATOR, "rollback");
+}

@@ -10,6 +10,7 @@ use metastore_client::StoreError;
 use serde_json::Value;
 
 use crate::backups::{get_backup_path, read_tree, read_value, run_until_call, write_value};
+use crate::builds::create_earlier_release;
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
 use crate::processes::{assert_failure, expect_failure};
 use crate::support::{Cluster, expect_success};
@@ -386,21 +387,11 @@ async fn call_across_a_restore_is_refused_once_the_last_gateway_has_started() {
 
 #[test]
 fn restore_without_a_topology_takes_free_ports_and_skips_an_earlier_release() {
-    use std::os::unix::fs::PermissionsExt;
-
     let (cluster, path) = create_stopped_cluster();
     cluster.run_pavane(&["up"]);
     let copy = cluster.create_sibling();
     let old_path = copy.get_directory().join("bin");
-    fs::create_dir(&old_path).unwrap();
-    for kind in ["shard", "sequencer", "gateway"] {
-        let script = format!(
-            "#!/bin/sh\n'{}/{kind}' \"$@\" | sed 's/\"wire_version\"/\"unknown\"/'",
-            *crate::support::EXECUTABLE_DIRECTORY
-        );
-        fs::write(old_path.join(kind), script).unwrap();
-        fs::set_permissions(old_path.join(kind), fs::Permissions::from_mode(0o700)).unwrap();
-    }
+    create_earlier_release(&old_path);
     let arguments = [
         "restore",
         &path,

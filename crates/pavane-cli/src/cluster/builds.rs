@@ -11,6 +11,7 @@ use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{BuildDescription, StorageConflict};
 use rustix::io::Errno;
 
+use super::bootstrap::list_durable_nodes;
 use super::build_directories::{BuildDirectories, DEPLOYED_MARKER};
 use super::status::{NodeReport, has_stayed_here, is_started_from_directory};
 use super::survey::ClusterStatus;
@@ -407,6 +408,19 @@ pub fn roll_back_build(mut cluster: Cluster) -> Result<()> {
         "the build in {} is from an earlier release of Pavane, which cannot read this directory",
         previous.directory.display()
     );
+    // A node writes records of its release from its start on, also if it never serves.
+    if !(previous.descriptions.values()).all(BuildDescription::is_current_release) {
+        for node in list_durable_nodes(&cluster.manifest.nodes, &cluster.inspect_build()) {
+            ensure!(
+                !(cluster.directory)
+                    .is_opened_by_current_release(&node.name, cluster.manifest.cluster_id)?,
+                "the build in {} is from an earlier release of Pavane, and node `{}` has already opened its data with this one, \
+                 so nothing was changed; complete the upgrade on every machine",
+                previous.directory.display(),
+                node.name
+            );
+        }
+    }
     let survey = ClusterStatus::run_until_described(&mut cluster, super::DEFAULT_TIMEOUT)?;
     previous.verify_compatibility(&cluster, &survey)?;
     // A stopped node describes nothing, but has stored the types of the build with which it has served.

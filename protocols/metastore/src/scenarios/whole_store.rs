@@ -114,7 +114,8 @@ fn create_whole_store(name: &str, shard_size: usize, election_count: usize) -> S
         .set_parameter("skips_inherited_term", true)
         .limit_timeouts(0)
         .limit_starts("elect", election_count)
-        .limit_starts("report_term", election_count)
+        // The answer of a conflict needs one too.
+        .limit_starts("report_term", election_count.max(1))
         .limit_starts("catch_up", 0)
         .limit_starts("rejoin", 0)
         .allow_restarts_per_node("shard", 1, disks)

@@ -28,3 +28,14 @@ Only the methods that read the whole value tell the two apart. None of these was
 | Require an identity, as the library's types have | Every type that follows the documentation of 0.6.0 stops compiling. An assignment to one of its own fields keeps the identity |
 | Give the role a wrapper in place of the field | The macro cannot tell a custom type from an alias of `Table`, and `DerefMut` still permits the assignment |
 | Refuse `self.FIELD = ...` in the macro | It does not see the role's methods, or `mem::take` |
+
+No static rule is exact either. An assignment is valid if the new value has pending changes that replace the old one, as for `Counter` in `custom_records.rs`. Only a replay of those changes tells the two apart.
+
+That replay was measured outside a node, on a `BTreeMap<u64, u64>` with one core of a loaded AMD EPYC, as the least of nine runs:
+
+| Rows | A step without changes: encode and compare | A step with one change: also decode a copy, apply and encode it |
+|---|---|---|
+| 1,000 | 4 µs | 18 µs |
+| 1,000,000 | 3.9 ms | 17 ms |
+
+Each step of the role would pay it, so a valid program with a million rows would fall to about 60 writes a second. A limit on the size would leave the loss to the largest values.

@@ -15,3 +15,6 @@ Such a copy can arrive at any time: a sender that returns with an old disk repea
 | When the sender reports that its channel is empty | The same, since its old disk precedes the report |
 | And keep only the highest number of a start | After a rollback the sender repeats that number, and its new messages count as delivered |
 | And keep the dropped nonces | That is the table, with shorter rows |
+
+No other scheme can do better. After n starts with random nonces, the receiver must tell each of them from a new one without an error, which takes a number of bits that is linear in n.
+Ordered nonces would need a counter that survives the sender's old disk, or a clock that is never wrong.

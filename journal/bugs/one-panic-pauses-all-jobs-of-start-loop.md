@@ -15,6 +15,6 @@ No narrower tag was built, since each of these pauses independent jobs too:
 | The spawns of the first step | A batch from a stored queue, and the jobs of a dispatcher that this step starts |
 | Spawns with equal arguments | Jobs without arguments, which take their input from the role |
 
-**Cost.** As in 0.6.0, an instance that each start spawns and that always panics ends each process.
+**Cost.** An instance that each start spawns and that always panics ends two processes, or each if its variables differ.
 
 **Test.** `a_suspended_job_pauses_no_other_job_of_a_start_procedure`, which failed with "the valid job was paused". It has a volatile loop, a durable one, and one in a keyed call.

@@ -9,7 +9,7 @@
 use super::entry::Entry;
 use super::step_history::StepHistory;
 use super::{RoleExecutor, StepContext};
-use crate::{FrameId, PartInfo, ProcedureInfo, TriggerKind, Wake, decode, encode};
+use crate::{FrameId, PartInfo, ProcedureInfo, TriggerKind, Wait, Wake, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,6 +68,10 @@ pub struct Suspension {
     /// That of the frame that took the step. Without it, only a resolution ends the suspension.
     #[serde(default)]
     history: Option<StepHistory>,
+    /// If another instance of the procedure was suspended before, the [`RoleExecutor::hash_call_stack`] before the step.
+    /// Instances in that state pause too. A loop or each start may create one, and they have no trigger in common.
+    #[serde(default)]
+    state_hash: Option<u64>,
     /// Whether its cause is a message that does not decode. The next process may decode it.
     #[serde(skip)]
     is_transient: bool,
@@ -135,6 +139,8 @@ struct RunningStep {
     is_triggered: bool,
     is_replicated: bool,
     history: Option<StepHistory>,
+    /// See [`Suspension::state_hash`].
+    state_hash: Option<u64>,
     /// Whether the role has run for [`STABLE_RUNNING_TIME`].
     is_role_stable: bool,
 }
@@ -225,6 +231,7 @@ impl Suspensions {
             history: step
                 .history
                 .filter(|_| is_first_panic || step.is_role_stable),
+            state_hash: step.state_hash,
             is_transient: repeats.is_none(),
             repeats,
         };
@@ -244,6 +251,21 @@ impl Suspensions {
         true
     }
 
+    /// Returns whether an instance of `outermost_part` has panicked, awaits a resolution, and satisfies `predicate`.
+    #[inline]
+    fn has_suspension(
+        &self,
+        outermost_part: &PartInfo,
+        predicate: impl Fn(&Suspension) -> bool,
+    ) -> bool {
+        self.by_frame.borrow().values().any(|entry| {
+            entry.resolution.is_none()
+                && (entry.repeats.as_ref())
+                    .is_some_and(|repeats| repeats.part_id == outermost_part.id.0)
+                && predicate(entry)
+        })
+    }
+
     /// Returns whether the frame of `entry` repeats a suspended one. A resolution ends only the
     /// frame that the operator has named, so the next repeat takes over the suspension and is listed.
     fn suspend_if_repeated(&self, entry: &Entry) -> bool {
@@ -255,7 +277,7 @@ impl Suspensions {
         };
         if suspension.resolution.is_some() {
             let mut successor = suspension.clone();
-            (suspension.repeats, successor.history) = (None, None);
+            (suspension.repeats, successor.history, successor.state_hash) = (None, None, None);
             successor.instance.id = format_instance_id(entry.id);
             (successor.encoded_frame_id, successor.resolution) = (encode(&entry.id), None);
             by_frame.insert(entry.id, successor);
@@ -346,9 +368,34 @@ impl RoleExecutor {
             is_triggered,
             is_replicated: self.has_replicated_log,
             history: self.get_step_history(entry),
+            state_hash: (self
+                .suspended
+                .shared
+                .has_suspension(outermost.part, |_| true))
+            .then(|| self.hash_call_stack(slot))
+            .flatten(),
             is_role_stable: self.is_stable(),
         }));
         true
+    }
+
+    /// Hashes the frame at `slot` and its callers, without their addresses. Returns `None` unless the frame's next
+    /// step depends only on them and on the role, and so on no message or callee.
+    #[cold]
+    fn hash_call_stack(&self, slot: usize) -> Option<u64> {
+        if matches!(
+            self.entries.slots[slot].wait,
+            Wait::Message | Wait::Children
+        ) {
+            return None;
+        }
+        let mut bytes = Vec::new();
+        for slot in self.list_callers(slot).take(MAX_CALLER_COUNT) {
+            let entry = &self.entries.slots[slot];
+            bytes.extend(entry.part.id.0.to_le_bytes());
+            entry.frame.as_ref()?.encode(&mut bytes);
+        }
+        Some(xxh3_64(&bytes))
     }
 
     fn is_stable(&self) -> bool {
@@ -397,6 +444,7 @@ impl RoleExecutor {
                     is_triggered: false,
                     is_replicated: self.has_replicated_log,
                     history: None,
+                    state_hash: None,
                     is_role_stable: false,
                 };
                 shared.add_suspension(step, &format!("a message does not decode: {cause}"), None);
@@ -432,6 +480,7 @@ impl RoleExecutor {
                     is_triggered: true,
                     is_replicated: self.has_replicated_log,
                     history: self.get_step_history(child),
+                    state_hash: None,
                     is_role_stable: self.is_stable(),
                 };
                 *attribution = Some(Box::new(Attribution(Some(step), Vec::new())));
@@ -513,9 +562,13 @@ impl RoleExecutor {
         };
         let is_suspended = match slots[slot].id.is_durable() {
             true => {
+                let outermost = &slots[self.list_callers(slot).last().unwrap_or(slot)];
+                let has_same_state = |entry: &Suspension| {
+                    entry.state_hash.is_some() && entry.state_hash == self.hash_call_stack(slot)
+                };
                 self.list_callers(slot).any(is_listed)
-                    || shared
-                        .suspend_if_repeated(&slots[self.list_callers(slot).last().unwrap_or(slot)])
+                    || shared.suspend_if_repeated(outermost)
+                    || shared.has_suspension(outermost.part, has_same_state)
             }
             false => {
                 !self.suspended.sealed_procedures.is_empty()

@@ -154,6 +154,7 @@ choreography! {
     durable on start divide_at_start at gateway: Gateway {
         if gateway.(*self.timer_index == 10) { call divide_locally(0) at gateway; }
         if gateway.(*self.timer_index == 11) { spawn divide_later() at gateway; }
+        if gateway.(*self.timer_index == 16) { call divide_at_once(0) at gateway; }
     }
 
     on start spawn_at_start at gateway: Gateway {
@@ -211,21 +212,38 @@ impl RestartedNode {
         Self::run_until_restart(cluster)
     }
 
-    fn run_until_restart(mut cluster: Cluster) -> Self {
-        let suspensions = Rc::new(Suspensions::default());
+    fn run_until_restart(cluster: Cluster) -> Self {
+        let mut node = Self::run_through_panic(cluster, Rc::default());
+        node.run_attempts();
+        node
+    }
+
+    /// Like [`Self::run_until_restart`], with two panics.
+    fn run_until_second_restart(cluster: Cluster) -> Self {
+        let node = Self::run_through_panic(cluster, Rc::default());
+        let mut node = Self::run_through_panic(node.cluster, node.suspensions);
+        node.run_attempts();
+        node
+    }
+
+    fn run_through_panic(mut cluster: Cluster, suspensions: Rc<Suspensions>) -> Self {
         cluster.nodes[0].set_suspensions(&suspensions);
         catch_unwind(AssertUnwindSafe(|| cluster.run_for(ATTEMPT_TIMEOUT * 3))).unwrap_err();
         (suspensions.suspend_running_frame("a message")).expect("the panic has no suspension");
         let suspensions = Rc::new(Suspensions::restore(suspensions.list_stored()).unwrap());
-        let mut cluster =
-            Cluster::recover(describe_system(), nodes::server(), cluster.logs).unwrap();
-        cluster.nodes[0].set_suspensions(&suspensions);
-        let mut node = Self {
+        let (system, kind) = (describe_system(), nodes::server());
+        let cluster = Cluster::recover_with_suspensions(
+            system,
+            kind,
+            cluster.logs,
+            Default::default(),
+            Some(&suspensions),
+        )
+        .unwrap();
+        Self {
             cluster,
             suspensions,
-        };
-        node.run_attempts();
-        node
+        }
     }
 
     fn run_attempts(&mut self) {
@@ -254,6 +272,14 @@ impl RestartedNode {
         self.run_request(set_addend::Request { addend: 1 });
         self.resolve_only_instance(Resolution::Retry);
         assert_eq!(self.suspensions.list_instances(), []);
+    }
+
+    fn retry_all_after_repair(&mut self) {
+        self.run_request(set_addend::Request { addend: 1 });
+        for instance in self.suspensions.list_instances() {
+            (self.suspensions).resolve_instance(&instance.id, Resolution::Retry);
+        }
+        self.run_attempts();
     }
 
     fn get_gateway(&mut self) -> &Gateway {
@@ -421,15 +447,53 @@ fn a_start_procedure_does_not_repeat_the_panic_of_its_last_instance() {
 }
 
 #[test]
-#[should_panic(expected = "the node has panicked again")]
-fn a_durable_start_procedure_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
-    assert_start_does_not_repeat_panic(11);
+fn the_instances_that_each_start_spawns_end_the_node_only_twice() {
+    for index in [11, 12] {
+        let mut node = RestartedNode::run_until_second_restart(start_with_index(index));
+        node.run_request(first_caller::Request { divisor: 5 });
+        node.retry_all_after_repair();
+        assert_eq!(*node.get_gateway().quotients, [20, 100, 100, 100]);
+    }
+}
+
+/// An open bug: that step precedes all others of its role, which may answer wrongly without it.
+#[test]
+#[should_panic(expected = "the panic has no suspension")]
+fn a_panic_in_the_first_step_of_a_start_procedure_has_a_suspension() {
+    let (mut cluster, suspensions) = (start_with_index(0), Rc::default());
+    cluster.send_request(0, select_timer::Request { index: 16 });
+    let (system, kind) = (describe_system(), nodes::server());
+    let recover = || {
+        Cluster::recover_with_suspensions(
+            system,
+            kind,
+            cluster.logs,
+            Default::default(),
+            Some(&suspensions),
+        )
+    };
+    if catch_unwind(AssertUnwindSafe(recover)).is_err() {
+        (suspensions.suspend_running_frame("a message")).expect("the panic has no suspension");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the node has panicked again")]
-fn a_volatile_start_procedure_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
-    assert_start_does_not_repeat_panic(12);
+fn two_suspended_jobs_pause_no_job_with_other_variables() {
+    let mut node = RestartedNode {
+        cluster: start_with_index(14),
+        suspensions: Rc::default(),
+    };
+    for _ in 0..2 {
+        node.cluster
+            .send_request(0, enqueue_job::Request { divisor: 0 });
+        node = RestartedNode::run_through_panic(node.cluster, node.suspensions);
+    }
+    for divisor in [0, 5] {
+        node.run_request(enqueue_job::Request { divisor });
+    }
+    assert_eq!(*node.get_gateway().quotients, [20]);
+    node.retry_all_after_repair();
+    assert_eq!(*node.get_gateway().quotients, [20, 100, 100, 100]);
 }
 
 #[test]
@@ -446,9 +510,12 @@ fn a_suspended_job_pauses_no_other_job_of_a_start_procedure() {
 }
 
 #[test]
-#[should_panic(expected = "the node has panicked again")]
-fn a_loop_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
-    RestartedNode::restart_after_panic(spawn_in_loop::Request {});
+fn the_instances_that_a_loop_spawns_end_the_node_only_twice() {
+    let mut cluster = start_with_index(0);
+    cluster.send_request(0, spawn_in_loop::Request {});
+    let mut node = RestartedNode::run_until_second_restart(cluster);
+    node.retry_all_after_repair();
+    assert!(node.get_gateway().quotients.len() > 50);
 }
 
 #[test]

@@ -49,10 +49,10 @@ impl ProcedureEmitter<'_> {
     /// Refuses each call of another choreography that waits for a label or binding inside a step.
     pub(super) fn emit_atomicity_assertions(&self) -> TokenStream {
         let procedure = &self.projection.procedure;
-        let assertions = (self.projection.external_calls.iter()).map(|&(action, flag)| {
+        let emit_assertion = |&(action, flag): &(ActionId, u16)| {
             let name = procedure[action].name;
             let message = match flag {
-                ENCLOSED_FLAG => "this procedure or one of its callees runs a statement that begins all arms of a branch before the label, so the `within` or `scope` around this call could split its atomic step from a later send; in the callee, write `yield` after that statement, or move it before the branch".to_owned(),
+                ENCLOSED_FLAG => "a name of this procedure or of its callees waits for a label or binding between a send and an earlier access to its state, such as one that begins all arms of a branch, so the `within` or `scope` around this call could split that atomic step; in the callee, write `yield` before that wait, if the send may be skipped".to_owned(),
                 _ => format!(
                     "{} must wait for a label or binding inside this procedure or one of its callees, which would split an atomic step; write `yield {};` before and after the call, or before that wait inside a `within` or `scope`, if other steps may run in between",
                     procedure.describe_name(name),
@@ -61,8 +61,14 @@ impl ProcedureEmitter<'_> {
             };
             let callee = self.emit_callee_info(action);
             let location = Ident::new("call", procedure[procedure[action].site].span);
-            code!(@location => const _: () = ::core::assert!(!#callee.has_split(#flag), #message);)
+            code!(@location => ::core::assert!(!#callee.has_split(#flag), #message);)
+        };
+        // One constant for each call reports only its first error.
+        let calls = (self.projection.external_calls).chunk_by(|left, right| left.0 == right.0);
+        let constants = calls.map(|flags| {
+            let assertions = flags.iter().map(emit_assertion);
+            code!(const _: () = { #(#assertions)* };)
         });
-        assertions.collect()
+        constants.collect()
     }
 }

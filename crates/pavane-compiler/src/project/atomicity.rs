@@ -62,7 +62,7 @@ pub(super) struct Verifier<'a> {
     /// The accesses around the calls of `source`, by the index of the participant.
     caller_accesses: OnceCell<BTreeMap<usize, OuterAccesses>>,
     /// The accesses around the part of each name in each `par` block.
-    block_accesses: OnceCell<BTreeMap<(BodyId, NameId), OuterAccesses>>,
+    block_accesses: OnceCell<BTreeMap<(BodyId, NameId), Vec<OuterAccesses>>>,
     interruptible_parts: OnceCell<InterruptibleParts>,
 }
 
@@ -100,10 +100,7 @@ impl<'a> Verifier<'a> {
             let forms = self.list_steps(body, name);
             let list_exact_splits = |outer, is_enclosed: &dyn Fn(ActionId) -> bool| {
                 let list_positions = |exempt_receiver| {
-                    let mut positions =
-                        self.list_critical_positions(moves, &forms, outer, exempt_receiver);
-                    positions.extend(list_moved_positions(moves, &forms.0, is_enclosed));
-                    positions
+                    self.list_critical_positions(moves, &forms, outer, exempt_receiver, is_enclosed)
                 };
                 let (positions, mut positions_by_sender) =
                     (Rc::new(list_positions(None)), BTreeMap::new());
@@ -149,20 +146,28 @@ impl<'a> Verifier<'a> {
                 continue;
             }
             let enclosed_actions = &self.get_interruptible_parts().enclosed_actions;
-            (verification.splits).extend(list_enclosed_splits(
-                self.find_outer_accesses(body, name),
-                &|action| enclosed_actions.contains(&action),
-            ));
+            let outer_cases = self.list_outer_accesses(body, name);
+            let is_enclosed = |action| enclosed_actions.contains(&action);
+            let splits =
+                (outer_cases.iter()).flat_map(|&outer| list_enclosed_splits(outer, &is_enclosed));
+            // A receive is reported once, as an error if any case makes it one.
+            let mut splits = Vec::from_iter(splits);
+            if outer_cases.len() > 1 {
+                splits.sort_by_key(|split| (split.position, split.message, split.is_round_trip));
+                splits.dedup_by_key(|split| (split.position, split.message));
+            }
+            verification.splits.extend(splits);
+            let has_error = |splits: Vec<Split>| splits.iter().any(|split| !split.is_round_trip);
             let mut flags = 0;
             if body == Procedure::ROOT_BODY {
                 let cases = OuterAccesses::CASES.into_iter();
-                let cases = cases
-                    .filter(|&case| list_splits(case).iter().any(|split| !split.is_round_trip));
+                let cases = cases.filter(|&case| has_error(list_splits(case)));
                 flags = cases.map(OuterAccesses::get_flag).sum();
             } else if self.has_caller(Procedure::ROOT_BODY, name) {
                 // A region of a caller in another choreography cancels the block too.
-                let outer = self.find_outer_accesses(body, name).with_interruption(true);
-                if list_splits(outer).iter().any(|split| !split.is_round_trip) {
+                if (outer_cases.iter())
+                    .any(|outer| has_error(list_splits(outer.with_interruption(true))))
+                {
                     let cases = OuterAccesses::CASES
                         .into_iter()
                         .filter(|case| case.is_interruptible);
@@ -170,8 +175,8 @@ impl<'a> Verifier<'a> {
                 }
             }
             *verification.split_flags.entry(name).or_default() |= flags;
-            let moved_positions = list_moved_positions(moves, &forms.0, &|_| true);
-            if (receives.iter()).any(|(position, _)| moved_positions.contains(position)) {
+            // The call of a participant has the flag of an interruption too.
+            if has_error(list_enclosed_splits(OuterAccesses::default(), &|_| true)) {
                 *(verification.split_flags.entry(Procedure::INITIATOR)).or_default() |=
                     ENCLOSED_FLAG;
             }
@@ -187,14 +192,12 @@ impl<'a> Verifier<'a> {
             .list_call_accesses(|kind| matches!(kind, ActionKind::Call(call) if is_external(call)));
         let mut flags = Vec::new();
         for (action, accesses) in calls {
-            let parts = self.get_interruptible_parts();
-            let flag = accesses
-                .with_interruption(parts.calls.contains(&action))
-                .get_flag();
+            let kind = &self.source[action].kind;
+            let is_enclosed = get_unkeyed_call(kind).is_some()
+                && (self.get_interruptible_parts().enclosed_actions).contains(&action);
+            let flag = accesses.with_interruption(is_enclosed).get_flag();
             flags.extend((flag != 0).then_some((action, flag)));
-            if parts.enclosed_actions.contains(&action)
-                && is_first_call_action(&self.source[action].kind)
-            {
+            if is_enclosed && is_first_call_action(kind) {
                 flags.push((action, ENCLOSED_FLAG));
             }
         }
@@ -217,12 +220,19 @@ impl<'a> Verifier<'a> {
                     _ => self.get_possible_accesses(body, name),
                 },
             );
-            flags.extend(calls.into_iter().map(|(action, accesses)| RelayedFlag {
-                participant: source[action].name,
-                caller_flag: outer.get_flag(),
-                action,
-                callee_flag: accesses.with_interruption(true).get_flag(),
-            }));
+            for (action, accesses) in calls {
+                let enclosure = (outer == OuterAccesses::default().with_interruption(true))
+                    .then_some((Procedure::INITIATOR, ENCLOSED_FLAG));
+                let callers = [(source[action].name, outer.get_flag())]
+                    .into_iter()
+                    .chain(enclosure);
+                flags.extend(callers.map(|(participant, caller_flag)| RelayedFlag {
+                    participant,
+                    caller_flag,
+                    action,
+                    callee_flag: accesses.with_interruption(true).get_flag(),
+                }));
+            }
         }
         let actions = (0..source.actions.len()).map(ActionId);
         let calls = actions.filter(|&action| is_first_call_action(&source[action].kind));
@@ -287,21 +297,31 @@ impl<'a> Verifier<'a> {
     }
 
     /// Like [`Self::get_possible_accesses`], for the callers in this choreography.
-    fn find_outer_accesses(&self, body: BodyId, name: NameId) -> OuterAccesses {
+    fn list_outer_accesses(&self, body: BodyId, name: NameId) -> Vec<OuterAccesses> {
         if !self.has_caller(body, name) {
-            return self.get_possible_accesses(body, name);
+            return vec![self.get_possible_accesses(body, name)];
         }
-        let accesses = if body == Procedure::ROOT_BODY {
+        let mut cases = if body == Procedure::ROOT_BODY {
             let mut participants = self.source[body].participants.iter();
             let index = participants.position(|&participant| participant == name);
             let accesses = (self.caller_accesses).get_or_init(|| self.list_caller_accesses());
-            index.and_then(|index| accesses.get(&index))
+            vec![
+                index
+                    .and_then(|index| accesses.get(&index).copied())
+                    .unwrap_or_default(),
+            ]
         } else {
             let accesses = (self.block_accesses).get_or_init(|| self.list_block_accesses());
-            accesses.get(&(body, name))
+            accesses
+                .get(&(body, name))
+                .cloned()
+                .unwrap_or(vec![OuterAccesses::default()])
         };
-        let is_interruptible = self.get_interruptible_parts().parts.contains(&(body, name));
-        (accesses.copied().unwrap_or_default()).with_interruption(is_interruptible)
+        let is_interruptible = self.get_interruptible_parts().bodies.contains(&body);
+        cases
+            .iter_mut()
+            .for_each(|case| *case = case.with_interruption(is_interruptible));
+        cases
     }
 
     fn list_caller_accesses(&self) -> BTreeMap<usize, OuterAccesses> {
@@ -320,7 +340,7 @@ impl<'a> Verifier<'a> {
         accesses_by_index
     }
 
-    fn list_block_accesses(&self) -> BTreeMap<(BodyId, NameId), OuterAccesses> {
+    fn list_block_accesses(&self) -> BTreeMap<(BodyId, NameId), Vec<OuterAccesses>> {
         let (source, mut accesses_by_part) = (self.source, BTreeMap::new());
         for (action, accesses) in self.list_call_accesses(|kind| matches!(kind, ActionKind::Par(_)))
         {
@@ -333,7 +353,14 @@ impl<'a> Verifier<'a> {
             for (index, &body) in bodies.iter().enumerate() {
                 // A block starts in the step in which the previous one blocks or ends.
                 let siblings = OuterAccesses::new(index > 0, index + 1 < bodies.len());
-                accesses_by_part.insert((body, name), accesses.join(siblings));
+                let mut cases = vec![accesses.join(siblings)];
+                // So the later blocks overtake a first one that waits for a label or binding.
+                let has_access =
+                    |&later: &BodyId| self.list_steps(later, name).0.begins_with_access();
+                if index == 0 && bodies[1..].iter().any(has_access) {
+                    cases.push(accesses.join(OuterAccesses::new(true, false)));
+                }
+                accesses_by_part.insert((body, name), cases);
             }
         }
         accesses_by_part
@@ -405,15 +432,18 @@ impl<'a> Verifier<'a> {
         (source_steps, merged_steps): &(Steps, Option<Steps>),
         outer: OuterAccesses,
         exempt_receiver: Option<NameId>,
+        is_enclosed: &dyn Fn(ActionId) -> bool,
     ) -> BTreeSet<Position> {
-        let mut positions = source_steps.list_critical_positions(outer, exempt_receiver);
+        let mut positions =
+            source_steps.list_critical_positions(outer, exempt_receiver, is_enclosed);
         let mut holders = source_steps.list_positions_with_temporaries();
         holders.retain(
             |position| matches!(position, Position::Action(action) if moves.has_moved(*action)),
         );
         positions.extend(holders);
         if let Some(merged_steps) = merged_steps {
-            let merged_positions = merged_steps.list_critical_positions(outer, exempt_receiver);
+            let merged_positions =
+                merged_steps.list_critical_positions(outer, exempt_receiver, is_enclosed);
             positions.extend(source_steps.edges.keys().filter(|&&position| {
                 merged_positions.contains(&resolve_position(&self.get_merged().1, position))
             }));
@@ -425,23 +455,6 @@ impl<'a> Verifier<'a> {
         let positions = positions.into_iter();
         BTreeSet::from_iter(positions.map(|position| resolve_position(moves, position)))
     }
-}
-
-/// Lists the positions after actions that have moved before a branch, on the way from one that accesses the
-/// state to a send, by their ids after `moves`. If the action `is_enclosed` by a region, the label may never come.
-fn list_moved_positions(
-    moves: &Moves,
-    source_steps: &Steps,
-    is_enclosed: &dyn Fn(ActionId) -> bool,
-) -> BTreeSet<Position> {
-    let is_selected = |action| moves.has_moved(action) && is_enclosed(action);
-    let positions = source_steps
-        .list_positions_before_sends(is_selected)
-        .into_iter();
-    positions
-        .filter(|&position| matches!(position, Position::Action(action) if is_selected(action)))
-        .map(|position| resolve_position(moves, position))
-        .collect()
 }
 
 /// Returns the call of `kind`, unless it starts a keyed instance, which outlives its callers.

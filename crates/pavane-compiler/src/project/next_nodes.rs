@@ -26,15 +26,20 @@ impl NextNodes {
             joins: BTreeSet::new(),
         };
         let mut this = Self(HashMap::from([(END, create_continuation(END))]));
-        for (&node, entry) in view.nodes.iter().rev() {
-            let continuation = if view.get_own_action(node).is_some()
-                || matches!(view.graph.nodes[node].kind, NodeKind::LoopEnd(_))
-            {
-                create_continuation(node)
-            } else {
-                this.merge_arms(view, &entry.successors)
-            };
-            this.0.insert(node, continuation);
+        // The first pass stops at the end of each loop. The second continues at its start.
+        for is_first_pass in [true, false] {
+            for (&node, entry) in view.nodes.iter().rev() {
+                let continuation = match view.graph.nodes[node].kind {
+                    NodeKind::LoopEnd(id) => {
+                        let start = this.0.get(&view.graph.loops[&id].start);
+                        let start = start.filter(|start| !is_first_pass && start.next.is_some());
+                        start.cloned().unwrap_or(create_continuation(node))
+                    }
+                    _ if view.get_own_action(node).is_some() => create_continuation(node),
+                    _ => this.merge_arms(view, &entry.successors),
+                };
+                this.0.insert(node, continuation);
+            }
         }
         this
     }

@@ -200,10 +200,20 @@ impl<'a> Steps<'a> {
                 && !matches!(self.procedure[action].kind, ActionKind::Arm { .. })
         }));
         later_accesses.extend(outer.has_later.then_some(Position::Exit));
-        // A `scope` tests its condition again before each later step.
-        accesses.retain(|position| {
-            !matches!(position, Position::Action(action) if matches!(self.procedure[*action].kind, ActionKind::Enter(_)))
-        });
+        // A `scope` tests its condition again before each later step. But its entry enables its `cleanup`.
+        let is_plain_entry = |action: ActionId| match self.procedure[action].kind {
+            ActionKind::Enter(region) => !matches!(
+                self.procedure[region].kind,
+                RegionKind::Scope {
+                    cleanup: Some(_),
+                    ..
+                }
+            ),
+            _ => false,
+        };
+        accesses.retain(
+            |&position| !matches!(position, Position::Action(action) if is_plain_entry(action)),
+        );
         accesses.extend(self.select_actions(|action| {
             matches!(self.procedure[action].kind, ActionKind::Send { message, .. }
                 if !exempt_receivers.contains(&self.procedure[message].receiver))
@@ -212,30 +222,31 @@ impl<'a> Steps<'a> {
     }
 
     /// Lists the positions between two accesses of one step, of which `outer` are around the part.
-    /// A send to `exempt_receiver` is no access.
+    /// A send to `exempt_receiver` is no access. A send, or a binding that may need one, is a later access if it
+    /// `is_enclosed` by a region of any name, since the label or binding before it may never come.
     pub fn list_critical_positions(
         &self,
         outer: OuterAccesses,
         exempt_receiver: Option<NameId>,
+        is_enclosed: &dyn Fn(ActionId) -> bool,
     ) -> BTreeSet<Position> {
-        let [accesses, later_accesses] =
+        let [accesses, mut later_accesses] =
             self.list_accesses(outer, &BTreeSet::from_iter(exempt_receiver));
+        later_accesses.extend(self.select_actions(|action| {
+            is_enclosed(action)
+                && matches!(
+                    self.procedure[action].kind,
+                    ActionKind::Send { .. } | ActionKind::Bind { .. }
+                )
+        }));
         self.list_positions_between(accesses, later_accesses)
     }
 
-    /// Lists the positions between an access or send that `is_selected` and a later send of its step.
-    pub fn list_positions_before_sends(
-        &self,
-        is_selected: impl Fn(ActionId) -> bool,
-    ) -> BTreeSet<Position> {
-        let [mut accesses, _] = self.list_accesses(OuterAccesses::default(), &BTreeSet::new());
-        accesses.retain(
-            |&position| matches!(position, Position::Action(action) if is_selected(action)),
-        );
-        let sends = self.select_actions(|action| {
-            matches!(self.procedure[action].kind, ActionKind::Send { .. })
-        });
-        self.list_positions_between(accesses, sends)
+    /// Returns whether the step that starts the part can access the state.
+    pub fn begins_with_access(&self) -> bool {
+        let receivers = (0..self.procedure.names.len()).map(NameId).collect();
+        let [accesses, _] = self.list_accesses(OuterAccesses::default(), &receivers);
+        !(self.list_positions_between(vec![Position::Entry], accesses)).is_empty()
     }
 
     /// Returns the accesses around each call and `par`, of which `outer` are around the part.

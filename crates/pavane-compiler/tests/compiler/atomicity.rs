@@ -254,7 +254,7 @@ fn a_procedure_exports_which_steps_of_other_callers_it_would_split() {
         ),
         (
             format!("yield a; a.{{ read(); }} {binding} a.(1) -> c._: u32;"),
-            0b1101_1110,
+            0b1_1101_1110,
         ),
         (format!("{binding} a.(1) -> c._: u32;"), 0b1_0100),
         (format!("yield a; {binding} a.(1) -> c._: u32;"), 0),
@@ -377,7 +377,7 @@ fn a_procedure_exports_the_steps_of_its_blocks_that_a_region_would_interrupt() {
     let block = "yield a; a.{ debit(); } let c: C = b.(member); a.(1) -> c._: u32; yield a;";
     let body = format!("yield a; par {{ {block} }} and {{ b.{{ log(); }} }}");
     let items = compile_body(PROCEDURE_HEADER, &body).items.to_string();
-    assert_eq!(get_first_flags(&items), "152u16");
+    assert_eq!(get_first_flags(&items), "408u16");
 }
 
 /// Without a region, `debit` moves before the label.
@@ -532,4 +532,77 @@ fn a_send_to_the_other_participant_is_an_access_before_the_binding_of_a_third_na
     assert_refused(start, &create_par("d"));
     list_states(&callee_header, &create_body("b"));
     list_states(start, &create_par("b"));
+}
+
+#[test]
+fn a_later_block_that_overtakes_a_binding_is_an_earlier_access() {
+    let first = "let c: C = b.(member); a.(1) -> c._: u32;";
+    for (rest, second, after, is_refused) in [
+        ("", "let x: u32 = a.(self.read());", "a.{ write(x); }", true),
+        ("a.{ debit(); }", "a.{ credit(); }", "", true),
+        ("", "a.{ credit(); }", "", false),
+        ("a.{ debit(); }", "yield a; a.{ credit(); }", "", false),
+    ] {
+        let body = format!("par {{ {first} {rest} }} and {{ {second} }} {after}");
+        match is_refused {
+            true => assert_refused(REQUEST_HEADER, &body),
+            false => _ = list_states(REQUEST_HEADER, &body),
+        }
+    }
+}
+
+#[test]
+fn the_entry_of_a_scope_with_a_cleanup_is_an_earlier_access() {
+    let block = "let c: C = b.(member); a.(1) -> c._: u32; a.{ reserve(); } wait a.(is_done);";
+    let callee =
+        format!("procedure hold() at a: A with b: B {{ {block} }} on request run() at a: A {{");
+    for (header, rest) in [
+        ("on request run() at a: A {", block),
+        (&callee, "call hold() at a with b;"),
+    ] {
+        let body = format!("scope a.(self.is_open) {{ let b: B = a.(member); {rest} }}");
+        list_states(header, &body);
+        assert_refused(header, &format!("{body} cleanup {{ release(); }}"));
+    }
+}
+
+#[test]
+fn the_region_of_another_name_cannot_skip_the_send_of_a_step() {
+    let start = "let a: A = b.(member); b.(1) -> a._: u32; wait b.(is_open);";
+    let create_body = |step: &str| format!("within b.(DELAY) {{ {start} {step} }}");
+    let create_branch = |arm| format!("if b.(y) {{ {arm} c.{{ log(); }} }} else {{ {arm} }}");
+    let (header, send) = (
+        "on request run() at b: B {",
+        "let c: C = b.(member); a.(1) -> c._: u32;",
+    );
+    for step in [
+        "let x: u32 = a.(self.read()); let c: C = b.(member); a.{ debit(x); } a.(1) -> c._: u32;"
+            .to_owned(),
+        format!("a.{{ debit(); }} {send}"),
+        format!(
+            "a.{{ debit(); }} {}",
+            create_branch("let c: C = a.(member); a.(1) -> c._: u32;")
+        ),
+    ] {
+        assert_refused(header, &create_body(&step));
+        list_states(header, &format!("{start} {step}"));
+    }
+    let callee = format!("procedure pay() at a: A with b: B {{ {send} }} {header}");
+    assert_refused(
+        &callee,
+        &create_body("a.{ debit(); } call pay() at a with b;"),
+    );
+    let branch = create_branch("a.{ debit(); } let c: C = a.(member); c.{ credit(); }");
+    assert_atomic(header, &create_body(&branch), "debit(", "send ");
+}
+
+#[test]
+fn the_next_iteration_does_not_hide_a_split() {
+    let create_body = |last| {
+        format!(
+            "loop {{ a.{{ write(); }} yield a; a.{{ read(); }} if b.(y) {{ break; }} }} a.{{ {last}(); }}"
+        )
+    };
+    assert_refused(REQUEST_HEADER, &create_body("write"));
+    list_states(REQUEST_HEADER, &create_body("finish"));
 }

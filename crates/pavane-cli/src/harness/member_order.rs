@@ -15,6 +15,8 @@ const LEAF_PREFIXES: [&str; 2] = [
     "pavane_core::exposure::",
     "core::ptr::drop_in_place::<std::io::error::Error>",
 ];
+/// The only indirect call of a downcast is `type_id`, which no crate can implement.
+const DOWNCAST_PREFIX: &str = "<dyn core::any::Any>::";
 /// The paths of the standard types that change behind a shared reference, each with its names in MIR.
 const MUTABLE_TYPES: [(&str, &[&str]); 6] = [
     (
@@ -111,7 +113,10 @@ fn find_mutable_access(graph: &CallGraph) -> Option<(&Symbol, &Symbol)> {
     let any_access = symbols.iter().find_map(find_access)?;
     reachable.into_iter().find_map(|(index, root)| {
         let symbol = &symbols[index];
-        let is_opaque = symbol.has_indirect_call && !is_known(symbol) && !is_mutable_access(symbol);
+        let is_opaque = symbol.has_indirect_call
+            && !is_known(symbol)
+            && !is_mutable_access(symbol)
+            && !symbol.name.starts_with(DOWNCAST_PREFIX);
         Some((
             &symbols[root],
             find_access(symbol).or(is_opaque.then_some(any_access))?,
@@ -215,6 +220,10 @@ mod tests {
         ),
         (
             "cell.set(1); map.map_values(|_| std::io::Error::other(\"\"))",
+            false,
+        ),
+        (
+            "cell.set(1); map.map_values(|value| (value as &dyn std::any::Any).downcast_ref::<u8>().copied())",
             false,
         ),
         ("map.map_values(|value| SQUARES[*value as usize])", false),

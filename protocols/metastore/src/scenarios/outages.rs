@@ -39,7 +39,7 @@ pub fn create_nodes(name: &str, gateway_count: usize) -> Scenario {
 pub fn add_waiting<C: Call>(scenario: Scenario, requests: impl IntoIterator<Item = C>) -> Scenario {
     let scenario = scenario
         .add_setup(Setup::exclude("create_cut"))
-        .limit_starts("create_cut", 0);
+        .omit_procedure("create_cut");
     (requests.into_iter()).fold(scenario, |scenario, request| {
         scenario.add_setup(Setup::request("gateway", request))
     })

@@ -83,7 +83,7 @@ Both changes leave the fingerprints and diagnostics of all 217 blocks in the rep
 | A read in the argument of a call was no access before the callee | It is one | `an_argument_that_reads_the_state_is_an_access_before_the_callee` |
 | A send to the other participant of a call or `par` was exempt even if a third name sends the binding | The flags have cases for such a send | `a_send_to_the_other_participant_is_an_access_before_the_binding_of_a_third_name` |
 | Identical bindings in two arms made different names | They are compared by their text | `identical_bindings_of_the_chooser_do_not_hide_a_split` |
-| The `cleanup` of a callee or `par` block runs in the step of the `else` block | The interruption of a region around a call or `par` is an access. A macro cannot see whether the callee has a `cleanup` | `an_interruption_runs_the_cleanups_of_calls_and_blocks_in_the_step_of_its_else` |
+| The `cleanup` of a callee or `par` block runs in the step of the `else` block | The interruption of a region around a call, or a `par` with one or with a `cleanup`, is an access. A macro cannot see whether the callee has a `cleanup` | `an_interruption_runs_the_cleanups_of_calls_and_blocks_in_the_step_of_its_else` |
 
 Counting any two `par`s as identical was rejected, since it refuses arms in which the choice does decide the next action. So it does if only one arm enters a `within`, which stays accepted.
 

@@ -18,7 +18,10 @@
 | Remember the addresses of ended calls | It misses calls that an interruption has skipped, whose messages an endless loop would keep |
 | Keepalives from the binder | It may have ended |
 
-**Not covered.** An instance keeps the messages of at most `mailbox_limit` calls, and the names in those get no keepalive.
+A model that reviewed the fix still saw 4 of 13 shapes fail, with the name in a message for a call or a name that had not started. Those entries now send keepalives too:
+`a_loop_keeps_alive_the_names_in_messages_for_frames_that_have_not_started`.
+
+**Bound.** An instance keeps the messages of at most `mailbox_limit` calls, since it cannot tell them from late ones.
 
 **Cost.** Late messages of such a call may stay until its loop ends. A frame that sends keepalives decodes its buffered messages that have names, eight times in an `abandon_timeout`.
 

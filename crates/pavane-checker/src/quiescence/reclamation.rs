@@ -10,7 +10,7 @@ use pavane_core::{LEADER_HOLD_TIMEOUT, MAX_KEEPALIVE_HOP_COUNT};
 
 use super::clock::TICK;
 use super::run::Run;
-use crate::machine::{FrameTimers, Keepalives, Readiness, TimerInfo, TimerKind};
+use crate::machine::{FrameTimers, Keepalives, MessageAddress, Readiness, TimerInfo, TimerKind};
 use crate::transitions::{MessageId, StateId};
 
 /// The [`TimerInfo::action`] of a timer that drops messages.
@@ -93,12 +93,17 @@ impl<'a> Run<'a> {
         age.is_none()
     }
 
-    /// Lists the names in the messages that the frames with `frame_keys` of `node` would have buffered.
-    fn list_buffered_names(&self, node: u32, frame_keys: &[u64]) -> Vec<(u32, u64)> {
+    /// Lists the names in the messages that `node` would have buffered for the addresses that `is_selected`.
+    fn list_buffered_names(
+        &self,
+        node: u32,
+        is_selected: impl Fn(&MessageAddress) -> bool,
+    ) -> Vec<(u32, u64)> {
         let (transitions, mut names) = (self.semantics.transitions, Vec::new());
-        for &message in self.state.network.iter().filter(|_| !frame_keys.is_empty()) {
+        for &message in &self.state.network {
             if let Some(address) = transitions.find_address(message)
-                && frame_keys.contains(&address.frame_key)
+                && !address.names.is_empty()
+                && is_selected(address)
                 && (transitions.get_message(message).info.destinations).contains(&(node as usize))
                 && transitions.classify_message(self.state.nodes[node as usize], message)
                     == Readiness::Later
@@ -109,12 +114,33 @@ impl<'a> Run<'a> {
         names
     }
 
+    /// Adds the names in buffered messages to the receivers of `keepalives`, also behind a receiver that has not started.
+    fn list_keepalive_receivers(&self, node: u32, keepalives: &Keepalives) -> Vec<(u32, u64)> {
+        let has_frame = |node, key| self.get_current_frames(node).frame_keys.contains(&key);
+        let (mut receivers, mut index) = (keepalives.receivers.clone(), 0);
+        if !keepalives.is_empty() {
+            receivers.extend(self.list_buffered_names(node, |address| {
+                keepalives.buffering_frames.contains(&address.frame_key)
+                    || !has_frame(node, address.frame_key)
+                        && (address.calling_instance)
+                            .is_some_and(|key| keepalives.calling_instances.contains(&key))
+            }));
+        }
+        while let Some(&(node, key)) = receivers.get(index) {
+            if !has_frame(node, key) && !receivers[..index].contains(&(node, key)) {
+                receivers
+                    .extend(self.list_buffered_names(node, |address| address.frame_key == key));
+            }
+            index += 1;
+        }
+        receivers
+    }
+
     /// Delivers the `keepalives` of the frame `key` of `node` if they are due, and those that pass them on.
     fn send_keepalives(&mut self, node: u32, key: u64, keepalives: &'a Keepalives) {
         let mut senders = VecDeque::from([(node, key, keepalives, 0)]);
         while let Some((node, key, keepalives, hop_count)) = senders.pop_front() {
-            let mut receivers = keepalives.receivers.clone();
-            receivers.extend(self.list_buffered_names(node, &keepalives.buffering_frames));
+            let receivers = self.list_keepalive_receivers(node, keepalives);
             if receivers.is_empty() && keepalives.calling_instances.is_empty()
                 || !self.take_keepalive_turn(node, key)
             {

@@ -69,6 +69,31 @@ choreography! {
         }
     }
 
+    procedure relay_through_helpers() at front: Front with worker: Worker {
+        let first: Front = front.(front);
+        let second: Front = front.(front);
+        front.(()) -> second._: ();
+        worker.(()) -> first._: ();
+        front.(()) -> first._: ();
+        first.(()) -> second._: ();
+        second.(()) -> front._: () timeout (TIMEOUT) else { return; }
+        front.{ self.is_done = true; }
+    }
+
+    /// The bindings wait for a call of the worker, and for `first`, neither of which has started.
+    on request bind_in_later_call(last_pause: u64) at front: Front {
+        let worker: Worker = front.(context.get_single_member::<Worker>());
+        front.(last_pause) -> worker.last_pause: u64;
+        let mut index: usize = worker.(0);
+        while worker.(index < 16) {
+            sleep worker.(Duration::from_secs(5));
+            worker.{ index += 1; }
+        }
+        sleep worker.(Duration::from_secs(last_pause));
+        call relay_through_helpers() at front with worker;
+        if front.(!self.is_done) { refuse front.(Refusal::new(RefusalKind::Unknown, "no answer")); }
+    }
+
     /// Nothing but the early message ends the wait.
     on request await_early_message(pause: u64) at front: Front {
         spawn report_late(pause) at front;
@@ -160,6 +185,7 @@ fn a_running_loop_keeps_the_message_of_a_later_call() {
 fn a_running_loop_keeps_alive_the_name_in_a_waiting_message() {
     for (last_pause, is_kept) in [(0, true), (70, false)] {
         assert_progress(bind_early::Request { last_pause }, is_kept);
+        assert_progress(bind_in_later_call::Request { last_pause }, is_kept);
     }
 }
 

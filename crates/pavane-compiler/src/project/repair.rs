@@ -206,7 +206,7 @@ fn can_hoist(kind: &ActionKind) -> bool {
         )
 }
 
-fn collect_actions(statement: &Statement, actions: &mut Vec<ActionId>) {
+pub(super) fn collect_actions(statement: &Statement, actions: &mut Vec<ActionId>) {
     actions.extend(statement.get_action());
     for inner in statement.list_blocks().into_iter().flatten() {
         collect_actions(inner, actions);

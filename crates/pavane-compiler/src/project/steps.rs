@@ -7,6 +7,7 @@
 
 use super::graph::NodeKind;
 use super::next_nodes::NextNodes;
+use super::repair::collect_actions;
 use super::view::{END, View};
 use crate::local_code::analyze_code;
 use crate::program::{
@@ -156,10 +157,7 @@ impl<'a> Steps<'a> {
             };
             regions.retain(|&(end, _)| node < end);
             interruptible_actions.extend((!regions.is_empty()).then_some(action));
-            if matches!(
-                procedure[action].kind,
-                ActionKind::Par(_) | ActionKind::Call(Call { key: None, .. })
-            ) {
+            if !regions.is_empty() && may_have_inner_cleanup(procedure, action) {
                 scope_failures.extend(regions.iter().map(|&(_, arm)| arm));
             }
             if let ActionKind::Enter(region) = procedure[action].kind {
@@ -201,15 +199,9 @@ impl<'a> Steps<'a> {
         }));
         later_accesses.extend(outer.has_later.then_some(Position::Exit));
         // A `scope` tests its condition again before each later step. But its entry enables its `cleanup`.
-        let is_plain_entry = |action: ActionId| match self.procedure[action].kind {
-            ActionKind::Enter(region) => !matches!(
-                self.procedure[region].kind,
-                RegionKind::Scope {
-                    cleanup: Some(_),
-                    ..
-                }
-            ),
-            _ => false,
+        let is_plain_entry = |action: ActionId| {
+            matches!(self.procedure[action].kind, ActionKind::Enter(_))
+                && !enters_cleanup_scope(self.procedure, action)
         };
         accesses.retain(
             |&position| !matches!(position, Position::Action(action) if is_plain_entry(action)),
@@ -354,6 +346,29 @@ impl<'a> Steps<'a> {
         }
         positions
     }
+}
+
+/// Returns whether `action` starts a frame that may be inside a `scope` with a `cleanup`. Any callee may.
+fn may_have_inner_cleanup(procedure: &Procedure, action: ActionId) -> bool {
+    let ActionKind::Par(bodies) = &procedure[action].kind else {
+        return matches!(
+            procedure[action].kind,
+            ActionKind::Call(Call { key: None, .. })
+        );
+    };
+    let mut inner_actions = Vec::new();
+    for statement in bodies.iter().flat_map(|&body| &procedure[body].statements) {
+        collect_actions(statement, &mut inner_actions);
+    }
+    inner_actions.into_iter().any(|inner| {
+        procedure[inner].name == procedure[action].name
+            && (enters_cleanup_scope(procedure, inner) || may_have_inner_cleanup(procedure, inner))
+    })
+}
+
+fn enters_cleanup_scope(procedure: &Procedure, action: ActionId) -> bool {
+    matches!(procedure[action].kind, ActionKind::Enter(region)
+        if matches!(procedure[region].kind, RegionKind::Scope { cleanup: Some(_), .. }))
 }
 
 /// Returns whether the action ends a step even if the name could continue at once.

@@ -498,7 +498,11 @@ fn an_interruption_runs_the_cleanups_of_calls_and_blocks_in_the_step_of_its_else
     ] {
         assert_refused(REQUEST_HEADER, &create_body(statement));
     }
-    for statement in ["call other::hold() at a key (0_u8);", "wait a.(false);"] {
+    for statement in [
+        "call other::hold() at a key (0_u8);",
+        "wait a.(false);",
+        "par { wait a.(x); } and { wait a.(y); }",
+    ] {
         list_states(REQUEST_HEADER, &create_body(statement));
     }
 }

@@ -231,6 +231,14 @@ impl RoleExecutor {
                     ..message
                 });
                 self.entries.add_pending_call(slot);
+                let entry = &self.entries.slots[slot];
+                if point.list_names.is_some()
+                    && entry.frame.is_none()
+                    && part.create.is_none()
+                    && !entry.id.is_durable()
+                {
+                    self.entries.add_named_call(slot);
+                }
                 self.block_frame(step_context, slot);
                 self.store_frame(step_context, slot);
             }),

@@ -226,6 +226,8 @@ pub(super) struct Entries {
     by_id: HashTable<u32>,
     /// The durable frames that only keepalives reach. A sender on an old disk may start one twice.
     durable_callers: BTreeSet<(FrameId, usize)>,
+    /// The volatile entries that have buffered a message with names before their call, by their address with the path 0.
+    named_calls: BTreeSet<(FrameId, usize)>,
     /// Two instances have one key only if version 0.4.0 or an earlier one stored them with two types.
     by_key: BTreeSet<(Vec<u8>, usize)>,
     /// By outermost caller, the number of durable calls that have messages and no frame.
@@ -246,6 +248,18 @@ impl Entries {
     pub fn find_keepalive_slot(&self, id: FrameId) -> Option<usize> {
         let mut callers = self.durable_callers.range((id, 0)..=(id, usize::MAX));
         self.find_slot(id).or_else(|| Some(callers.next()?.1))
+    }
+
+    /// Lets [`Self::list_named_calls`] find the entry at `slot`.
+    pub fn add_named_call(&mut self, slot: usize) {
+        let id = self.slots[slot].id;
+        self.named_calls.insert((FrameId { path: 0, ..id }, slot));
+    }
+
+    /// Lists the entries of `instance` that hold names for a call that has not started.
+    pub fn list_named_calls(&self, instance: FrameId) -> impl Iterator<Item = usize> {
+        let calls = (self.named_calls).range((instance, 0)..=(instance, usize::MAX));
+        (calls.map(|call| call.1)).filter(|&slot| self.slots[slot].frame.is_none())
     }
 
     pub fn find_keyed_slot(&self, key: &[u8]) -> Option<usize> {
@@ -369,6 +383,9 @@ impl Entries {
         }
         if entry.id.is_durable() {
             self.durable_callers.remove(&(entry.id, slot));
+        } else if !self.named_calls.is_empty() {
+            let id = entry.id;
+            self.named_calls.remove(&(FrameId { path: 0, ..id }, slot));
         }
         if let Some(key) = entry.get_key() {
             self.by_key.remove(&(key.clone(), slot));
@@ -380,6 +397,7 @@ impl Entries {
         self.slots.clear();
         self.by_id.clear();
         self.durable_callers.clear();
+        self.named_calls.clear();
         self.by_key.clear();
         self.pending_call_counts.clear();
     }

@@ -69,9 +69,25 @@ impl RoleExecutor {
         if entry.frame.as_ref().is_some_and(|frame| frame.is_in_loop()) {
             entry.keepalive_time = now;
             let callers = self.list_waiting_callers(slot);
-            self.note_running_loop(&callers, Some(slot), now);
+            self.keep_later_calls(&callers, Some(slot), now, 0);
             for caller in callers {
                 self.send_keepalives(caller, caller == slot, 0);
+            }
+        }
+    }
+
+    /// Like [`Self::note_running_loop`], and sends keepalives to the names in the messages that it keeps.
+    fn keep_later_calls(
+        &mut self,
+        slots: &[usize],
+        iterating_slot: Option<usize>,
+        now: Duration,
+        hop_count: u64,
+    ) {
+        self.note_running_loop(slots, iterating_slot, now);
+        for instance in BTreeSet::from_iter(self.list_calling_instances(slots, iterating_slot)) {
+            for slot in Vec::from_iter(self.entries.list_named_calls(instance)) {
+                self.send_keepalives(slot, false, hop_count);
             }
         }
     }
@@ -108,10 +124,8 @@ impl RoleExecutor {
         };
         let now = step_context.environment.now;
         let entry = &mut self.entries.slots[slot];
-        // A restored frame may have taken no step yet.
-        if entry.id.is_durable() {
-            entry.keepalive_time = entry.keepalive_time.min(now);
-        }
+        // A restored frame, or one that awaits its first message, has taken no step yet.
+        entry.keepalive_time = entry.keepalive_time.min(now);
         let mut slots = self.list_kept_slots(slot);
         // The deadline of a durable frame only starts a sweep of the collector.
         for &slot in slots.iter().filter(|_| !header.frame.is_durable()) {
@@ -125,7 +139,7 @@ impl RoleExecutor {
         {
             self.entries.slots[slot].keepalive_time = now;
             slots.extend(self.list_waiting_callers(slot).split_off(1));
-            self.note_running_loop(&slots, None, now);
+            self.keep_later_calls(&slots, None, now, hop_count + 1);
             slots
                 .into_iter()
                 .for_each(|slot| self.send_keepalives(slot, false, hop_count + 1));

@@ -159,6 +159,34 @@ choreography! {
         c.(()) -> a._: ();
     }
 
+    procedure bind_helper() at a: Peer with b: Peer {
+        let c: Peer = a.(get_peer(context, 2));
+        a.(()) -> c._: ();
+        b.(()) -> c._: ();
+        c.(()) -> b._: ();
+    }
+
+    /// The binding waits for a call that `b` has not started.
+    on request bind_in_later_call() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        call run_loop() at b;
+        call bind_helper() at a with b;
+        b.(()) -> a._: ();
+    }
+
+    /// The binding of `d` waits for `c`, which has not started.
+    on request bind_behind_idle_name() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        call run_loop() at b;
+        let c: Peer = a.(get_peer(context, 2));
+        let d: Peer = a.(get_peer(context, 2));
+        a.(()) -> d._: ();
+        b.(()) -> c._: ();
+        a.(()) -> c._: ();
+        c.(()) -> d._: ();
+        d.(()) -> a._: ();
+    }
+
     procedure answer_late(delay_count: u32) at a: Peer {
         let b: Peer = a.(get_peer(context, 1));
         a.(delay_count) -> b.delay_count: u32;
@@ -301,6 +329,15 @@ fn a_loop_keeps_the_messages_and_names_of_its_later_iterations() {
 #[test]
 fn a_loop_keeps_alive_a_name_whose_binding_it_has_not_taken_yet() {
     assert_eq!(run_request(bind_after_loop::Request {}).0, [true]);
+}
+
+#[test]
+fn a_loop_keeps_alive_the_names_in_messages_for_frames_that_have_not_started() {
+    let responses = [
+        run_request(bind_in_later_call::Request {}).0,
+        run_request(bind_behind_idle_name::Request {}).0,
+    ];
+    assert_eq!(responses, [[true]; 2]);
 }
 
 #[test]

@@ -355,8 +355,11 @@ impl<'a> Verifier<'a> {
                 let siblings = OuterAccesses::new(index > 0, index + 1 < bodies.len());
                 let mut cases = vec![accesses.join(siblings)];
                 // So the later blocks overtake a first one that waits for a label or binding.
-                let has_access =
-                    |&later: &BodyId| self.list_steps(later, name).0.begins_with_access();
+                let has_access = |&later: &BodyId| {
+                    self.list_steps(later, name)
+                        .0
+                        .begins_with_access(&source[body].participants)
+                };
                 if index == 0 && bodies[1..].iter().any(has_access) {
                     cases.push(accesses.join(OuterAccesses::new(true, false)));
                 }

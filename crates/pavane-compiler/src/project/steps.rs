@@ -234,9 +234,9 @@ impl<'a> Steps<'a> {
         self.list_positions_between(accesses, later_accesses)
     }
 
-    /// Returns whether the step that starts the part can access the state.
-    pub fn begins_with_access(&self) -> bool {
-        let receivers = (0..self.procedure.names.len()).map(NameId).collect();
+    /// Returns whether the step that starts the part can access the state, or send to a name outside `exempt_receivers`.
+    pub fn begins_with_access(&self, exempt_receivers: &[NameId]) -> bool {
+        let receivers = exempt_receivers.iter().copied().collect();
         let [accesses, _] = self.list_accesses(OuterAccesses::default(), &receivers);
         !(self.list_positions_between(vec![Position::Entry], accesses)).is_empty()
     }

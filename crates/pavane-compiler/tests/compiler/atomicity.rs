@@ -544,6 +544,13 @@ fn a_later_block_that_overtakes_a_binding_is_an_earlier_access() {
     for (rest, second, after, is_refused) in [
         ("", "let x: u32 = a.(self.read());", "a.{ write(x); }", true),
         ("a.{ debit(); }", "a.{ credit(); }", "", true),
+        (
+            "",
+            "let d: B = a.(member); a.(1) -> d._: u32;",
+            "a.{ write(); }",
+            true,
+        ),
+        ("", "a.(1) -> b._: u32;", "a.{ write(); }", false),
         ("", "a.{ credit(); }", "", false),
         ("a.{ debit(); }", "yield a; a.{ credit(); }", "", false),
     ] {

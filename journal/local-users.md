@@ -28,7 +28,10 @@ message of 72 bytes, and a library would be compiled into every node. The cost o
 ## Scanning on another thread
 
 We first took the stalled gateways for a kernel without sock_diag, and moved the scan to another thread, with one scan for all waiting connections. The guess was wrong: netlink
-worked, and a wrong offset had disabled it. That version also made `incomplete_requests_share_a_bound` time out once, so it was dropped. A kernel without sock_diag still needs it.
+worked, and a wrong offset had disabled it. That version also made `incomplete_requests_share_a_bound` time out once, so it was dropped.
+
+Without sock_diag, one scan now serves all connections that the node had accepted before it, on the event loop. A turn takes at most one scan for its accepted connections, where it took one for each,
+and the result never describes an earlier socket with the same addresses. The test is `one_scan_serves_the_connections_that_precede_it`; no load was measured on such a kernel.
 
 ## Effect on the fleet
 

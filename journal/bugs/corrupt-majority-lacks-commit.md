@@ -20,5 +20,26 @@ They also answer repairs, which the first version omitted (`corrupt_log_supplies
 
 **Cost.** One more scan of the corrupt log at each such start.
 
-**Open.** Entries before the last damage are not supplied. The damaged record may have truncated them, so they may belong to another branch, and a candidate that had adopted one could not be extended again.
-`majority_with_corrupt_logs_supplies_a_commit_from_before_its_damage` is expected to fail.
+## Entries before the damage
+
+The first version supplied only the entries after the last damage, because the damaged record may have truncated the earlier ones. They are still a part of some leader's log, so adopting them is as safe as a late append.
+The runtime now replays the log once for each run of intact records, up to the last 16, and exports the entries of that run. Three further rules were needed.
+
+| Case | Rule |
+|---|---|
+| The element before a run may be one that the damaged record has replaced | The run names the previous index of its first entry's own term. If any log has that position, it is the predecessor |
+| The candidate has an uncommitted tail, or has adopted a replaced run | A run of the highest term of all corrupt logs may replace entries. Another one may not, since it could replace the last copy of a commit |
+| The candidate is behind a compaction, or is itself corrupt and empty | A run that holds a whole checkpoint names its base, and the candidate skips to it |
+
+**Wrong guess.** The scenarios passed with three empty candidates, and the real store did not recover. Its first checkpoint drops index 0 at once, so no run began at an empty log. That led to the third rule.
+
+**A deleted first segment.** If its metadata file is gone too, the log may have no whole checkpoint pass, and the replay skipped every record. A second replay now applies them to the default state,
+which shows the end and the entries. The progress record, not that state, says whether the replica was still rejoining.
+
+**Tests.** `majority_with_corrupt_logs_supplies_a_commit_from_before_its_damage`, which was expected to fail, `corrupt_logs_of_all_replicas_supply_each_other` and `majority_without_its_first_segments_and_their_metadata_recovers`.
+The scenarios `salvaged-*` pass runs to the replicas as the runtime does, and catch six mutations. `majority_with_corrupt_logs_refuses_a_replica_that_missed_a_commit` had the same faults as the first test, so it now damages one commit in both logs.
+
+**Cost.** Up to two replays of the corrupt log for each run, at each start until the replica votes.
+
+**What no fix can cover.** If the damaged record is the last one that changed the log, nothing shows where that ended. If that holds for a majority, any commit may be missing, so the group stops until `accept-loss`.
+The bounds of 256 MiB and 16 runs are limits of this implementation.

@@ -26,5 +26,10 @@ and sixteen at level 2. A forced checkpoint can exceed `disk_limit_bytes` by its
 **A second round.** A model that wrote none of the code found an emptied group full on real file systems of 200 MiB and 1 GiB. The reserve lacked the margin that a forced pass requires, and the free space was divided by all replicas
 of the host, even those on other file systems.
 
-**Remains.** A follower with a smaller disk that was stopped during overwrites fills it in its catch-up, since its report has expired (`tests/open-bugs/moves/catch-up-fills-smaller-disk`). No fix was tried.
-A limit of a hidden parent that is set after the node's start is missed, and version 2 shows none.
+**A follower with a smaller disk** that was stopped during overwrites filled it in its catch-up, and exited at each start. Its report had expired, so the leader's passes were too rare for it, and it could free nothing before the end of the next cycle.
+With less than 64 MiB free, its pulls now state the space of its file system. A source whose remaining entries exceed that sends its last checkpoint's base instead, which replaces the follower's log, or else does not answer.
+The follower's report then forces a checkpoint, and says that the pass needs no space there. A follower without which the group cannot commit continues until 64 MiB are left.
+`follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_root` covers the skip, and `follower_without_space_waits_for_a_checkpoint_unless_its_entries_fit` the wait.
+No scenario does, since the checker has no disk space and retains no entry behind a checkpoint. The follower loses its part of the global log, and its group may refuse growth while it waits.
+
+**Remains.** A limit of a hidden parent that is set after the node's start is missed, and version 2 shows none.

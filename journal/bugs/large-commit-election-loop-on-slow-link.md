@@ -21,6 +21,7 @@ only if its link to another replica has also been slow within a minute. One elec
 
 **Test.** `longest_commits_cause_no_election_loop_as_root` and `leader_with_the_only_slow_link_is_replaced_as_root` in `crates/metastore-cli/tests/cluster/slow_machines.rs`, at 40 Mbit/s. Before, one such commit raised the term from 1 to 3.
 A first version allowed two elections, and passed without the fix: with only the senders' rates limited, one follower gets the entry first, and commits it as the next leader.
+The scenario `long-append-2` catches a mutation of the follower's rule, the leader's, and its bound.
 
 **Remains.** Small commits of that group wait behind the long entry, since the log is ordered.
 

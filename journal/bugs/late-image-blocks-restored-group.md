@@ -8,6 +8,6 @@
 
 **Fix.** The proposal of a recovery has the time of the restore after which its candidate became a voter. A replica with an imported backup of that time ends its restore, as it does for an append.
 
-**Test.** `late_import_takes_part_only_in_a_recovery_of_the_same_restore` failed since the replicas did not vote. It also covers another restore. No scenario has a late import, so there is no mutation.
+**Test.** `late_import_takes_part_only_in_a_recovery_of_the_same_restore` failed since the replicas did not vote. It also covers another restore. The scenario `late-import` returns a replica to the disk with its import, and catches the mutation.
 
 **Cost.** 8 bytes in each proposal.

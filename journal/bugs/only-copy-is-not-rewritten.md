@@ -19,4 +19,21 @@ The second let the process exit once the deletion was queued, and in one run of 
 
 **Cost.** One write of the state. The global log on that node's disk ends at the damage's discovery, so only its part in memory remains readable.
 
-**Remains.** With one copy, damage is still fatal if the node ends before it has found and replaced it, or if a role still holds a spilled payload from before it.
+## Damage that the verification had not reached, and spilled payloads
+
+**How it showed.** A stop within the pause between two verifications exited with 0, and the node never started again. A spilled payload retained the damaged segment, so no checkpoint could replace it.
+
+**Fix.** A stop verifies the whole log without pauses, and waits for the rewrite if it finds damage. Once a checkpoint follows the damage, the manifest names it. A recovery that fails
+tries again from that checkpoint, and then accepts any damage before it, since only the payloads there are needed, and each is verified when it is read.
+
+| Rejected | Reason |
+|---|---|
+| Write the retained payloads again | One record would hold all of them, in memory |
+| Skip damaged records without the manifest | A role whose only records are in the gap would start as a new one |
+| A metadata file with the payloads | It is a second copy on the same disk, at twice the space and writes. A second replica gives more for that |
+
+**Tests.** `stop_finds_damage_to_the_only_copy_before_the_background_verification`, `only_copy_keeps_a_spilled_payload_from_before_its_damage` and `damaged_prefix_is_skipped_wherever_the_damage_is`.
+
+**Cost.** Each stop of such a node reads its log once, for at most `drain_timeout`, or 2 s if less is left. A larger log is verified only in part, with a warning.
+
+**What no fix can cover.** If the node is killed before it finds damage to a record that it needs, or a damaged payload is not in memory, no copy exists.

@@ -44,7 +44,13 @@ non-voting, so the group then needs all replicas. A candidate that missed an adm
 A process that loses its admission now remembers the term of that. An append of a later recovery in which it has not voted, and which was not partial, shows that another process has, so it stops as superseded.
 The test is `former_process_does_not_rejoin_after_a_recovery_with_its_successor`, and `superseded-in-recovery-3` catches the mutation.
 
-**Open.** A former process that restarts beside its running successor rejoins, and so supersedes that one. No commit is lost, and one of the two votes.
-Its messages and files equal those of a machine that has its address back after the successor's death, which must rejoin without an operator.
-Only the successor's liveness differs, and the leader cannot observe it: peers answer on the connection that a member has opened last. Refusing a joiner while the admitted process still sends would also keep
-a real successor out for as long as a half-dead former one does.
+**A former process that restarts beside its successor** rejoined, and so superseded that one. Its messages and files equal those of a machine that has its address back after the successor's death, which must rejoin without an operator.
+Only the address tells them apart, and the leader cannot observe it: peers answer on the connection that a member has opened last. So the process now asks itself. A replica whose host is a name connects to its own address before it listens,
+and refuses to start if a process answers there under its name. The test is `former_process_does_not_start_beside_its_successor_as_root`.
+
+| Rejected | Reason |
+|---|---|
+| Refuse a joiner while the admitted process still sends | A half-dead former process would keep a real successor out |
+| Send only through connections to the address | A request for an admission needs no reply to supersede the successor |
+
+That start takes up to a second longer if the address is silent. Two machines that both have the replica's IP address each reach themselves, so one still supersedes the other; no commit is lost.

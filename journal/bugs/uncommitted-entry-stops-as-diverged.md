@@ -1,10 +1,10 @@
 # A disk that missed a recovery stops as diverged over an uncommitted entry
 
-**Found by** a model that wrote none of the code, in the fault test with overlapping faults. It is open.
+**Found by** a model that wrote none of the code, in the fault test with overlapping faults.
 
 **How it shows.** A leader stores an entry that no follower has. The group recovers with an empty disk in its place, and the original disk then returns. It stops. Its group keeps serving.
 
-**Why it stays.** Let a follower store and acknowledge that entry, and then return to its disk from before it. The entry is now committed, and the returning disk has the only copy.
+**Why the report stays.** Let a follower store and acknowledge that entry, and then return to its disk from before it. The entry is now committed, and the returning disk has the only copy.
 All three disks have the same bytes in both runs, since the leader stores a commit index only with a later entry. A rule that lets the disk rejoin in the first run overwrites an acknowledged commit in the second.
 
 | Option | Why it fails |
@@ -13,9 +13,15 @@ All three disks have the same bytes in both runs, since the leader stores a comm
 | Trust the recovery if the others had restart proofs | Replicas with proofs and a majority resume, and never recover |
 | Rejoin, and set the log aside | The group would serve without a commit although a running node had evidence of it |
 
-The last option would end the stop, and keep the bytes. It trades the detection of a lost commit for the redundancy of one replica, and nothing would make an operator look at those files.
+The last option alone trades the detection of a lost commit for the redundancy of one replica, and nothing would make an operator look at those files.
 
-**What has changed.** The replica reported committed entries, which was false, and advised a restore. It now says so only for an entry that it knows to be committed. Otherwise it names the condition, and the local remedy: to move its directory away.
-The fault test empties only a replica with that second report, so it no longer hides a contradicted commit.
+**Fix.** The group serves without the entry in either case, so the stop protected only the bytes and the report. The node now keeps both without it. After the replica has reported its last commit to its peers for a second,
+it moves its log to `diverged-N/`, opens again, rejoins and votes. It reports a problem until that directory is deleted, so `up` and `status --wait` still fail. A replica that knows of a lost commit still stops,
+as does a node with unreplicated data.
 
-**Test.** `disk_with_an_uncommitted_entry_rejoins_after_a_recovery_without_it`, which is expected to fail.
+**A sibling.** In `witness-lost-disk-3` with an old disk, a witness voted in a recovery, forgot that, and stored a late append. A candidate adopted the entry, and then stopped over it.
+An adoption now records the end that the candidate has acknowledged, as [an append does](late-entry-diverges.md). The mutation `adopted-entry-diverges` undoes that.
+
+**Test.** `disk_with_an_uncommitted_entry_votes_again_after_a_recovery_without_it` commits with that replica and one other. The fault test no longer empties a replica. It requires the vote, and then deletes the directory as an operator would.
+
+**Cost.** The replica copies the whole log, and the old one stays on its disk meanwhile.

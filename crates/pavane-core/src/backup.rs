@@ -16,7 +16,7 @@ pub enum BackupProcedure {
     /// index at which the next chunk of the entries up to `last` ends, and that chunk.
     Export,
     /// `(chunk: Vec<u8>)`, on a node that does not run: stores the next exported chunk. A running replica with a
-    /// [`crate::Recovery::lost_log_end`] receives the last chunks of its corrupt log instead.
+    /// [`crate::Recovery::lost_log_end`] receives the intact chunks of its corrupt log instead.
     Import,
     /// `(backup_id: u64, is_released: bool)`, on a replica: extends or ends a [`Self::Pin`], and never creates one.
     /// Without it, a pin lasts for the log's own timeout.
@@ -24,6 +24,10 @@ pub enum BackupProcedure {
 }
 
 impl BackupProcedure {
+    /// The `backup_id` with which [`Self::Export`] skips the unreadable entries of a corrupt log, and is refused after the
+    /// last one. The index in `last` is then the first one whose element no damaged record can have replaced.
+    pub const SALVAGE_ID: u64 = u64::MAX;
+
     const NAMES: [&str; 6] = [
         "pin_backup_entries",
         "hold_for_backup",

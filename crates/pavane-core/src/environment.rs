@@ -55,6 +55,11 @@ pub trait Disk {
         self.get_free_bytes()
     }
 
+    /// Like [`Self::get_available_bytes`], if no other node on the file system writes.
+    fn get_unshared_bytes(&self) -> Option<u64> {
+        self.get_available_bytes()
+    }
+
     /// Returns the disk space of the synced records from `offset` on, if it exceeds their length.
     fn count_padded_bytes(&self, _offset: u64) -> Option<u64> {
         None

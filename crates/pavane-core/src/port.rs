@@ -145,6 +145,16 @@ impl ReplicatedStateMachine {
         self.host.storage.retention.free_bytes != Some(0)
     }
 
+    /// Returns the bytes of further entries that fit on the node's disk, if that is nearly full.
+    pub fn get_catch_up_limit(&self) -> Option<u64> {
+        self.host.storage.retention.get_catch_up_limit()
+    }
+
+    /// Sets whether this replica waits for a checkpoint that replaces its log, so that the leader's pass needs no space here.
+    pub fn set_awaiting_checkpoint(&mut self, is_awaiting: bool) {
+        self.host.storage.retention.is_awaiting_checkpoint = is_awaiting;
+    }
+
     /// Whether the applied entries contain a whole checkpoint, or one whose types this build cannot open.
     pub fn has_checkpoint(&self) -> bool {
         !self.host.storage.is_empty() && self.host.storage.is_whole()

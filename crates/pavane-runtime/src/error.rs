@@ -27,6 +27,14 @@ pub enum NodeError {
         "{0}; the log is kept, because no majority of other replicas runs with complete logs. Start them and then this node, or repair its disk"
     )]
     Unreadable(pavane_wal::Error),
+    /// Another process runs as this replica, and its address leads there.
+    #[error(
+        "another process runs as this replica at {address}, and this one would supersede it. If this machine should run it, stop that process, and make the name resolve to this machine"
+    )]
+    Superseded {
+        /// The address in the manifest.
+        address: String,
+    },
     /// The stored data does not fit the roles of this program.
     #[error("cannot open the data in {}: {error}", path.display())]
     Recovery {

@@ -1,10 +1,11 @@
-//! Asks the other replicas whether their group can do without this one's log.
+//! Asks the other replicas whether their group can do without this one's log, or has another process in its place.
 //!
 //! Setting a log aside makes its disk a lost one, and a group stops if a majority has lost disks. A read error
 //! may be transient, and several machines may share it.
 
-use std::thread;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use crate::config::{ClusterDirectory, Manifest, NodeEntry};
 use crate::control::{ControlClient, ControlRequest, NodeDescription};
@@ -12,6 +13,14 @@ use crate::control::{ControlClient, ControlRequest, NodeDescription};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The time for which a replica with an unreadable log waits for others that start with it.
 const PEER_START_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most by which an address without an answer delays a start.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn create_runtime() -> io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+}
 
 /// The replica group of `node`.
 #[derive(Clone)]
@@ -39,10 +48,7 @@ impl ReplicaGroup {
     pub fn has_majority(&mut self, is_counted: impl Fn(NodeDescription) -> bool) -> bool {
         self.directory.merge_recorded_placements(&mut self.manifest);
         let client = ControlClient::new(&self.directory, &self.manifest);
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build();
-        let (Ok(client), Ok(runtime)) = (client, runtime) else {
+        let (Ok(client), Ok(runtime)) = (client, create_runtime()) else {
             return false;
         };
         let is_complete = |peer: &&NodeEntry| {
@@ -56,6 +62,26 @@ impl ReplicaGroup {
         let replica_count = self.list_replicas().count();
         // Both replicas of a group of two have every commit.
         peers.filter(is_complete).count() >= (replica_count / 2 + 1).min(replica_count - 1)
+    }
+
+    /// Returns whether another process answers as this replica at its address. A node whose host is a name listens on all
+    /// interfaces, also on a machine that has lost the name (journal/bugs/superseded-process-votes.md).
+    pub fn has_running_successor(&self) -> bool {
+        let query_address = || {
+            let mut config = ControlClient::new(&self.directory, &self.manifest)
+                .ok()?
+                .config;
+            config.connect_timeout = SUCCESSOR_TIMEOUT;
+            let runtime = create_runtime().ok()?;
+            let status = runtime.block_on(crate::client::query_status(&config, &self.node.address));
+            // A resolution may still block one of its threads.
+            runtime.shutdown_background();
+            status.ok()
+        };
+        self.node.address.parse::<SocketAddr>().is_err()
+            && query_address().is_some_and(|status| {
+                (status.cluster_id, &status.name) == (self.manifest.cluster_id, &self.node.name)
+            })
     }
 
     /// Returns whether the group can do without this replica's log, after a wait for its start.

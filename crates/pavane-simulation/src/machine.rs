@@ -110,6 +110,11 @@ impl Machine {
         !offsets.is_empty()
     }
 
+    /// Makes all reads succeed again.
+    pub fn end_read_errors(&mut self) {
+        self.disk.damage.lock().unwrap().offsets.clear();
+    }
+
     /// Sets the free space that the disk reports.
     pub fn set_free_bytes(&mut self, byte_count: u64) {
         *self.disk.free_bytes.lock().unwrap() = Some(byte_count);

@@ -135,13 +135,27 @@ impl Directory {
         self.move_files("outdated")
     }
 
+    /// Like [`Self::set_aside_files`] for a log of another history, with the subdirectory `diverged-N`.
+    pub fn set_aside_diverged_files(&self) -> Result<PathBuf> {
+        self.move_files("diverged")
+    }
+
     /// Lists the results of [`Self::set_aside_files`] in the directory at `path`, by number. It takes no lock.
     pub fn list_corrupt_directories(path: &Path) -> Result<Vec<PathBuf>> {
+        Self::list_subdirectories(path, "corrupt-")
+    }
+
+    /// Like [`Self::list_corrupt_directories`] for [`Self::set_aside_diverged_files`].
+    pub fn list_diverged_directories(path: &Path) -> Result<Vec<PathBuf>> {
+        Self::list_subdirectories(path, "diverged-")
+    }
+
+    fn list_subdirectories(path: &Path, prefix: &str) -> Result<Vec<PathBuf>> {
         let mut paths = std::collections::BTreeMap::new();
         for entry in fs::read_dir(path).add_context("list", path)? {
             let entry = entry.add_context("list", path)?;
             let number = (entry.file_name().to_str())
-                .and_then(|name| name.strip_prefix("corrupt-")?.parse::<u64>().ok());
+                .and_then(|name| name.strip_prefix(prefix)?.parse::<u64>().ok());
             paths.extend(number.map(|number| (number, entry.path())));
         }
         Ok(paths.into_values().collect())

@@ -72,6 +72,11 @@ impl Index {
         self.segments.back().map(|segment| segment.sequence)
     }
 
+    /// Returns the sequence number of the last segment, and the end sector of its last batch.
+    pub fn get_last_segment_end(&self) -> Option<(u64, u32)> {
+        (self.segments.back()).map(|segment| (segment.sequence, segment.end_sector_index))
+    }
+
     /// Notes that the segment `sequence` starts at `offset`, unless it is already the last one.
     pub fn add_segment(&mut self, sequence: u64, offset: u64) {
         if self.get_last_sequence() != Some(sequence) {

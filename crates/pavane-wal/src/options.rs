@@ -33,6 +33,10 @@ pub struct Options {
     /// Off by default, because only a later read finds damage to the skipped records, and a long gap
     /// looks like the end of the log. Turn it on if peers hold the data (`journal/recovery-time.md`).
     pub starts_at_checkpoint: bool,
+    /// Whether recovery starts at the stored checkpoint however little that skips, and accepts any damage before it.
+    /// Off by default, because the damaged records stay unreadable. Turn it on after a recovery of the only copy has failed
+    /// (`journal/bugs/only-copy-is-not-rewritten.md`).
+    pub skips_damaged_prefix: bool,
     /// Whether [`Writer::append_record`](crate::Writer::append_record) keeps a second copy of each record
     /// without its payloads, which recovery returns in place of a damaged one. Off by default, because
     /// the caller must then obtain the payloads elsewhere. Turn it on if peers hold them
@@ -40,8 +44,8 @@ pub struct Options {
     pub copies_metadata: bool,
     /// The time between two syncs of those copies, while records are appended. A power loss discards the later ones.
     pub metadata_sync_interval: Duration,
-    /// An offset after which no caller has relied on the log, if one is known. Recovery then accepts a deleted last
-    /// segment whose metadata file reaches it.
+    /// An offset after which no caller has relied on the log, if one is known. Recovery then accepts a deleted or
+    /// unreadable part of the last segments that follows it, and discards that part.
     pub acknowledged_offset: Option<u64>,
 }
 
@@ -58,6 +62,7 @@ impl Default for Options {
             max_segment_bytes: 16 << 20,
             allocation: Allocation::default(),
             starts_at_checkpoint: false,
+            skips_damaged_prefix: false,
             copies_metadata: false,
             metadata_sync_interval: Duration::from_millis(250),
             acknowledged_offset: None,

@@ -15,7 +15,9 @@ use crate::directory::LockedDirectory;
 use crate::index::Index;
 use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::metadata::{BatchMetadata, MetadataFile};
-use crate::segment::{BlockReader, FIRST_DATA_SECTOR, Segment, create_missing_segment};
+use crate::segment::{
+    BlockReader, FIRST_DATA_SECTOR, Segment, create_missing_segment, truncate_segment,
+};
 use crate::{Error, Options, Result, Writer};
 
 /// The syncs of other nodes on the disk queue behind one such read of each recovering node.
@@ -214,6 +216,8 @@ pub struct Recovery {
     damaged_ranges: Vec<Range<u64>>,
     /// Why a segment may have a batch after the last one so far. A batch of a later segment at that offset refutes it.
     tail_error: Option<Error>,
+    /// Whether a block right after the last batch was unreadable.
+    has_unreadable_tail: bool,
     /// The first segment whose metadata file may have unsynced frames.
     first_unsynced_sequence: u64,
 }
@@ -237,9 +241,12 @@ impl Recovery {
             scan: None,
             damaged_ranges: Vec::new(),
             tail_error: None,
+            has_unreadable_tail: false,
             records: Records::default(),
         };
-        if options.starts_at_checkpoint && options.is_worth_skipping(skipped_offsets) {
+        if options.skips_damaged_prefix && !skipped_offsets.is_empty()
+            || options.starts_at_checkpoint && options.is_worth_skipping(skipped_offsets)
+        {
             recovery.skip_to_checkpoint()?;
         }
         Ok(recovery)
@@ -254,8 +261,13 @@ impl Recovery {
     fn skip_to_checkpoint(&mut self) -> Result<()> {
         self.start_offset = self.manifest.checkpoint.start;
         let mut last_scan = None;
+        // The offsets of a segment's damaged first batches count toward the previous one, whose reads fail too.
+        (self.index).add_segment(self.manifest.start.sequence, self.index.end_offset);
         for sequence in self.manifest.get_sequences() {
-            let mut scan = self.open_scan(sequence)?;
+            let mut scan = match self.open_scan(sequence) {
+                Err(error) if error.is_damage() && self.options.skips_damaged_prefix => continue,
+                result => result?,
+            };
             let min_offset = self.index.end_offset;
             let offsets = min_offset..=last_scan.as_ref().map_or(min_offset, |_| self.start_offset);
             let header = match scan
@@ -275,10 +287,17 @@ impl Recovery {
                     scan.find_batch(min_offset)?
                 }
             };
-            let Some(header) = header.filter(|header| {
-                offsets.contains(&header.offset) && header.first_sector_index == FIRST_DATA_SECTOR
-            }) else {
-                break;
+            let is_valid = |header: &BatchHeader| match self.options.skips_damaged_prefix {
+                true => (min_offset..=self.start_offset).contains(&header.offset),
+                false => {
+                    offsets.contains(&header.offset)
+                        && header.first_sector_index == FIRST_DATA_SECTOR
+                }
+            };
+            let header = match header {
+                None if self.options.skips_damaged_prefix => continue,
+                Some(header) if is_valid(&header) => header,
+                _ => break,
             };
             self.index.add_segment(sequence, header.offset);
             self.index.end_offset = header.get_end_offset();
@@ -324,7 +343,9 @@ impl Recovery {
             next_sector_index: FIRST_DATA_SECTOR,
             uncopied_record: None,
             read_error: None,
-            max_gap_sector_count: if self.has_skipped_records() {
+            max_gap_sector_count: if self.has_skipped_records()
+                && !self.options.skips_damaged_prefix
+            {
                 MAX_GAP_SECTOR_COUNT
             } else {
                 u32::MAX
@@ -376,10 +397,9 @@ impl Recovery {
             if self.next_sequence >= self.manifest.end_sequence {
                 let is_complete = (self.options.acknowledged_offset)
                     .is_some_and(|offset| offset <= self.index.end_offset);
-                // An unreadable batch may be readable again later, and would then overlap the next segment.
-                let error =
-                    (self.tail_error.take()).filter(|error| error.is_unreadable() || !is_complete);
-                return error.map_or(Ok(false), Err);
+                self.has_unreadable_tail |=
+                    (self.tail_error.as_ref()).is_some_and(Error::is_unreadable);
+                return (self.tail_error.take().filter(|_| !is_complete)).map_or(Ok(false), Err);
             }
             self.scan = Some(self.open_next_scan()?);
             self.next_sequence += 1;
@@ -490,6 +510,12 @@ impl Recovery {
             .map_or(start.sequence, |last| last + 1);
         for sequence in start.sequence..end_sequence {
             create_missing_segment(&self.directory.path, sequence)?;
+        }
+        // An unreadable batch may be readable again later, and would then overlap the next segment.
+        if self.has_unreadable_tail
+            && let Some((sequence, sector_count)) = self.index.get_last_segment_end()
+        {
+            truncate_segment(&self.directory.path, sequence, sector_count)?;
         }
         // A killed process may have exchanged the manifest's two files without syncing the directory.
         // Until that is done, a power loss can restore the file that the next `store` overwrites.

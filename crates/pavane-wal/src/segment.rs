@@ -44,6 +44,14 @@ pub(crate) fn create_missing_segment(directory: &Path, sequence: u64) -> Result<
     }
 }
 
+/// Durably ends the file of segment `sequence` after `sector_count` sectors.
+pub(crate) fn truncate_segment(directory: &Path, sequence: u64, sector_count: u32) -> Result<()> {
+    let path = get_segment_path(directory, sequence);
+    let file = (OpenOptions::new().write(true).open(&path)).add_context("open", &path)?;
+    (file.set_len(get_position(sector_count))).add_context("truncate", &path)?;
+    file.sync_all().add_context("sync", &path)
+}
+
 fn encode_segment_header(version: u32, log_id: u64, sequence: u64) -> Vec<u8> {
     borsh::to_vec(&(MAGIC, version, log_id, sequence)).expect("encoding to memory")
 }

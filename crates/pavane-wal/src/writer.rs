@@ -291,6 +291,13 @@ impl Writer {
         }
     }
 
+    /// Like [`Self::set_checkpoint`] for any `offset`, and blocks until it is stored. See [`Options::skips_damaged_prefix`].
+    pub fn store_checkpoint(&mut self, offset: u64) -> Result<()> {
+        self.checkpoint_offset = offset;
+        (self.maintenance).send_command(Command::SetCheckpoint(offset..self.get_end_offset()));
+        self.wait_for_deletions()
+    }
+
     /// Makes the next append begin a segment, so that [`Self::delete_prefix`] can free all earlier records.
     pub fn close_segment(&mut self) {
         if let Some(active) = &mut self.active {

@@ -42,6 +42,8 @@ extern crate self as pavane;
 
 #[doc(inline)]
 pub use pavane_checker as checker;
+#[doc(hidden)]
+pub use pavane_core::BackupProcedure;
 pub use pavane_core::Watermark;
 #[doc(inline)]
 pub use pavane_core::exposure::{encode, encode_into};

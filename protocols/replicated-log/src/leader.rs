@@ -43,7 +43,7 @@ pub struct LeaderState {
     /// Whether a rejoin waits for the next entry.
     needs_entry: bool,
     /// The number of times that `quorum_timeout` has passed since a majority last answered.
-    quorum_timeout_count: u32,
+    pub(crate) quorum_timeout_count: u32,
 }
 
 /// The batches that a round confirms: those that were taken before it began.

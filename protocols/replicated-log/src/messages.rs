@@ -41,9 +41,12 @@ pub struct Entry {
     pub payload: Bytes,
 }
 
+/// What an entry takes beside its payload.
+pub const ENTRY_OVERHEAD_BYTES: usize = 64;
+
 /// Returns the size that an entry has for every limit, which is positive even without a payload.
 pub fn get_entry_bytes(payload: &Bytes) -> usize {
-    payload.len() + 64
+    payload.len() + ENTRY_OVERHEAD_BYTES
 }
 
 /// The highest known [`Recovery::generation`] of each member that was moved.
@@ -168,7 +171,7 @@ pub struct DiskReport {
     pub has_preferred_replica: bool,
     /// The end of the longest log of a witness, if that is longer than the candidate's.
     pub witness_end: EntryId,
-    /// The end of the longest corrupt log whose salvaged entries continue the candidate's.
+    /// The end of the longest corrupt log that has supplied entries.
     pub salvaged_end: EntryId,
     /// The start times that are known.
     pub start_times_ms: MemberMap<u64>,
@@ -270,6 +273,8 @@ pub struct Pull {
     pub chunk_bytes: usize,
     /// The most entries of the reply.
     pub entry_limit: usize,
+    /// The bytes of entries that fit on the replica's disk, if that is nearly full.
+    pub space_bytes: Option<u64>,
 }
 
 /// The reply to a [`Pull`].
@@ -294,6 +299,13 @@ pub struct Elected {
     pub term: Term,
     /// The end of the log that it inherits.
     pub last: EntryId,
+}
+
+/// The event that a follower emits when the arrival of a part of a long append postpones its election.
+#[pavane::data]
+pub struct AppendAwaited {
+    /// The term of the leader.
+    pub term: Term,
 }
 
 /// The event that a candidate emits when it has copied the entries that only witnesses had.

@@ -8,9 +8,9 @@ use crate::health::{Health, HealthReport};
 use crate::hold::Hold;
 use crate::leader::{LeaderState, Round};
 use crate::messages::{
-    Append, Ballot, Chunk, DiskReport, Elected, EntriesAdopted, EntryId, Epoch, EpochStarts,
-    Generations, KnownProcesses, LeaderMessage, Pull, RecoveryProposal, Term, TermEnds,
-    VoteRequest,
+    Append, AppendAwaited, Ballot, Chunk, DiskReport, Elected, EntriesAdopted, EntryId, Epoch,
+    EpochStarts, Generations, KnownProcesses, LeaderMessage, Pull, RecoveryProposal, Term,
+    TermEnds, VoteRequest,
 };
 use crate::quorum::{FullReplicaProgress, RoundQuorum};
 use crate::replica::{AdmissionRequest, Admissions, Adoption, AdoptionReply, RejoinHistory};
@@ -49,7 +49,7 @@ choreography! {
         durable proven_index: Cell<Option<u64>>,
         /// [`Recovery::lost_log_end`] of this node, until it is voting.
         lost_log_end: Option<EntryId>,
-        /// The intact entries up to it.
+        /// The intact entries of that log.
         salvaged_entries: SalvagedEntries,
         /// The payloads that replace damaged ones of `log`.
         durable repaired_payloads: SpillSequence<EntryId>,
@@ -249,7 +249,9 @@ choreography! {
     /// The last third of `election_timeout` counts from this step. After a pause of all processes,
     /// the leader thus has time for a heartbeat.
     on timer begin_grace_period at replica: Replica from self.grace_timer {
-        replica.{ self.begin_grace_period(context); }
+        if replica.(!self.begin_grace_period(context)) {
+            emit replica.(AppendAwaited { term: *self.term });
+        }
     }
 
     /// From here on `has_leader` is false, so the replica grants pre-votes.

@@ -131,6 +131,18 @@ async fn only_copy_is_rewritten_from_memory_before_a_stop() {
 }
 
 #[tokio::test]
+async fn stop_finds_damage_to_the_only_copy_before_the_background_verification() {
+    let (cluster, names) = damage_all_copies(1).await;
+    cluster.apply_action("restart", &names);
+    // The background verification begins 10 s after a start.
+    commit_value(&cluster.create_client(), 81).await;
+    damage_value(&cluster, &names[0], 81);
+    cluster.apply_action("restart", &names);
+    let response = cluster.create_client().read_keys(vec!["key".into()]).await;
+    assert!(response.unwrap()[0].value.as_deref() == Some(&create_value(81)[..]));
+}
+
+#[tokio::test]
 async fn emptied_replica_rejoins_an_idle_group_whose_entry_has_no_intact_copy() {
     let (cluster, mut names) = damage_all_copies(3).await;
     let leader = cluster.wait_for_leader("shard-0");
@@ -229,7 +241,7 @@ async fn corrupt_files_are_deleted_only_if_space_is_short_and_the_other_replicas
 }
 
 #[tokio::test]
-async fn bad_sector_stops_a_replica_only_if_it_could_hold_a_batch() {
+async fn bad_sector_without_acknowledged_data_stops_no_replica() {
     let cluster = start_cluster();
     let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
     let library_path = compile_library(&cluster, "failing_read");
@@ -246,21 +258,20 @@ async fn bad_sector_stops_a_replica_only_if_it_could_hold_a_batch() {
             let bytes = fs::read(&path).unwrap();
             let block_count = 1 + bytes.iter().rposition(|&byte| byte != 0)? / 4096;
             let offset = (block_count + block_distance) * 4096;
-            (offset < bytes.len()).then(|| (fs::metadata(path).unwrap().ino(), offset))
+            (block_count > 1 && offset < bytes.len()).then_some((path, offset))
         };
         let segments = list_segments(&cluster, &names[1]).into_iter();
-        let (inode, offset) = segments.rev().find_map(find_unused_block).unwrap();
+        let (path, offset) = segments.rev().find_map(find_unused_block).unwrap();
+        let inode = fs::metadata(&path).unwrap().ino();
         let mut command = cluster.create_pavane_command(&["start", &names[1]]);
         command
             .env("LD_PRELOAD", &library_path)
             .env("BAD_INODE", inode.to_string())
             .env("BAD_OFFSET", offset.to_string());
-        match block_distance {
-            0 => assert_failure(command.output().unwrap(), "the log is kept"),
-            _ => _ = expect_success(command.output().unwrap()),
-        }
+        expect_success(command.output().unwrap());
+        // Otherwise a batch there would overlap the next segment once it is readable again.
+        assert!(block_distance > 0 || fs::metadata(path).unwrap().len() == offset as u64);
     }
-    cluster.run_pavane(&["start", &names[1]]);
     commit_value(&client, 1).await;
 }
 
@@ -356,7 +367,7 @@ async fn majority_with_corrupt_logs_refuses_a_replica_that_missed_a_commit() {
     cluster.apply_action("kill", &names[2..]);
     replicate_values(&cluster, &client, &names[..2]).await;
     cluster.apply_action("kill", &names[..2]);
-    corrupt_log(&cluster, &names[0], 3);
+    corrupt_log(&cluster, &names[0], 2);
     corrupt_log(&cluster, &names[1], 2);
     let output = cluster
         .create_pavane_command(&["up", "--timeout", "8"])
@@ -402,9 +413,7 @@ async fn corrupt_log_supplies_the_payload_that_the_only_other_holder_has_damaged
     verify_log_entry(&client, 5).await;
 }
 
-/// An open bug. Each entry is intact somewhere, but a corrupt log supplies only those after its damage.
 #[tokio::test]
-#[should_panic(expected = "its stored data is lost")]
 async fn majority_with_corrupt_logs_supplies_a_commit_from_before_its_damage() {
     let cluster = start_cluster();
     let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
@@ -413,13 +422,25 @@ async fn majority_with_corrupt_logs_supplies_a_commit_from_before_its_damage() {
     cluster.apply_action("kill", &names[..2]);
     corrupt_log(&cluster, &names[0], 3);
     corrupt_log(&cluster, &names[1], 2);
-    cluster.apply_action("start", &names);
-    let output = cluster
-        .create_pavane_command(&["up", "--timeout", "5"])
-        .output();
-    // A panic would keep its directory.
-    drop(cluster);
-    expect_success(output.unwrap());
+    cluster.run_pavane(&["up", "--timeout", "30"]);
+    for number in 1..=4 {
+        verify_log_entry(&client, number).await;
+    }
+}
+
+#[tokio::test]
+async fn corrupt_logs_of_all_replicas_supply_each_other() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    replicate_values(&cluster, &client, &names).await;
+    cluster.apply_action("kill", &names);
+    for (name, numbers) in names.iter().zip([[1, 3], [1, 2], [2, 3]]) {
+        (numbers.into_iter()).for_each(|number| corrupt_log(&cluster, name, number));
+    }
+    cluster.run_pavane(&["up", "--timeout", "30"]);
+    for number in 1..=4 {
+        verify_log_entry(&client, number).await;
+    }
 }
 
 #[tokio::test]
@@ -444,6 +465,78 @@ async fn majority_with_deleted_segments_supplies_the_commit_that_the_intact_repl
     for number in 1..=5 {
         verify_log_entry(&client, number).await;
     }
+}
+
+#[tokio::test]
+async fn majority_without_its_first_segments_and_their_metadata_recovers() {
+    let (cluster, client) = stop_with_lagging_replica().await;
+    for name in &SHARD_REPLICAS[..2] {
+        let path = list_segments(&cluster, name).remove(0);
+        fs::remove_file(path.with_extension("meta")).unwrap();
+        fs::remove_file(path).unwrap();
+    }
+    cluster.run_pavane(&["up", "--timeout", "30"]);
+    for number in 1..=5 {
+        verify_log_entry(&client, number).await;
+    }
+}
+
+#[tokio::test]
+async fn disk_with_an_uncommitted_entry_votes_again_after_a_recovery_without_it() {
+    let cluster = start_cluster();
+    let (client, mut followers) = (
+        cluster.create_client(),
+        Vec::from(SHARD_REPLICAS.map(str::to_owned)),
+    );
+    commit_value(&client, 1).await;
+    let leader = cluster.wait_for_leader("shard-0");
+    followers.retain(|name| *name != leader);
+    // A paused follower closes no connection, so the leader stores the next entry.
+    let commit = async {
+        cluster.apply_action("pause", &followers);
+        commit_value(&client, 2).await
+    };
+    let storage = async {
+        while find_value(&cluster, &leader, 2).is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = commit => panic!("a leader without followers has committed"),
+        () = storage => {}
+    }
+    cluster.apply_action("kill", &cluster.list_nodes("name", |_| true));
+    cluster.run_pavane(&["down"]);
+    let (path, unmounted_path) = (
+        get_node_path(&cluster, &leader),
+        cluster.get_directory().join("unmounted"),
+    );
+    fs::rename(&path, &unmounted_path).unwrap();
+    cluster.run_pavane(&["up"]);
+    cluster.run_pavane(&["kill", &leader]);
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(&unmounted_path, &path).unwrap();
+    cluster.run_pavane(&["start", &leader]);
+
+    let has_report = || {
+        let output = cluster
+            .create_pavane_command(&["status", "--wait", "--timeout", "1"])
+            .output()
+            .unwrap();
+        !output.status.success()
+            && String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
+                .contains("it votes again, but")
+    };
+    wait_until(has_report);
+    cluster.apply_action("kill", &followers[..1]);
+    commit_value(&cluster.create_client(), 3).await;
+    cluster.run_pavane(&["kill", &leader]);
+    cluster.run_pavane(&["start", &leader, &followers[0]]);
+    wait_until(has_report);
+    assert!(path.join("diverged-1/manifest").exists());
+    fs::remove_dir_all(path.join("diverged-1")).unwrap();
+    cluster.run_pavane(&["status", "--wait"]);
 }
 
 #[tokio::test]

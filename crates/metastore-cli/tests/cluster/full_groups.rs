@@ -1,13 +1,14 @@
 //! A group that approaches the end of its memory or disk.
 
 use std::ops::Range;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use metastore::Write;
 use metastore_client::{Gateways, StoreClient, StoreError};
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, call_gateway, load_topology, post_json, wait_until};
+use crate::support::{Cluster, call_gateway, expect_success, load_topology, post_json, wait_until};
 
 const VALUE_BYTES: usize = 64 << 10;
 const KEYS_PER_COMMIT: usize = 4;
@@ -284,6 +285,43 @@ define_shortage_tests! {
     deletions_end_a_shortage_of_equal_memory_across_a_failover: "memory", is_equal: true, has_failover: true;
     deletions_end_a_shortage_of_one_memory: "memory", is_equal: false, has_failover: false;
     deletions_end_a_shortage_of_one_memory_across_a_failover: "memory", is_equal: false, has_failover: true;
+}
+
+/// A file system in memory, which is unmounted on drop.
+struct SmallDisk(std::path::PathBuf);
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).output();
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_root() {
+    const KEY_GROUP_COUNT: usize = 160;
+    let cluster = Cluster::start_topology(create_topology(None));
+    let leader = cluster.wait_for_leader("shard-0");
+    let followers = cluster.list_nodes("name", |node| {
+        node["kind"] == "shard" && node["name"] != *leader
+    });
+    cluster.apply_action("kill", &followers[..1]);
+    let disk = SmallDisk(cluster.get_directory().join("nodes").join(&followers[0]));
+    let mut command = Command::new("mount");
+    command.args(["-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs"]);
+    expect_success(command.arg(&disk.0).output().unwrap());
+
+    let mut writer = RandomWriter {
+        client: cluster.create_client(),
+        state: 1,
+    };
+    for index in 0..8 * KEY_GROUP_COUNT {
+        assert!(writer.write_group(index % KEY_GROUP_COUNT).await);
+    }
+    cluster.apply_action("start", &followers[..1]);
+    cluster.run_pavane(&["status", "--wait", "--timeout", "120"]);
+    cluster.apply_action("kill", &[leader]);
+    assert!(writer.write_keys(0..1, None).await);
 }
 
 #[tokio::test]

@@ -64,12 +64,17 @@ impl Network {
         format!("{}-{machine_index}", self.router_name)
     }
 
-    /// Runs `command` on a machine.
-    pub fn run_command(&self, machine_index: usize, command: &Command) {
+    /// Returns a command that runs `command` on a machine.
+    pub fn wrap_command(&self, machine_index: usize, command: &Command) -> Command {
         let mut wrapper = Command::new("ip");
         wrapper.args(["netns", "exec", &self.get_name(machine_index)]);
         wrapper.arg(command.get_program()).args(command.get_args());
-        expect_success(wrapper.output().unwrap());
+        wrapper
+    }
+
+    /// Runs `command` on a machine.
+    pub fn run_command(&self, machine_index: usize, command: &Command) {
+        expect_success(self.wrap_command(machine_index, command).output().unwrap());
     }
 
     /// Limits what a machine sends to `rate_mbit`.

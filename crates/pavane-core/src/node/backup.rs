@@ -28,6 +28,12 @@ impl Node {
         self.production.end_offset
     }
 
+    /// Makes [`Node::recover`] apply the records of a corrupt log that has lost the start of its last checkpoint. The roles
+    /// then have only what those records have changed, so the node may export that, and must not serve.
+    pub fn assume_genesis(&mut self) {
+        (self.hosts.iter_mut()).for_each(|host| host.storage.assume_genesis());
+    }
+
     /// Passes `chunk` to [`BackupProcedure::Import`], and each resulting record with its offset to
     /// `append_record`, which syncs it. It starts only the role of that procedure, so the node cannot serve afterwards.
     pub fn import_entries(

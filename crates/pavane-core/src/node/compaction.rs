@@ -49,9 +49,13 @@ impl Node {
             })
         });
         retention.free_bytes = disk_bytes.into_iter().chain(quota_bytes).min();
+        retention.unshared_bytes = disk.get_unshared_bytes();
         self.compaction.space = (retention.free_bytes).map(|free_bytes| DiskSpace {
             free_bytes,
-            available_bytes,
+            available_bytes: match retention.is_awaiting_checkpoint {
+                true => u64::MAX,
+                false => available_bytes,
+            },
         });
     }
 
@@ -98,18 +102,28 @@ impl Node {
             .any(|host| host.storage.is_checkpoint_forced())
     }
 
-    /// Starts the checkpoints that a shortage of disk space or damage requires. Call it before [`Node::run_ready`].
-    pub fn poll_compaction(&mut self) {
-        let disk = self.environment.disk.as_ref();
-        let end_offset = self.production.end_offset;
-        if disk.map_or(0, |disk| disk.get_damage_end_offset().min(end_offset))
-            > self.get_rewrite_offset()
-        {
+    /// Whether the synced checkpoint follows the damage, and the group's log has no entry from before it. A recovery can
+    /// then skip the damaged records, although a spilled payload of another role retains them.
+    pub fn can_skip_damaged_records(&self) -> bool {
+        self.get_checkpoint_offset() >= self.get_rewrite_offset()
+            && (self.port.as_ref())
+                .is_none_or(|port| port.first_index >= self.compaction.rewrite_index)
+    }
+
+    /// Announces that a block before `end_offset` of a write-ahead log without metadata files is damaged.
+    pub fn report_damage(&mut self, end_offset: u64) {
+        if end_offset.min(self.production.end_offset) > self.get_rewrite_offset() {
             let applied_index = self.port.as_ref().map_or(0, |port| port.applied_index);
             self.compaction.rewrite_index =
                 applied_index.max(self.get_log_progress().last_index) + 2;
-            self.compaction.rewrite_offset = end_offset;
+            self.compaction.rewrite_offset = self.production.end_offset;
         }
+    }
+
+    /// Starts the checkpoints that a shortage of disk space or damage requires. Call it before [`Node::run_ready`].
+    pub fn poll_compaction(&mut self) {
+        let disk = self.environment.disk.as_ref();
+        self.report_damage(disk.map_or(0, |disk| disk.get_damage_end_offset()));
         self.compact_replicated_role();
         if self.is_space_low() || self.has_damaged_records() {
             self.compact_local_roles();

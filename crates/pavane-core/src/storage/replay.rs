@@ -16,6 +16,11 @@ pub(super) struct KeptRecord {
 }
 
 impl Storage {
+    /// Makes the next records apply to the default state, although no pass precedes them.
+    pub fn assume_genesis(&mut self) {
+        self.coverage = Coverage::Complete;
+    }
+
     /// Keeps `record`, which was applied. If it completes the pass, the kept records replace the state.
     pub(super) fn keep_record(
         &mut self,

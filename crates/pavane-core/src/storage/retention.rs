@@ -42,6 +42,10 @@ struct Baseline {
 pub(crate) struct Retention {
     /// This node's share of the free disk space, if it is known.
     pub free_bytes: Option<u64>,
+    /// See `Disk::get_unshared_bytes`.
+    pub unshared_bytes: Option<u64>,
+    /// Whether this replica stores no entry until one of them begins a checkpoint that replaces its log.
+    pub is_awaiting_checkpoint: bool,
     /// The least space among the replicas of the group. Their leader paces the passes of all.
     pub group_space: Option<DiskSpace>,
     /// See `Disk::get_min_record_bytes`.
@@ -99,6 +103,12 @@ impl Retention {
     /// Whether so little space is free that this node retains no entry behind the checkpoint.
     pub fn is_space_low(&self) -> bool {
         (self.free_bytes).is_some_and(|free_bytes| free_bytes < self.get_reserved_bytes())
+    }
+
+    /// Returns the most that a catch-up may store, once every leader takes this replica for low on space.
+    pub fn get_catch_up_limit(&self) -> Option<u64> {
+        let bytes = (self.unshared_bytes).filter(|_| self.free_bytes < Some(MIN_RESERVED_BYTES))?;
+        Some(bytes - MAX_MARGIN_BYTES.min(bytes / 2))
     }
 
     /// Whether a replica is low on space, and a checkpoint would free enough of a log of `count_log_bytes`.

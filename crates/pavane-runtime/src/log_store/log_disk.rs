@@ -122,6 +122,10 @@ impl Disk for LogDisk {
         Some(self.measure_space()?.available_bytes)
     }
 
+    fn get_unshared_bytes(&self) -> Option<u64> {
+        Some(self.get_available_bytes()? * self.sharing_count)
+    }
+
     fn count_padded_bytes(&self, offset: u64) -> Option<u64> {
         Some(self.reader.count_padded_bytes(offset))
     }

@@ -50,11 +50,15 @@ pub(crate) struct Storage {
     pub pinned_offset: Option<u64>,
     /// The `retained_offset` of the last job with `deletes_files`.
     deleted_offset: Option<u64>,
-    /// The `retained_offset` of the last job with `ends_damage` that has started, and of the last that has ended.
+    /// The `retained_offset` of the last job with `ends_damage`.
+    damage_end_offset: u64,
+    /// The offset from which a recovery finds no known damage after the last job that has started, and the last that has ended.
     pending_intact_offset: u64,
     intact_offset: u64,
     status: DirectoryStatus,
     has_unreplicated_data: bool,
+    /// Whether no replica has this node's data, and [`Self::verify_only_copy`] has not run.
+    has_unverified_only_copy: bool,
     /// The start of the job in progress.
     job_start: Option<Instant>,
     last_duration: Duration,
@@ -80,6 +84,8 @@ impl Storage {
             reader: writer.create_reader(),
             pinned_offset: None,
             deleted_offset: None,
+            damage_end_offset: 0,
+            has_unverified_only_copy: has_only_copy,
             pending_intact_offset: 0,
             intact_offset: 0,
             status: DirectoryStatus::new(&history),
@@ -112,8 +118,10 @@ impl Storage {
         if let Some(pending) = deferred.or_else(|| self.create_job(node)) {
             (self.job_start, self.job_index) = (Some(Instant::now()), pending.last_index);
             if pending.job.ends_damage {
-                self.pending_intact_offset = pending.job.retained_offset;
+                self.damage_end_offset = pending.job.retained_offset;
             }
+            self.pending_intact_offset = (self.pending_intact_offset.max(self.damage_end_offset))
+                .max(pending.job.intact_checkpoint_offset.unwrap_or(0));
             self.thread.submit_job(pending.job);
         }
     }
@@ -136,7 +144,11 @@ impl Storage {
             (node.get_retained_offset()).min(self.pinned_offset.unwrap_or(u64::MAX));
         let checkpoint_offset = node.get_checkpoint_offset();
         let rewrite_offset = node.get_rewrite_offset();
-        let ends_damage = self.has_damage(node) && retained_offset >= rewrite_offset;
+        let ends_damage =
+            self.damage_end_offset < rewrite_offset && retained_offset >= rewrite_offset;
+        let intact_checkpoint_offset =
+            (self.has_damage(node) && !ends_damage && node.can_skip_damaged_records())
+                .then_some(checkpoint_offset);
         let deletes_files = ends_damage
             || node.is_space_low()
                 && self.deleted_offset.replace(retained_offset) != Some(retained_offset);
@@ -147,24 +159,35 @@ impl Storage {
             checkpoint_offset,
             is_joining,
         });
-        (append.is_some() || deletes_files || is_voting && !self.status.has_voted).then(|| {
-            PendingJob {
-                job: Job {
-                    append,
-                    retained_offset,
-                    deletes_files,
-                    ends_damage,
-                    is_voting,
-                },
-                last_index: node.get_log_progress().last_index,
-                creation_time: Instant::now(),
-            }
+        let changes_files = append.is_some() || deletes_files || intact_checkpoint_offset.is_some();
+        (changes_files || is_voting && !self.status.has_voted).then(|| PendingJob {
+            job: Job {
+                append,
+                retained_offset,
+                deletes_files,
+                ends_damage,
+                intact_checkpoint_offset,
+                is_voting,
+            },
+            last_index: node.get_log_progress().last_index,
+            creation_time: Instant::now(),
         })
     }
 
     /// Whether the log has damage at which the next start would fail.
     pub fn has_damage(&self, node: &Node) -> bool {
         self.intact_offset < node.get_rewrite_offset()
+    }
+
+    /// Verifies the log of a stopping `node` once, for at most `timeout`, since only its memory can replace damaged records.
+    /// Returns whether it has found damage that the next start would fail at.
+    pub fn verify_only_copy(&mut self, node: &mut Node, timeout: Duration) -> bool {
+        if !std::mem::take(&mut self.has_unverified_only_copy) {
+            return false;
+        }
+        let had_damage = self.has_damage(node);
+        node.report_damage(scrubber::find_damage_end(self.reader.clone(), timeout));
+        !had_damage && self.has_damage(node)
     }
 
     /// Tells `node` about the record that has been synced since the last call, if any.

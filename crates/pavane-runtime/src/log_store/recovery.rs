@@ -41,7 +41,8 @@ pub(crate) fn recover_node(
     let replay_log = |starts_at_checkpoint, history: &mut DiskHistory| -> Result<_, NodeError> {
         let mut node = create_node();
         let mut recovery = directory.recover(Options {
-            starts_at_checkpoint,
+            starts_at_checkpoint: starts_at_checkpoint && is_replica,
+            skips_damaged_prefix: starts_at_checkpoint && !is_replica,
             copies_metadata: is_replica,
             metadata_sync_interval: METADATA_SYNC_INTERVAL * sharing_count.max(8) as u32,
             acknowledged_offset: history.get_acknowledged_offset(),
@@ -70,14 +71,22 @@ pub(crate) fn recover_node(
         if !has_lost_data && !history.is_exported() {
             node.start_after_recovery(rand::random(), recovery)
                 .map_err(create_error)?;
-            if let Some(end) = recovery.lost_log_end {
-                supply_salvaged_entries(path, end, &mut node, create_node());
+            if recovery.lost_log_end.is_some() {
+                supply_salvaged_entries(path, &mut node, &create_node);
             }
         }
         Ok((node, writer))
     };
     let Some(mut group) = group else {
         let mut result = replay_log(false, history);
+        // Before the checkpoint, only spilled payloads are needed, and each fails only its own read.
+        if matches!(&result, Err(NodeError::Storage(error)) if error.is_corruption() || error.is_unreadable())
+        {
+            result = match replay_log(true, history) {
+                Err(NodeError::Storage(_)) => result,
+                retry_result => retry_result,
+            };
+        }
         // Such a log is only a manifest, which a power loss empties in an unsynced copy.
         if matches!(&result, Err(NodeError::Storage(error)) if error.is_corruption())
             && !history.has_durable_state()
@@ -113,7 +122,7 @@ pub(crate) fn recover_node(
         }
         result => return result,
     };
-    if let Some(end) = find_log_end(&directory, history, create_node()) {
+    if let Some(end) = find_log_end(&directory, history, &create_node) {
         history.save_lost_log_end(end)?;
     }
     let destination = directory.set_aside_files()?;

@@ -101,6 +101,37 @@ impl Scrubber {
     }
 }
 
+/// Verifies the log of `reader` without a pause, for at most `timeout`. Returns the end of its last damaged block, or 0.
+pub(super) fn find_damage_end(reader: Reader, timeout: Duration) -> u64 {
+    let (start, mut offset, mut damage_end) = (Instant::now(), 0, 0);
+    loop {
+        match reader.verify_batch(offset) {
+            Ok(Some(verification)) if start.elapsed() < timeout => {
+                offset = verification.end_offset;
+                damage_end =
+                    (verification.damaged_ranges.last()).map_or(damage_end, |range| range.end);
+            }
+            Ok(None) => break,
+            result => {
+                let error = result
+                    .err()
+                    .map_or("`drain_timeout` has expired".to_owned(), |error| {
+                        error.to_string()
+                    });
+                tracing::warn!(offset, %error, "cannot verify the rest of the write-ahead log");
+                break;
+            }
+        }
+    }
+    if damage_end > 0 {
+        tracing::error!(
+            end_offset = damage_end,
+            "the write-ahead log has damaged blocks"
+        );
+    }
+    damage_end
+}
+
 struct Worker {
     reader: Reader,
     sharing_count: u64,

@@ -59,6 +59,8 @@ pub(super) struct Job {
     pub deletes_files: bool,
     /// Whether those are all damaged ones, so that the job ends only once a recovery would skip them.
     pub ends_damage: bool,
+    /// A checkpoint after all damage, which the job stores so that a recovery can start there.
+    pub intact_checkpoint_offset: Option<u64>,
     /// Whether the log is then that of a voting replica.
     pub is_voting: bool,
 }
@@ -138,6 +140,9 @@ impl Worker {
             self.writer.set_checkpoint(append.checkpoint_offset);
             self.writer
                 .append_record(*offset, bytes, &append.payload_ranges)?;
+        }
+        if let Some(offset) = job.intact_checkpoint_offset {
+            self.writer.store_checkpoint(offset)?;
         }
         let end_offset = self.writer.get_end_offset();
         let Some(history) = &mut *lock_history(&self.history) else {

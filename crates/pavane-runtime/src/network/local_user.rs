@@ -1,5 +1,7 @@
 //! Authenticates connections without TLS, which are on loopback, by the user who owns their other socket.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -51,12 +53,16 @@ struct SocketEntry {
     has_process: bool,
 }
 
+/// The sockets that belong to a process, by their local and remote address in the format of `/proc/net/tcp` or `tcp6`.
+type ProcfsSockets = HashMap<[String; 2], u32>;
+
 /// A way to read the kernel's table of TCP sockets.
 enum SocketTable {
     /// sock_diag(7), which takes one hash lookup.
     Netlink(OwnedFd),
-    /// `/proc/net/tcp`, which takes a scan. It serves where netlink is missing or forbidden.
-    Procfs,
+    /// `/proc/net/tcp`, which takes a scan. It serves where netlink is missing or forbidden. One scan serves all
+    /// connections that this node had before it, so that a burst of clients takes one scan and not one each.
+    Procfs(RefCell<Option<ProcfsSockets>>),
 }
 
 /// Returns the remote address of a socket that listens on `local`.
@@ -135,9 +141,33 @@ fn parse_netlink_response(
     )
 }
 
-fn scan_procfs(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<SocketEntry>> {
-    for (path, is_ipv6) in [("/proc/net/tcp", false), ("/proc/net/tcp6", true)] {
-        let expected = [local, remote].map(|address| {
+fn scan_procfs() -> io::Result<ProcfsSockets> {
+    let mut sockets = ProcfsSockets::new();
+    for path in ["/proc/net/tcp", "/proc/net/tcp6"] {
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            result => result?,
+        };
+        for line in BufReader::new(file).lines().skip(1) {
+            if let [_, local, remote, _, _, _, _, user_id, _, inode, ..] =
+                Vec::from_iter(line?.split_whitespace())[..]
+                && inode != "0"
+            {
+                let user_id = user_id.parse().map_err(io::Error::other)?;
+                sockets.insert([local, remote].map(str::to_owned), user_id);
+            }
+        }
+    }
+    Ok(sockets)
+}
+
+fn find_procfs_socket(
+    sockets: &ProcfsSockets,
+    local: SocketAddr,
+    remote: SocketAddr,
+) -> Option<SocketEntry> {
+    let user_id = *[false, true].into_iter().find_map(|is_ipv6| {
+        sockets.get(&[local, remote].map(|address| {
             let octets = get_octets(match address.ip() {
                 IpAddr::V4(ip) if is_ipv6 => ip.to_ipv6_mapped().into(),
                 ip => ip,
@@ -145,24 +175,12 @@ fn scan_procfs(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<Socke
             let words = octets.as_chunks().0.iter();
             let words = words.map(|word| format!("{:08X}", u32::from_ne_bytes(*word)));
             format!("{}:{:04X}", String::from_iter(words), address.port())
-        });
-        let file = match File::open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => continue,
-            result => result?,
-        };
-        for line in BufReader::new(file).lines() {
-            if let [_, local, remote, _, _, _, _, user_id, _, inode, ..] =
-                Vec::from_iter(line?.split_whitespace())[..]
-                && expected == [local, remote]
-            {
-                return Ok(Some(SocketEntry {
-                    user_id: user_id.parse().map_err(io::Error::other)?,
-                    has_process: inode != "0",
-                }));
-            }
-        }
-    }
-    Ok(None)
+        }))
+    })?;
+    Some(SocketEntry {
+        user_id,
+        has_process: true,
+    })
 }
 
 impl SocketTable {
@@ -182,7 +200,18 @@ impl SocketTable {
     ) -> io::Result<Option<SocketEntry>> {
         match self {
             Self::Netlink(socket) => query_netlink(socket, local, remote),
-            Self::Procfs => scan_procfs(local, remote),
+            Self::Procfs(last_scan) => {
+                let sockets = last_scan.take().map_or_else(scan_procfs, Ok)?;
+                let entry = find_procfs_socket(&sockets, local, remote);
+                last_scan.replace(Some(sockets));
+                Ok(entry)
+            }
+        }
+    }
+
+    fn discard_scan(&self) {
+        if let Self::Procfs(last_scan) = self {
+            last_scan.take();
         }
     }
 
@@ -196,6 +225,10 @@ impl SocketTable {
             return get_peer_user_id(stream);
         };
         let remote = stream.peer_addr()?;
+        // The last scan may precede the end of the `connect`.
+        if is_outgoing {
+            self.discard_scan();
+        }
         let entry = match self.find_socket(remote, stream.local_addr()?)? {
             Some(entry) if entry.has_process => Some(entry),
             // The other side has yet to accept the connection.
@@ -210,7 +243,7 @@ impl SocketTable {
 
 /// Returns the user whose socket listens on the loopback `address`, if there is one.
 pub(crate) fn find_listening_user(address: &str) -> Option<u32> {
-    let table = SocketTable::open_netlink().unwrap_or(SocketTable::Procfs);
+    let table = SocketTable::open_netlink().unwrap_or(SocketTable::Procfs(RefCell::default()));
     let mut addresses = super::resolve_addresses(address).ok()?.into_iter();
     Some(
         addresses
@@ -230,7 +263,7 @@ impl UserVerifier {
     pub fn new(listen_address: SocketAddr) -> io::Result<Self> {
         let table = match SocketTable::open_netlink() {
             Ok(table) if matches!(table.find_listener(listen_address), Ok(Some(_))) => table,
-            _ if File::open("/proc/net/tcp").is_ok() => SocketTable::Procfs,
+            _ if File::open("/proc/net/tcp").is_ok() => SocketTable::Procfs(RefCell::default()),
             _ => {
                 return Err(io::Error::other(
                     "neither netlink nor /proc/net/tcp identifies the users of local connections; set `tls = true` in the topology",
@@ -245,6 +278,11 @@ impl UserVerifier {
             )));
         }
         Ok(Self { user_id, table })
+    }
+
+    /// Call it for each accepted connection, before [`Self::verify_stream`]. An earlier socket may have had its addresses.
+    pub fn record_connection(&self) {
+        self.table.discard_scan();
     }
 
     /// Fails with [`ErrorKind::PermissionDenied`] if another user owns the other socket of `stream`, and
@@ -280,7 +318,7 @@ mod tests {
         let address = listener.local_addr().unwrap();
         for table in [
             UserVerifier::new(address).unwrap().table,
-            SocketTable::Procfs,
+            SocketTable::Procfs(RefCell::default()),
         ] {
             let client = wrap_stream(TcpStream::connect(address).unwrap());
             assert_eq!(table.get_remote_user_id(&client, true).unwrap(), expected);
@@ -299,10 +337,32 @@ mod tests {
                     "the closed socket has an owner"
                 );
                 std::thread::yield_now();
+                table.discard_scan();
             }
             let error = table.get_remote_user_id(&server, false).unwrap_err();
             assert_eq!(error.kind(), ErrorKind::NotConnected);
         }
+    }
+
+    #[test]
+    fn one_scan_serves_the_connections_that_precede_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let verifier = UserVerifier {
+            table: SocketTable::Procfs(RefCell::default()),
+            ..UserVerifier::new(address).unwrap()
+        };
+        let accept_client = || {
+            let client = TcpStream::connect(address).unwrap();
+            verifier.record_connection();
+            (client, wrap_stream(listener.accept().unwrap().0))
+        };
+        let (first, (second_client, second_server)) = (accept_client(), accept_client());
+        verifier.verify_stream(&first.1, false).unwrap();
+        // A further scan would not find this socket.
+        drop(second_client);
+        verifier.verify_stream(&second_server, false).unwrap();
+        verifier.verify_stream(&accept_client().1, false).unwrap();
     }
 
     /// If no response matches, each node scans `/proc/net/tcp` for each connection.

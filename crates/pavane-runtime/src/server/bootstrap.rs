@@ -19,14 +19,15 @@ impl Server {
             let result = self.run_until_stopped();
             self.report_held_events();
             result?;
-            let Some(grant) = self.grant else {
+            let (grant, is_log_replaced) = (self.grant, self.is_log_replacement_due());
+            if grant.is_none() && !is_log_replaced {
                 return Ok(self);
-            };
+            }
             let (system, kind) = (self.deployment.system, self.deployment.kind.clone());
             let (directory, name) = (self.deployment.directory.clone(), self.entry.name.clone());
             let (control, events) = (self.control.clone(), self.events.take());
-            drop(self);
-            self = Self::open(&system, &kind, &directory, &name, control, Some(grant))?;
+            self.close_node(is_log_replaced)?;
+            self = Self::open(&system, &kind, &directory, &name, control, grant)?;
             self.events = events;
         }
     }

@@ -8,6 +8,7 @@ mod bootstrap;
 mod certificates;
 mod clients;
 mod deployment;
+mod divergence;
 mod drain;
 mod input;
 mod long_messages;
@@ -53,6 +54,8 @@ const MAX_OUTPUT_COUNT: usize = 64 << 10;
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time for which the node runs after that, so that its peers read its last outputs.
 const TRANSFER_LINGER: Duration = Duration::from_millis(100);
+/// The time for which a stop verifies the only copy of a log, even after `drain_timeout`.
+const MIN_VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A leader that has read for this long reads again before it takes its batch.
 const SECOND_READ_DELAY: Duration = Duration::from_micros(200);
 /// A longer turn or sync is logged, because it can cause an election.
@@ -128,6 +131,7 @@ pub(crate) struct Server {
     transferable_time: Option<Duration>,
     /// The start of the last turn in which a role wrote a forced checkpoint.
     forced_checkpoint_time: Duration,
+    divergence: divergence::DivergenceState,
     /// `None` unless the group spans several machines.
     pressure_sampler: Option<pressure::PressureSampler>,
     /// `None` unless the node is a replica.
@@ -166,7 +170,14 @@ impl Server {
                 }
             }
             self.record_turn();
-            if self.is_drained() || self.grant.is_some() || self.deployment.failure.is_some() {
+            if self.is_drained() && self.verify_only_copy() {
+                continue;
+            }
+            if self.is_drained()
+                || self.grant.is_some()
+                || self.is_log_replacement_due()
+                || self.deployment.failure.is_some()
+            {
                 break;
             }
             self.connections.wait_for_events(
@@ -362,6 +373,20 @@ impl Server {
             self.get_drain_deadline(),
         ];
         deadlines.into_iter().flatten().min()
+    }
+
+    /// Returns whether the stop must wait for the replacement of damage that this has found.
+    fn verify_only_copy(&mut self) -> bool {
+        let deadline =
+            (self.stop_time.unwrap_or_default()).saturating_add(self.settings.drain_timeout);
+        let timeout = deadline
+            .saturating_sub(self.now)
+            .max(MIN_VERIFICATION_TIMEOUT);
+        let has_damage = self.storage.verify_only_copy(&mut self.node, timeout);
+        if has_damage {
+            self.forced_checkpoint_time = self.start_time.elapsed();
+        }
+        has_damage
     }
 
     /// Returns the time until which a requested stop waits for the work that remains.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use pavane_core::{Mode, Node, NodeConfig, NodeKind, System};
 
 use super::deployment::{Deployment, create_membership};
+use super::divergence::DivergenceState;
 use super::shortage::ShortageMonitor;
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
@@ -63,6 +64,13 @@ impl Server {
         let path = directory.get_node_directory(name);
         let log_directory = directory
             .lock_for_start(&manifest, &entry, grant, || Node::new(kind, config.clone()))?;
+        if group.kind.is_replicated()
+            && ReplicaGroup::new(directory, &manifest, &entry).has_running_successor()
+        {
+            return Err(NodeError::Superseded {
+                address: entry.address,
+            });
+        }
         let durability = Durability {
             has_durable_state: deployment.build.has_durable_state,
             is_replicated: group.kind.is_replicated(),
@@ -199,6 +207,7 @@ impl Server {
             durable_work_time: Duration::ZERO,
             transferable_time: None,
             forced_checkpoint_time: Duration::ZERO,
+            divergence: DivergenceState::load(&path, is_replica)?,
             pressure_sampler: share.spans_machines.then(Default::default),
             warning_count: (0, 0),
             input_buffer: Vec::new(),

@@ -73,7 +73,10 @@ fn main() {
             new_responses_displace_no_client_that_reads,
             requests_of_disconnected_clients_are_counted,
         },
-        unhandled_damage::{replica_replaces_its_log_after_a_read_of_a_damaged_payload_has_stopped_it},
+        unhandled_damage::{
+            replica_replaces_its_log_after_a_read_of_a_damaged_payload_has_stopped_it,
+            only_copy_keeps_a_spilled_payload_from_before_its_damage,
+        },
         drain::{
             stop_during_writes_delivers_the_event_of_each_stored_step,
             stop_of_a_leader_reports_its_uncommitted_events,

@@ -13,6 +13,7 @@ const OPTIONS: Options = Options {
     max_segment_bytes: 256 << 10,
     allocation: pavane_wal::Allocation::Adaptive,
     starts_at_checkpoint: true,
+    skips_damaged_prefix: false,
 };
 
 /// Appends one record for each of `lengths`. The checkpoint starts at the third from the end.
@@ -79,6 +80,53 @@ fn missing_or_emptied_segment_before_the_checkpoint_is_corruption() {
             .unwrap()
             .is_corruption()
     );
+}
+
+#[test]
+fn damaged_prefix_is_skipped_wherever_the_damage_is() {
+    let options = Options {
+        skips_damaged_prefix: true,
+        ..OPTIONS
+    };
+    // The header, the first batch, a later one, and all batches of a segment.
+    for range in [
+        0..1,
+        BLOCK_BYTES..4 * BLOCK_BYTES,
+        30_000..30_001,
+        BLOCK_BYTES..usize::MAX,
+    ] {
+        for segment_index in 0..2 {
+            let directory = create_memory_directory();
+            let (mut writer, _) = open_log_with(directory.path(), OPTIONS).unwrap();
+            let mut records = Vec::new();
+            for _ in 0..4 {
+                (0..3).for_each(|_| records.extend(append_batch(&mut writer, &[10_000])));
+                writer.close_segment();
+            }
+            writer.store_checkpoint(records[9].0).unwrap();
+            drop(writer);
+            edit_file(&list_segments(directory.path())[segment_index], |bytes| {
+                (bytes.iter_mut().take(range.end).skip(range.start)).for_each(|byte| *byte ^= 1)
+            });
+            assert!(
+                recover_records(directory.path())
+                    .unwrap_err()
+                    .is_corruption()
+            );
+            let (writer, replayed) = open_log_with(directory.path(), options).unwrap();
+            assert_eq!(replayed, records[9..]);
+            let reader = writer.create_reader();
+            for (index, (offset, expected)) in records.iter().enumerate() {
+                match reader.read_range(*offset, expected.len()) {
+                    Ok(bytes) => assert_eq!(bytes, expected),
+                    Err(error) => assert!(
+                        error.is_corruption() && index / 3 == segment_index,
+                        "{index}: {error}"
+                    ),
+                }
+            }
+        }
+    }
 }
 
 #[test]

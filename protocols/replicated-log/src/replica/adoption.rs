@@ -78,6 +78,8 @@ impl Replica {
         if !self.store_chunk(chunk, context) || self.get_last() == pull.term_ends[0] {
             return false;
         }
+        // Its source may have stored them late, after a vote that its disk has forgotten.
+        self.update_acknowledged_end(pull.term_ends[0]);
         let is_complete = !self.request_adoption(adoption.last, adoption.is_recovery);
         if is_complete {
             self.suspect_leader(context);
@@ -95,7 +97,7 @@ impl Replica {
         context: &mut Context,
     ) -> Option<AdoptionReply> {
         if adoption.is_recovery
-            && let Some(chunk) = self.read_salvaged_chunk(&pull)
+            && let Some(chunk) = self.read_salvaged_chunk(&pull, adoption.last.term)
         {
             return Some((chunk, self.get_known_processes(), self.epoch));
         }

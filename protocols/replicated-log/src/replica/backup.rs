@@ -4,7 +4,7 @@ use super::MAX_READ_ENTRY_COUNT;
 use super::read_timer::ReadTimer;
 use crate::Replica;
 use crate::messages::{Entry, EntryId, Term, TermEnds, get_entry_bytes};
-use pavane::prelude::*;
+use pavane::{BackupProcedure, prelude::*};
 
 /// The time after a backup's last request at which compaction continues.
 const PIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -66,6 +66,10 @@ impl Replica {
         previous_index: Option<u64>,
         context: &mut Context,
     ) -> Result<(u64, Vec<u8>), Refusal> {
+        if backup_id == BackupProcedure::SALVAGE_ID {
+            return (self.export_salvaged_entries(index, previous_index.unwrap_or(0), context))
+                .ok_or_else(|| create_refusal("no further entry is readable".into()));
+        }
         let (last, pin) = (EntryId { term, index }, self.pins.get(&backup_id).copied());
         let has_entry = |entry: &EntryId| self.get_position(entry.index) == Some(*entry);
         if !has_entry(&last) {
@@ -112,7 +116,7 @@ impl Replica {
         let entries =
             Vec::from_iter((entries.into_iter()).map(|(term, payload)| Entry { term, payload }));
         if self.lost_log_end.is_some() {
-            self.add_salvaged_entries(previous, entries);
+            self.add_salvaged_entries(rebuild_base, previous, entries);
             return Ok(());
         }
         if let Some(rebuild_base) = rebuild_base {

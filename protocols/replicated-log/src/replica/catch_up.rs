@@ -4,7 +4,8 @@ use super::VotingStatus;
 use super::read_timer::ReadTimer;
 use crate::Replica;
 use crate::messages::{
-    Append, Chunk, Entry, EntryId, KnownProcesses, Pull, Term, TermEnds, get_entry_bytes,
+    Append, Chunk, ENTRY_OVERHEAD_BYTES, Entry, EntryId, KnownProcesses, Pull, Term, TermEnds,
+    get_entry_bytes,
 };
 use pavane::prelude::*;
 use std::collections::VecDeque;
@@ -34,6 +35,11 @@ const MAX_CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
 const PACED_CATCH_UP_INTERVAL: Duration = Duration::from_millis(50);
 /// A follower copies this many bytes for each byte that its leader appends meanwhile.
 const CATCH_UP_RATE_FACTOR: usize = 2;
+
+/// The most entries whose lengths estimate the size of a catch-up.
+const MAX_SAMPLE_COUNT: u64 = 4096;
+/// A follower without which its group cannot commit pulls until only this much space is left.
+const MIN_SPACE_BYTES: u64 = 32 << 20;
 
 /// The progress of a replica's catch-up in the current term.
 #[pavane::data]
@@ -79,6 +85,8 @@ pub struct Backlog {
     credit_bytes: usize,
     /// The entries that the next series of pulls may copy beyond [`IDLE_CHUNK_ENTRY_COUNT`].
     credit_count: usize,
+    /// Whether the disk is nearly full, and the group cannot commit a checkpoint without this replica.
+    is_short_and_awaited: bool,
     series: PullSeries,
 }
 
@@ -157,13 +165,15 @@ impl Replica {
     }
 
     /// Handles an append whose previous entry is missing.
-    pub(super) fn defer_append(&mut self, append: Append) {
+    pub(super) fn defer_append(&mut self, append: Append, context: &Context) {
         if self.catch_up == CatchUp::Idle {
             self.catch_up = CatchUp::Needed;
         }
         // The commit index is 0 until the first entry of the term is committed, and nobody serves meanwhile.
         let is_awaited = (append.is_stalled || append.commit_index == 0)
             && self.voting_status != VotingStatus::Joining;
+        self.backlog.is_short_and_awaited =
+            is_awaited && context.get_port().get_catch_up_limit().is_some();
         let is_idle = append.entries.is_empty() && append.commit_index == append.previous.index;
         let credit_bytes = match (is_awaited, is_idle) {
             (true, _) => usize::MAX,
@@ -254,7 +264,12 @@ impl Replica {
             Some(chunk) => vec![chunk.append.get_last()],
             None => self.list_retained_term_ends(),
         };
-        self.create_pull(term_ends, series.remaining_bytes, series.remaining_count)
+        let is_awaited = self.backlog.is_short_and_awaited || self.is_elected;
+        Pull {
+            space_bytes: (context.get_port().get_catch_up_limit())
+                .filter(|&bytes| !is_awaited || bytes < MIN_SPACE_BYTES),
+            ..self.create_pull(term_ends, series.remaining_bytes, series.remaining_count)
+        }
     }
 
     pub(super) fn create_pull(
@@ -271,6 +286,7 @@ impl Replica {
             is_retry: self.pull_backoff.is_retry,
             chunk_bytes: remaining_bytes.min(self.chunk_bytes >> exponent),
             entry_limit: (remaining_count.min(self.chunk_entry_count) >> exponent).max(1),
+            space_bytes: None,
         }
     }
 
@@ -308,6 +324,33 @@ impl Replica {
             && (pull.is_elected != self.is_elected || is_needed)
             && !self.is_repair_stalled(self.find_chunk_start(pull).index + 1)
             && self.can_continue_log(pull)
+            && self.can_reduce_lag(pull)
+    }
+
+    /// Whether the entries after `previous` fit on the disk of the sender of `pull`.
+    fn has_space_after(&self, previous: EntryId, pull: &Pull) -> bool {
+        pull.space_bytes.is_none_or(|space_bytes| {
+            let indices = previous.index + 1..self.get_last().index + 1;
+            let step = (indices.end - indices.start)
+                .div_ceil(MAX_SAMPLE_COUNT)
+                .max(1);
+            let lengths = (indices.step_by(step as usize))
+                .filter_map(|index| self.log.get_payload_length(index));
+            lengths
+                .map(|length| (length + ENTRY_OVERHEAD_BYTES) as u64)
+                .sum::<u64>()
+                * step
+                <= space_bytes
+        })
+    }
+
+    /// Otherwise the sender of `pull` waits for the checkpoint that its report of the shortage forces.
+    fn can_reduce_lag(&self, pull: &Pull) -> bool {
+        pull.space_bytes.is_none() || {
+            let start = self.find_chunk_start(pull);
+            self.find_common_position(&pull.term_ends) != Some(start)
+                || self.has_space_after(start, pull)
+        }
     }
 
     /// Whether this log has all that the sender of `pull` needs before its entries.
@@ -324,16 +367,19 @@ impl Replica {
         })
     }
 
-    /// Returns the entry before those that answer `pull`.
+    /// Returns the entry before those that answer `pull`. A replica without the space for all later ones skips to the
+    /// last checkpoint, which frees its own log.
     fn find_chunk_start(&self, pull: &Pull) -> EntryId {
-        (self
-            .find_common_position(&pull.term_ends)
-            .unwrap_or_default())
-        .max(self.find_readable_base())
+        let common = self.find_common_position(&pull.term_ends);
+        let start = common.unwrap_or_default().max(self.find_readable_base());
+        (self.get_position(*self.rebuild_base))
+            .filter(|&base| base > start && !self.has_space_after(start, pull))
+            .unwrap_or(start)
     }
 
     pub(crate) fn read_chunk(&self, pull: &Pull, context: &Context) -> Chunk {
         let previous = self.find_chunk_start(pull);
+        let entry_limit = pull.entry_limit * usize::from(self.has_space_after(previous, pull));
         let is_disk_slow = context.get_sync_delay() > self.heartbeat_interval / 4;
         let mut entries = Vec::new();
         let (mut byte_count, mut timer) = (0, ReadTimer::default());
@@ -346,7 +392,7 @@ impl Replica {
                 1
             };
             if byte_count > pull.chunk_bytes.saturating_mul(factor)
-                || entries.len() == pull.entry_limit
+                || entries.len() == entry_limit
                 || is_disk_slow && entries.len() == SLOW_DISK_ENTRY_COUNT
                 || timer.is_expired(entries.len(), byte_count, context)
             {
@@ -358,7 +404,9 @@ impl Replica {
             byte_count += get_entry_bytes(&payload);
             entries.push(Entry { term, payload });
         }
-        let is_first = previous == self.find_readable_base() && !*self.lacks_checkpoint;
+        let is_skipped = self.find_common_position(&pull.term_ends) != Some(previous);
+        let is_first =
+            (previous == self.find_readable_base() || is_skipped) && !*self.lacks_checkpoint;
         let first_term = if is_first { 0 } else { previous.term + 1 };
         Chunk {
             is_first,
@@ -395,6 +443,8 @@ impl Replica {
             return;
         }
         self.update_backoff(reply.as_ref().map(|(Max(chunk), _)| chunk), context);
+        let is_awaiting = reply.is_none() && context.get_port().get_catch_up_limit().is_some();
+        context.get_port_mut().set_awaiting_checkpoint(is_awaiting);
         let (chunk, processes) = reply.unzip();
         let is_current = self.learn_processes(&processes.unwrap_or_default(), context);
         let series = &mut self.backlog.series;

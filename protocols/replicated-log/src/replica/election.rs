@@ -62,15 +62,18 @@ impl Replica {
         }
     }
 
-    pub(crate) fn begin_grace_period(&mut self, context: &mut Context) {
+    /// Returns false if it trusts the leader for another `election_timeout` instead.
+    pub(crate) fn begin_grace_period(&mut self, context: &mut Context) -> bool {
         // Heartbeats wait behind a long append. A leader without a majority sends only its window of those.
         let max_age = self.election_timeout / 2;
         if (self.leader).is_some_and(|leader| context.is_receiving_from(leader, max_age)) {
-            return self.trust_leader(context);
+            self.trust_leader(context);
+            return false;
         }
         let timeout = self.election_timeout / 3 + context.get_port().get_start_delay();
         self.set_leader_timer(timeout, context);
         self.schedule_election(timeout, context);
+        true
     }
 
     /// Handles an append of `leader`. If the leader `is_stalled` although this replica answers it

@@ -32,6 +32,10 @@ impl Gauges for Replica {
                 ("log_announced_index", oldest_commit.index),
             ]);
         }
+        // The runtime then keeps the files of this log, and rejoins without them.
+        if self.has_only_unproven_divergence() {
+            gauges.push(("log_unproven_divergence", 1));
+        }
         // The runtime reads these from a damaged log. Until a record sets the field, it has its default.
         if self.log_end.index > 0 && !*self.has_lost_log {
             gauges.extend([

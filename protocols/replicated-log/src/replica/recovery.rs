@@ -112,7 +112,7 @@ impl Replica {
             has_rebuilding_voter: self.is_voting() && self.is_rebuilding(context),
             has_preferred_replica: is_preferred,
             witness_end,
-            salvaged_end: self.find_salvaged_end(proposal.request.ballot.last),
+            salvaged_end: self.find_salvaged_end(),
             start_times_ms: start_time.into_iter().collect(),
             operator_time_ms: self.get_effective_operator_time_ms(),
             has_restored_replica: is_restored,

@@ -38,6 +38,13 @@ impl Replica {
         )
     }
 
+    /// Whether this replica has stopped over entries that it does not know to be committed.
+    pub(super) fn has_only_unproven_divergence(&self) -> bool {
+        self.voting_status == VotingStatus::Diverged
+            && !self.has_diverged_commit
+            && self.lost_commit.is_none()
+    }
+
     /// Ends the votes and the resumption of this replica, until a rejoin or a recovery admits it.
     pub(super) fn require_rejoin(&mut self, context: &mut Context) {
         if self.is_admitted() {
@@ -99,7 +106,7 @@ impl Replica {
                  those entries, move away the directories of all replicas of the group except that one. Then run \
                  `pavane cluster accept-loss` on every machine",
             ),
-            _ if self.voting_status == VotingStatus::Diverged && !self.has_diverged_commit => Some(
+            _ if self.has_only_unproven_divergence() => Some(
                 "it has entries that its group's leader lacks, from before a recovery without this disk. They are committed \
                  only if another replica's disk was rolled back. If none was, stop this node, move its directory away, and \
                  start it. Otherwise stop the group, and put all current data directories back",

@@ -4,8 +4,8 @@
 //! A damaged entry keeps its position, so the replica votes and acknowledges as if it were intact. A
 //! position identifies a payload, so any replica may supply it, in any term and without a leader.
 
-use super::VotingStatus;
 use super::read_timer::ReadTimer;
+use super::{MAX_READ_ENTRY_COUNT, VotingStatus};
 use crate::Replica;
 use crate::messages::{EntryId, Term, VoteRequest, get_entry_bytes};
 use pavane::prelude::*;
@@ -29,6 +29,8 @@ pub struct Damage {
     copy_indices: BTreeMap<EntryId, u64>,
     /// The last entry of the previous request, if no replica has answered it.
     unanswered_entry: Option<EntryId>,
+    /// Whether the last read of a damaged entry has succeeded, so that the others are read before they are requested.
+    is_transient: bool,
 }
 
 /// Asks for the payloads of `entries`.
@@ -99,7 +101,11 @@ impl Replica {
 
     /// Returns the payload of the retained entry at `index`, or `None` until it is repaired.
     pub(crate) fn read_entry(&self, index: u64, context: &Context) -> Option<Bytes> {
-        let result = match self.locate_payload(index)? {
+        self.read_copy(index, self.locate_payload(index)?, context)
+    }
+
+    fn read_copy(&self, index: u64, copy_index: Option<u64>, context: &Context) -> Option<Bytes> {
+        let result = match copy_index {
             Some(copy_index) => self.repaired_payloads.try_read_payload(copy_index, context),
             None => self.log.try_read_payload(index, context),
         };
@@ -206,9 +212,15 @@ impl Replica {
     /// A retry continues after the previous request, so that an entry without a copy delays no other.
     pub(crate) fn begin_repair(&mut self, context: &mut Context) -> Option<RepairRequest> {
         self.prune_damage();
+        if self.damage.is_transient {
+            self.reread_entries(context);
+        }
         if self.damage.entries.is_empty() {
-            self.damage.unanswered_entry = None;
+            (self.damage.unanswered_entry, self.damage.is_transient) = (None, false);
             self.report_status(context);
+            return None;
+        }
+        if self.damage.is_transient {
             return None;
         }
         let Damage {
@@ -225,6 +237,25 @@ impl Replica {
                 .collect(),
             is_retry: unanswered_entry.is_some(),
         })
+    }
+
+    /// Copies the first damaged entries from this replica's own log, up to a read that fails. If all replicas had the
+    /// same read errors, each request would otherwise wait for its timeout.
+    fn reread_entries(&mut self, context: &mut Context) {
+        let (mut payloads, mut byte_count, mut timer) = (Vec::new(), 0, ReadTimer::default());
+        for &entry in self.damage.entries.iter().take(MAX_READ_ENTRY_COUNT) {
+            if byte_count >= REPLY_BYTES || timer.is_expired(payloads.len(), byte_count, context) {
+                break;
+            }
+            let copy_index = self.damage.copy_indices.get(&entry).copied();
+            let Some(payload) = self.read_copy(entry.index, copy_index, context) else {
+                self.damage.is_transient = false;
+                break;
+            };
+            byte_count += get_entry_bytes(&payload);
+            payloads.push((entry, payload));
+        }
+        self.store_copies(payloads, context);
     }
 
     /// A late reply is discarded, so a retry allows for a large entry on a slow link.
@@ -308,7 +339,9 @@ impl Replica {
                     let copy_index = self.damage.copy_indices.get(&entry).copied();
                     Some((entry, self.poll_copy(entry.index, copy_index, context)?))
                 });
-                self.store_copies(payloads.collect(), context);
+                let payloads = Vec::from_iter(payloads);
+                self.damage.is_transient = (1..self.damage.entries.len()).contains(&payloads.len());
+                self.store_copies(payloads, context);
                 self.replace_applied_entries(context);
             }
         }

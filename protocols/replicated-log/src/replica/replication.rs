@@ -53,9 +53,10 @@ impl Replica {
             append = self.skip_stable_entries(append, retention);
         }
         if !self.matches_leader(append.previous) {
-            self.defer_append(append);
+            self.defer_append(append, context);
             return None;
         }
+        context.get_port_mut().set_awaiting_checkpoint(false);
         let is_idle = append.is_heartbeat;
         self.add_rebuild_credit(&append);
         let previous_end = self.get_last();

@@ -81,6 +81,28 @@ fn create_damaged_applied_entry() -> Scenario {
         })
 }
 
+/// The only replica reads the second of two damaged writes after a timeout, while the read of the first is pending.
+fn create_transient_damage() -> Scenario {
+    allow_damage(create_scenario("transient-damage", 1, NONE), 2)
+        .add_setup(Setup::request(KIND, create_write(0, 0)))
+        .add_setup(Setup::request(KIND, create_write(0, 1)))
+        .set_engine(Engine::Stateful)
+        .limit_timeouts(1)
+        .expect_node("it reads the first without another timeout", |node| {
+            let get_index = |index| {
+                Some(
+                    node.get_role::<Replica>()?
+                        .repaired_payloads
+                        .get_metadata(index)?
+                        .index,
+                )
+            };
+            let has_no_damage = (node.get_role::<Replica>())
+                .is_some_and(|replica| replica.damage.entries.is_empty());
+            (get_index(0), get_index(1)) == (Some(3), Some(2)) && has_no_damage
+        })
+}
+
 /// One holder of the write is damaged, and the other returns to an old disk. Only a recovery, which the
 /// replicated role can observe, may then elect a leader without it.
 #[rustfmt::skip]
@@ -111,6 +133,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_damaged_majority(),
         create_damaged_suspect(),
+        create_transient_damage(),
         create_damaged_and_rolled_back(),
         create_damaged_tail("damaged-tail", NONE),
         create_damaged_applied_entry(),

@@ -7,8 +7,9 @@ use crate::protocol::{
     renew_backup_pin,
 };
 use crate::register::nodes;
-use crate::replica::BackupChunk;
+use crate::replica::{BackupChunk, RestoreStage, VotingStatus};
 use crate::{EntryId, Replica};
+use pavane::Recovery;
 use pavane::checker::prelude::*;
 
 const BACKUP_ID: u64 = 1;
@@ -104,6 +105,42 @@ fn create_import() -> Scenario {
         })
 }
 
+/// Both replicas have imported a backup. One starts empty after the restore, and later returns to the disk with that import.
+fn create_late_import() -> Scenario {
+    const LAST: EntryId = EntryId { term: 1, index: 1 };
+    const RESTORE_TIME_MS: u64 = 10;
+    let chunk: BackupChunk = (Some(0), (0, 0), vec![(LAST.term, Default::default())]);
+    let request = import_backup_entries::Request {
+        chunk: pavane::encode(&chunk),
+    };
+    configure_log(Scenario::new("late-import"))
+        .add_nodes(nodes::replica(), 2)
+        .add_setup(Setup::request(Target::node(KIND, 0), request.clone()))
+        .add_setup(Setup::request(Target::node(KIND, 1), request))
+        .allow_restarts_per_node(KIND, 2, &[Disk::Old, Disk::Empty])
+        .limit_restarts(3)
+        .map_recoveries(KIND, |restart_count, recovery| {
+            let operator_time_ms = RESTORE_TIME_MS * u64::from(restart_count > 0);
+            vec![Recovery { operator_time_ms, has_lost_disk: false, ..recovery }]
+        })
+        .limit_starts("recover", 2)
+        .limit_starts("catch_up", 0)
+        .limit_starts("rejoin", 0)
+        .set_engine(Engine::Decoupled)
+        .set_suite(Suite::Nightly)
+        .expect_node("the imported disk votes in a recovery of a replica that has served", |node| {
+            node.get_role::<Replica>().is_some_and(|replica| {
+                matches!(replica.voting_status, VotingStatus::Admitted(first) if first.index == LAST.index + 2)
+                    && replica.get_last() == LAST
+                    && replica.operator_time_ms == RESTORE_TIME_MS
+                    && replica.get_restore_stage() == RestoreStage::Ended
+                    && replica.last_restore.is_some()
+                    && replica.epoch.term == 0
+                    && !*replica.has_lost_log
+            })
+        })
+}
+
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_export("export", &[false]).add_monitor(
@@ -136,5 +173,6 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 |_: &export_backup_entries::Request, _| true,
             ),
         create_import(),
+        create_late_import(),
     ]
 }

@@ -18,6 +18,7 @@ mod properties;
 mod quick;
 mod rebuilds;
 mod resumption;
+mod salvage;
 mod stored_history;
 mod superseded;
 mod timeouts;
@@ -60,6 +61,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         partial_recovery::list_scenarios(),
         rebuilds::list_scenarios(),
         resumption::list_scenarios(),
+        salvage::list_scenarios(),
         stored_history::list_scenarios(),
         superseded::list_scenarios(),
         timeouts::list_scenarios(),

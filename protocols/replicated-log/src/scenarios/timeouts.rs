@@ -1,6 +1,7 @@
 //! Rounds that reach no majority, and the procedures that must then restore service.
 
 use super::bounds::{Bounds, NONE, create_scenario, enable_timers};
+use crate::messages::AppendAwaited;
 use crate::register::Register;
 use crate::replica::CatchUp;
 use crate::{Elected, Leader, Replica};
@@ -82,6 +83,28 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .expect_node("the leader notices a stall", |node| {
                 node.get_role::<Leader>()
                     .is_some_and(|leader| leader.stall_count == 2)
+            }),
+        enable_timers(create_scenario("long-append", 2, NONE))
+            .limit_starts("begin_grace_period", 1)
+            .expect_event(
+                "a follower waits for the rest of an append",
+                |_: &AppendAwaited| true,
+            )
+            // The slowest disk explains only the first expiry.
+            .expect_node(
+                "the leader waits for a majority that is receiving",
+                |node| {
+                    let state = node
+                        .get_role::<Leader>()
+                        .and_then(|leader| leader.state.as_ref());
+                    state.is_some_and(|state| state.quorum_timeout_count == 2)
+                },
+            )
+            .add_node_invariant("the leader waits for at most 10 timeouts", |node| {
+                let state = node
+                    .get_role::<Leader>()
+                    .and_then(|leader| leader.state.as_ref());
+                state.is_none_or(|state| state.quorum_timeout_count < 10)
             }),
         create_scenario("false-suspicion", 3, NONE)
             .set_engine(Engine::Stateful)

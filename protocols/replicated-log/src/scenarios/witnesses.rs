@@ -154,8 +154,6 @@ fn create_replacement() -> Scenario {
     let bounds = Bounds { writes: 1, restarts: 1, disks: &[Disk::Replaced], rejoins: 1, catch_ups: 1, ..NONE };
     allow_adoptions(add_witnesses(create_scenario("witness-replacement", 3, bounds), 3), 1)
         .limit_starts("elect", 1)
-        .limit_abandonments(0)
-        .limit_timeouts(0)
         .add_global_invariant(
             "a replaced process has no majority once its successor votes",
             get_voter_generations,
@@ -202,7 +200,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let lost = Bounds { can_all_restart: false, restarts: 1, disks: &[Disk::Empty], ..cold };
     let old_disk = create_lost_majority("witness-old-disk", 3, Bounds { disks: &[Disk::Old], ..lost });
     nightly.push(allow_adoptions(add_witnesses(old_disk, 3), 1));
-    for (name, bounds) in [("witness-cold-restart", cold), ("witness-lost-disk", lost)] {
+    for (name, bounds) in [("witness-cold-restart", cold), ("witness-lost-disk", Bounds { disks: &[Disk::Old, Disk::Empty], ..lost })] {
         nightly.push(allow_adoptions(add_witnesses(create_lost_majority(name, 3, bounds), 3), 1).limit_starts("recover", 2));
     }
     for size in [3, 5] {

@@ -131,3 +131,18 @@ fn queued_appends_advance_a_rebuild_by_a_multiple_of_their_size() {
     // Each small append applies one old entry, and the timer applies one slice.
     assert!((1..=3).contains(&multiple), "{multiple}");
 }
+
+#[test]
+fn follower_without_space_waits_for_a_checkpoint_unless_its_entries_fit() {
+    for (free_bytes, is_expected_to_follow) in [(100_000, false), (10_000_000, true)] {
+        let mut cluster = start_group();
+        cluster.cut_links.insert((0, 1));
+        let indices = run_period(&mut cluster, 0, 2_000);
+        cluster.machines[1].set_free_bytes(free_bytes);
+        cluster.restart_node(1);
+        cluster.cut_links.clear();
+        cluster.run_for(5 * SECOND);
+        let last_index = cluster.get_replica(1).get_last().index;
+        assert_eq!(last_index >= indices[0], is_expected_to_follow);
+    }
+}

@@ -58,6 +58,25 @@ fn group_recovers_if_each_entry_is_intact_on_one_replica() {
 }
 
 #[test]
+fn group_serves_soon_after_read_errors_on_all_replicas() {
+    const KEY_COUNT: u32 = 1000;
+    let (mut cluster, ..) = start_group(3, 0, &[]);
+    (0..KEY_COUNT).for_each(|key| write_value(&mut cluster, key, &create_value(key)));
+    cluster.run_for(300 * TICK);
+    for index in 0..3 {
+        assert!(cluster.machines[index].damage_bytes(b"value of key"));
+        cluster.restart_node(index);
+    }
+    cluster.run_for(SECOND);
+    assert!(count_damaged_entries(&mut cluster) > u64::from(2 * KEY_COUNT));
+    (cluster.machines.iter_mut()).for_each(|machine| machine.end_read_errors());
+    cluster.run_for(3 * SECOND);
+    assert_eq!(count_damaged_entries(&mut cluster), 0);
+    wait_for_service(&mut cluster);
+    assert_value(&mut cluster, 0, &create_value(0));
+}
+
+#[test]
 fn longest_log_discards_a_damaged_entry_that_was_never_committed() {
     let (mut cluster, leader, _) = start_group(3, 0, &[]);
     write_value(&mut cluster, 1, "committed");

@@ -212,10 +212,10 @@ fn replica_keeps_one_entry_that_the_recovery_lacked() {
     assert_problem(&mut cluster, 2, POSSIBLY_DIVERGED);
 }
 
-/// An open bug. The replica cannot distinguish this from the previous test, in which its entry was committed.
+/// The replica cannot distinguish this from the previous test, in which its entry was committed. The gauge makes
+/// its node set the log aside, which the store's tests of damaged logs cover.
 #[test]
-#[should_panic(expected = "it has entries that its group's leader lacks")]
-fn disk_with_an_uncommitted_entry_rejoins_after_a_recovery_without_it() {
+fn disk_with_an_uncommitted_entry_asks_for_a_new_log_after_a_recovery_without_it() {
     let (mut cluster, leader, _) = start_group(3, 0, &[]);
     write_values(&mut cluster, 1, "a");
     let followers = (0..3).filter(|&index| index != leader);
@@ -229,7 +229,8 @@ fn disk_with_an_uncommitted_entry_rejoins_after_a_recovery_without_it() {
     wait_for_service(&mut cluster);
     restart_on_disk(&mut cluster, leader, &absent_disk, Recovery::default());
     cluster.run_for(3 * SECOND);
-    assert_eq!(cluster.get_node(leader).get_problem(), None);
+    assert_problem(&mut cluster, leader, POSSIBLY_DIVERGED);
+    assert!((cluster.get_node(leader).list_gauges()).contains_key("log_unproven_divergence"));
 }
 
 /// A probe may confirm the entries before the next append arrives.

@@ -347,6 +347,9 @@ impl Connections {
         tls: Option<rustls::Connection>,
         protocol: Protocol,
     ) -> io::Result<ConnectionId> {
+        self.user_verifier
+            .iter()
+            .for_each(UserVerifier::record_connection);
         let mut channel = Channel::from_stream(stream, tls)?;
         let key = self.slots.vacant_key();
         self.poll.registry().register(

@@ -6,12 +6,9 @@ A model that wrote none of the changes read 19 loosened or exempted checks at 9f
 
 | Check | Weakness | Edit that restores it |
 |---|---|---|
-| The fault test's `empty_diverged_replicas` | It empties a replica that has [a late entry](bugs/late-entry-diverges.md), which is not proven to have no fix. It has since been narrowed to that bug's own message | Delete the function. One untried fix moves such a log aside, reports it and rejoins |
-| The fault test's `attempt_command` | It accepts a command that fails or hangs, and drops the backup unread | Assert that the command ends, and succeeds if no node is faulty. Restore each backup and compare it with the history |
 | The store's mutations of a failed minority | All three patch the election, and none a round or the sequencer's group | Add `leader.acknowledgements ... until all` on `transaction-with-failed-sequencer` and `handoff-with-failed-shard`, as before 5dbed674. They ended as incomplete then |
 | `metastore/src/scenarios/failed_minority.rs` | The read spans no shards, the requests have two clients, and there is no catch-up, timeout, loss or abandonment | `create_read(&[0, 1])`, one `Client`, and no limits |
-| `replicated-log/src/scenarios/witnesses.rs` | `witness-lost-disk` has no old disk, and `witness-elections` is gone | Add `Disk::Old`, whose bug is fixed, and the scenario: 3 replicas, 3 elections, 1 write, 1 catch-up, 2 pulls |
-| `create_replacement` in that file | No abandonment or timeout | Delete both limits |
+| `replicated-log/src/scenarios/witnesses.rs` | `witness-elections` is gone | Add the scenario: 3 replicas, 3 elections, 1 write, 1 catch-up, 2 pulls |
 | `metastore/src/scenarios/whole_store.rs`, `sequencer/src/scenarios/absence.rs` | No quick or nightly scenario of the store has the shipped window with a failover | Delete the window of 1, and move both extended scenarios into the nightly suite |
 | `examples/textbook-two-phase-commit` | Deadlock with losses is undecided | Delete `allow_losses(0)`. That search exceeded 30 GiB |
 | `two-failovers`, `three-failovers`, `two-rejoins-*` | The first two do not finish, and the others have no recorded result | Run the latter. The former need a cheaper search |

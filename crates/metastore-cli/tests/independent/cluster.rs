@@ -75,24 +75,29 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn start(settings: &Settings) -> Self {
+    /// Creates the directory, with the shim.
+    fn create(settings: &Settings) -> Self {
         // The shim compares the resolved paths of open files with this one.
         let parent_directory = fs::canonicalize(&settings.output_directory).unwrap();
-        let mut cluster = Self {
+        let cluster = Self {
             directory: tempfile::tempdir_in(parent_directory).unwrap(),
             pavane_path: Mutex::default(),
             nodes: Vec::new(),
             addresses: Mutex::default(),
             has_low_request_limit: false,
         };
-        let directory = cluster.get_directory().to_owned();
         run_command(
             Command::new("cc")
                 .args(["-shared", "-fPIC", "-O1", "-pthread", "-o"])
-                .arg(directory.join("disk_shim.so"))
+                .arg(cluster.get_directory().join("disk_shim.so"))
                 .arg(get_test_directory().join("disk_shim.c")),
         );
+        cluster
+    }
 
+    pub fn start(settings: &Settings) -> Self {
+        let mut cluster = Self::create(settings);
+        let directory = cluster.get_directory().to_owned();
         let topology = fs::read_to_string(&settings.topology_path)
             .unwrap_or_else(|error| panic!("cannot read {:?}: {error}", settings.topology_path));
         let mut topology: toml::Table = topology.parse().unwrap();
@@ -112,13 +117,26 @@ impl Cluster {
             ),
             None => cluster.install_current_release(settings),
         }
+        cluster.start_nodes()
+    }
 
-        cluster.nodes = cluster.query_status(&[]);
-        for node in &cluster.nodes {
-            cluster.set_disk_fault(node, DiskFault::None);
+    /// Starts a cluster with the topology of `original`, and the data of the backup at `path`.
+    pub fn restore(settings: &Settings, original: &Self, path: &Path) -> Self {
+        let cluster = Self::create(settings);
+        *cluster.pavane_path.lock().unwrap() = settings.get_pavane_path();
+        let mut command = cluster.create_command("restore");
+        command.arg(path).arg("--topology");
+        run_command(command.arg(original.get_directory().join("topology.toml")));
+        cluster.start_nodes()
+    }
+
+    fn start_nodes(mut self) -> Self {
+        self.nodes = self.query_status(&[]);
+        for node in &self.nodes {
+            self.set_disk_fault(node, DiskFault::None);
         }
-        cluster.apply_action("up", []);
-        cluster
+        self.apply_action("up", []);
+        self
     }
 
     pub fn install_current_release(&self, settings: &Settings) {

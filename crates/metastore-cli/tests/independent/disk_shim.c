@@ -5,14 +5,17 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 /* The file `control`, which the test writes. nemesis/disk.rs has the same layout. */
@@ -21,6 +24,9 @@ struct control {
     uint32_t sync_delay_ms;
     uint32_t should_fail_writes;
     uint32_t should_fail_syncs;
+    uint32_t should_defer_metadata_syncs;
+    uint32_t should_fail_segment_reads;
+    uint32_t should_fail_metadata_reads;
 };
 
 struct unsynced_write {
@@ -60,14 +66,15 @@ __attribute__((constructor)) static void map_control_file(int argument_count, ch
     }
 }
 
-/* Returns whether a fault is active and `descriptor` is a regular file of this node. */
-static int is_intercepted(int descriptor, struct stat *status) {
+/* Returns whether a fault is active and `descriptor` is a regular file of this node, whose path ends with `suffix`. */
+static int is_intercepted(int descriptor, struct stat *status, const char *suffix) {
     if (!control || !control->is_active) return 0;
     if (fstat(descriptor, status) != 0 || !S_ISREG(status->st_mode)) return 0;
     char link_path[32], path[PATH_MAX] = {0};
     snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
     return readlink(link_path, path, sizeof path - 1) > 0 &&
-           strncmp(path, node_directory, strlen(node_directory)) == 0;
+           strncmp(path, node_directory, strlen(node_directory)) == 0 &&
+           strcmp(path + strlen(path) - strlen(suffix), suffix) == 0;
 }
 
 /* Saves the bytes that a write replaces as `undo/SEQUENCE_INODE_OFFSET_FILELENGTH`. The hard link
@@ -81,7 +88,7 @@ static void save_undo_record(int descriptor, const struct stat *status, size_t l
     /* `descriptor` may be write-only, or require aligned buffers. */
     char *bytes = calloc(length + 1, 1);
     int source = open(link_path, O_RDONLY | O_CLOEXEC);
-    require_success(bytes && source >= 0 && pread(source, bytes, length, offset) >= 0, "reading the replaced bytes");
+    require_success(bytes && source >= 0 && syscall(SYS_pread64, source, bytes, length, offset) >= 0, "reading the replaced bytes");
     close(source);
 
     struct unsynced_write *entry = calloc(1, sizeof *entry + PATH_MAX);
@@ -101,7 +108,10 @@ static void save_undo_record(int descriptor, const struct stat *status, size_t l
 
 static int sync_file(int descriptor, long system_call) {
     struct stat status;
-    if (!is_intercepted(descriptor, &status)) return syscall(system_call, descriptor);
+    if (!is_intercepted(descriptor, &status, "")) return syscall(system_call, descriptor);
+    /* The node opens a metadata file read-only for a sync in the background, and for writing to sync its header. */
+    if (control->should_defer_metadata_syncs && (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY &&
+        is_intercepted(descriptor, &status, ".meta")) return 0;
     /* A sync covers only the writes that ended before it began. */
     pthread_mutex_lock(&mutex);
     uint64_t end_sequence = next_sequence;
@@ -131,7 +141,7 @@ static int sync_file(int descriptor, long system_call) {
 static ssize_t write_file(int descriptor, const void *bytes, size_t length, off_t offset) {
     long system_call = offset < 0 ? SYS_write : SYS_pwrite64;
     struct stat status;
-    if (!is_intercepted(descriptor, &status)) return syscall(system_call, descriptor, bytes, length, offset);
+    if (!is_intercepted(descriptor, &status, "")) return syscall(system_call, descriptor, bytes, length, offset);
     if (control->should_fail_writes) {
         errno = ENOSPC;
         return -1;
@@ -142,6 +152,37 @@ static ssize_t write_file(int descriptor, const void *bytes, size_t length, off_
     pthread_mutex_unlock(&mutex);
     if (result >= 0 && (fcntl(descriptor, F_GETFL) & O_DSYNC) && sync_file(descriptor, SYS_fdatasync) != 0) return -1;
     return result;
+}
+
+/* Returns whether a read of `descriptor` fails, and then creates `undo/failed-read`. */
+static int fail_read(int descriptor) {
+    struct stat status;
+    if (!control || !((control->should_fail_segment_reads && is_intercepted(descriptor, &status, ".wal")) ||
+                      (control->should_fail_metadata_reads && is_intercepted(descriptor, &status, ".meta")))) return 0;
+    char path[PATH_MAX];
+    snprintf(path, sizeof path, "%s/undo/failed-read", shim_directory);
+    close(open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+    errno = EIO;
+    return 1;
+}
+
+ssize_t read(int descriptor, void *bytes, size_t length) {
+    return fail_read(descriptor) ? -1 : syscall(SYS_read, descriptor, bytes, length);
+}
+
+ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t offset) {
+    return fail_read(descriptor) ? -1 : syscall(SYS_pread64, descriptor, bytes, length, offset);
+}
+
+/* With `DISK_SHIM_HAS_OTHER_ADDRESS`, the node listens on 127.0.0.2 and on another Unix socket, like a second machine. */
+int bind(int descriptor, const struct sockaddr *address, socklen_t length) {
+    union { struct sockaddr_storage any; struct sockaddr_in internet; struct sockaddr_un local; } copy;
+    memcpy(&copy, address, length);
+    if (getenv("DISK_SHIM_HAS_OTHER_ADDRESS")) {
+        if (address->sa_family == AF_INET) copy.internet.sin_addr.s_addr = htonl(INADDR_LOOPBACK + 1);
+        if (address->sa_family == AF_UNIX) copy.local.sun_path[1] = '~';
+    }
+    return syscall(SYS_bind, descriptor, &copy, length);
 }
 
 ssize_t write(int descriptor, const void *bytes, size_t length) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 
 use crate::background::BackgroundLoad;
-use crate::checks::{check_durability, check_history};
+use crate::checks::{check_backup, check_durability, check_history};
 use crate::client::{Client, Run};
 use crate::cluster::Cluster;
 use crate::history::Counts;
@@ -25,6 +25,8 @@ const LOG_FOLLOWER_COUNT: u64 = 16;
 pub struct Failure {
     /// Empty if a thread panicked, for example without progress, and no answer so far is wrong.
     pub violations: Vec<String>,
+    /// The messages of the timeouts, and of a panic of the nemesis.
+    pub panic_messages: Vec<String>,
     pub directory: PathBuf,
 }
 
@@ -53,6 +55,10 @@ pub fn run_check(settings: &Settings) -> Result<(), Failure> {
             cluster.apply_action("kill", &cluster.nodes);
             violations.extend(check_history(&records, *start_position, &mut counts));
             violations.extend(load_violation.clone());
+            for backup in run.restored_backups.lock().unwrap().iter() {
+                let error = check_backup(&records, backup, &mut counts).err();
+                violations.extend(error.map(|error| format!("backup: {error}")));
+            }
         }
         Err(_) => {
             let error = check_durability(&records, &mut counts).err();
@@ -66,11 +72,17 @@ pub fn run_check(settings: &Settings) -> Result<(), Failure> {
     if result.is_ok() && run.failure_time.get().is_none() && violations.is_empty() {
         return Ok(());
     }
+    let mut panic_messages = std::mem::take(&mut *run.timeout_messages.lock().unwrap());
+    if let Err(payload) = result {
+        panic_messages.extend(payload.downcast_ref::<&str>().map(|&text| text.to_owned()));
+        panic_messages.extend(payload.downcast_ref::<String>().cloned());
+    }
     cluster.keep_directory();
     let directory = cluster.get_directory().to_owned();
     std::fs::write(directory.join("history.json"), json!(records).to_string()).unwrap();
     Err(Failure {
         violations,
+        panic_messages,
         directory,
     })
 }
@@ -97,7 +109,7 @@ fn record_history(run: &Run) -> (u64, Option<String>) {
     let load_violation = std::thread::scope(|scope| {
         let _stop_guard = DropGuard(|| is_stopping.store(true, Ordering::Relaxed));
         let _failure_guard = DropGuard(record_panic);
-        for _ in (0..LOG_FOLLOWER_COUNT).filter(|_| load.is_some()) {
+        for _ in (0..LOG_FOLLOWER_COUNT).filter(|_| run.settings.has_unrecorded_commits()) {
             let mut client = Client::new(run);
             scope.spawn(move || client.follow_log(start_position, LOG_FOLLOWER_COUNT, is_stopping));
         }
@@ -130,6 +142,8 @@ fn record_history(run: &Run) -> (u64, Option<String>) {
             Schedule::NodeFaults => nemesis.run_faults(deadline),
             Schedule::OverlappingFaults => nemesis.run_overlapping_faults(deadline),
             Schedule::ReplicaPairs => nemesis.run_pair_faults(),
+            Schedule::MachineFaults => nemesis.run_machine_faults(),
+            Schedule::Shortages => nemesis.run_shortages(),
             Schedule::BrokenLinks => nemesis.run_broken_links(deadline),
         }
         load.and_then(BackgroundLoad::collect_violations)

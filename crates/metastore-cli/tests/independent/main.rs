@@ -43,22 +43,24 @@ fn witnesses_preserve_the_guarantees() {
 }
 
 #[test]
-#[ignore = "finds little in less than several minutes"]
 fn overlapping_faults_preserve_the_guarantees() {
-    require_guarantees(&Settings {
-        schedule: Schedule::OverlappingFaults,
-        ..Settings::read_environment()
-    });
+    require_guarantees(&Settings::read_environment().with_schedule(Schedule::OverlappingFaults));
 }
 
 #[test]
 #[ignore = "takes several minutes"]
 fn failures_of_any_two_replicas_preserve_the_guarantees() {
-    require_guarantees(&Settings {
-        schedule: Schedule::ReplicaPairs,
-        topology_path: settings::get_test_directory().join("topologies/packed.toml"),
-        ..Settings::read_environment()
-    });
+    require_guarantees(&Settings::read_environment().with_schedule(Schedule::ReplicaPairs));
+}
+
+#[test]
+fn machine_faults_preserve_the_guarantees() {
+    require_guarantees(&Settings::read_environment().with_schedule(Schedule::MachineFaults));
+}
+
+#[test]
+fn shortages_preserve_the_guarantees() {
+    require_guarantees(&Settings::read_environment().with_schedule(Schedule::Shortages));
 }
 
 #[test]

@@ -8,7 +8,9 @@ use serde::Deserialize;
 
 use crate::cluster::{create_build_command, run_command};
 use crate::driver::run_check;
-use crate::settings::{Settings, get_test_directory, get_workspace_directory, read_variable};
+use crate::settings::{
+    Schedule, Settings, get_test_directory, get_workspace_directory, read_variable,
+};
 
 const SEED_COUNT: u64 = 3;
 
@@ -21,6 +23,9 @@ struct MutationFile {
 struct Mutation {
     name: String,
     package: Option<String>,
+    schedule: Option<Schedule>,
+    /// For a bug that only ends the service, a part of the message with which the run must fail.
+    symptom: Option<String>,
     #[serde(flatten)]
     patch: Option<Patch>,
     #[serde(default)]
@@ -121,6 +126,10 @@ fn every_mutation_is_detected() {
         if !selection.split(',').any(|other| other == name) {
             continue;
         }
+        let (schedule, symptom) = (
+            mutation.schedule.unwrap_or(settings.schedule),
+            mutation.symptom.clone(),
+        );
         copy_workspace(&workspace_copy);
         for patch in mutation.resolve_patches() {
             let text = patch.patch_text(&workspace_copy);
@@ -136,7 +145,7 @@ fn every_mutation_is_detected() {
         let run_seed = |seed| {
             run_check(&Settings {
                 seed,
-                ..settings.clone()
+                ..settings.clone().with_schedule(schedule)
             })
         };
         let results = std::thread::scope(|scope| {
@@ -148,11 +157,18 @@ fn every_mutation_is_detected() {
             Vec::from_iter(runs.into_iter().map(|run| run.join().unwrap()))
         });
         for (seed, result) in seeds.clone().zip(results) {
-            // A run that only stops making progress does not count as a detection.
+            // A run that only stops making progress counts as a detection only with the `symptom`.
             let verdict = match result {
                 Err(failure) if !failure.violations.is_empty() => {
                     fs::remove_dir_all(failure.directory).unwrap();
                     format!("detected\n    {}", failure.violations.join("\n    "))
+                }
+                Err(failure)
+                    if (symptom.iter())
+                        .any(|symptom| failure.panic_messages.concat().contains(symptom)) =>
+                {
+                    fs::remove_dir_all(failure.directory).unwrap();
+                    format!("detected\n    {}", failure.panic_messages.join("\n    "))
                 }
                 result => {
                     miss_count += 1;

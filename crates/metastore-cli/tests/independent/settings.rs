@@ -4,13 +4,16 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
+use serde::Deserialize;
+
 use crate::executables::{METASTORE_PATH, PAVANE_PATH};
 
 /// Bounds every wait for progress. It is long, since it only delays a failing run.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The faults of a run.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Schedule {
     /// Every kind of `Fault`. Their partitions also drop relayed messages.
     NodeFaults,
@@ -20,6 +23,10 @@ pub enum Schedule {
     OverlappingFaults,
     /// Each pair of replicas fails in each way, in all groups at once. The groups need five replicas.
     ReplicaPairs,
+    /// A former process that keeps running, the second start after a power loss, and failing reads.
+    MachineFaults,
+    /// A shard reaches its disk limit.
+    Shortages,
 }
 
 #[derive(Clone, Debug)]
@@ -81,6 +88,27 @@ impl Settings {
                 .unwrap_or_else(|| env!("CARGO_TARGET_TMPDIR").into()),
             background_load,
         }
+    }
+
+    /// Selects `schedule`, and the topology that it needs, if any.
+    pub fn with_schedule(self, schedule: Schedule) -> Self {
+        let get_path = |name| get_test_directory().join(format!("topologies/{name}.toml"));
+        let topology_path = match schedule {
+            Schedule::ReplicaPairs => get_path("packed"),
+            Schedule::MachineFaults => get_path("compaction"),
+            Schedule::Shortages => get_path("shortage"),
+            _ => self.topology_path,
+        };
+        Self {
+            schedule,
+            topology_path,
+            ..self
+        }
+    }
+
+    /// Whether a load other than the recording clients commits, and can displace their entries from the log.
+    pub fn has_unrecorded_commits(&self) -> bool {
+        self.background_load.is_some() || self.schedule == Schedule::Shortages
     }
 
     pub fn get_pavane_path(&self) -> PathBuf {

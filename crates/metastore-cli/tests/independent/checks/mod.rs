@@ -1,5 +1,6 @@
 //! Checks a history against `docs/store/guarantees.md`.
 
+mod backups;
 mod durability;
 mod leases;
 mod linearizability;
@@ -10,6 +11,7 @@ mod tests;
 
 use crate::history::{Counts, Record};
 
+pub use backups::{RestoredBackup, check_backup};
 pub use durability::check_durability;
 
 /// Returns the violations in a history in which every commit has an outcome, and after which the

@@ -99,7 +99,7 @@ impl Client<'_> {
     pub fn read_retained_log(&mut self) {
         let Range { mut start, end } = self.get_log_bounds();
         assert!(
-            start == 1 || self.run.settings.background_load.is_some(),
+            start == 1 || self.run.settings.has_unrecorded_commits(),
             "the log starts at position {start}, although it is shorter than `retained_bytes`"
         );
         while start < end {
@@ -183,7 +183,7 @@ impl Client<'_> {
         }));
         if writes.is_empty()
             && !client_id.starts_with(CLIENT_ID_PREFIX)
-            && self.run.settings.background_load.is_some()
+            && self.run.settings.has_unrecorded_commits()
         {
             return None;
         }

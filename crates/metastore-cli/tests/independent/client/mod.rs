@@ -7,18 +7,19 @@ mod reads;
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{OnceLock, RwLock};
+use std::sync::{Mutex, OnceLock, RwLock};
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use crate::checks::RestoredBackup;
 use crate::cluster::Cluster;
 use crate::history::{Commit, Recorder};
 use crate::http::Connection;
 use crate::keys::{DATA_KEY_COUNT, KeyNames};
-use crate::settings::{Settings, TIMEOUT};
+use crate::settings::{Schedule, Settings, TIMEOUT};
 
 const CLIENT_ID_PREFIX: &str = "independent-";
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(200);
@@ -36,6 +37,9 @@ pub struct Run<'a> {
     pub commit_lock: RwLock<()>,
     /// Set when the run fails, so that other threads do not wait for [`TIMEOUT`].
     pub failure_time: OnceLock<Instant>,
+    /// The waits that have reached that timeout.
+    pub timeout_messages: Mutex<Vec<String>>,
+    pub restored_backups: Mutex<Vec<RestoredBackup>>,
     client_count: AtomicU64,
     /// The highest position that a client has seen.
     max_position: AtomicU64,
@@ -50,6 +54,8 @@ impl<'a> Run<'a> {
             recorder: Recorder::new(),
             commit_lock: RwLock::default(),
             failure_time: OnceLock::new(),
+            timeout_messages: Mutex::default(),
+            restored_backups: Mutex::default(),
             client_count: AtomicU64::default(),
             max_position: AtomicU64::default(),
         }
@@ -75,10 +81,12 @@ impl<'a> Run<'a> {
                 return result;
             }
             self.propagate_failure();
-            assert!(
-                Instant::now() < deadline,
-                "no progress: {description} did not succeed within {TIMEOUT:?}"
-            );
+            if Instant::now() >= deadline {
+                let message =
+                    format!("no progress: {description} did not succeed within {TIMEOUT:?}");
+                self.timeout_messages.lock().unwrap().push(message.clone());
+                panic!("{message}");
+            }
             timeout = timeout.mul_f64(1.2).min(MAX_ATTEMPT_TIMEOUT);
             std::thread::sleep(Duration::from_millis(5));
         }
@@ -99,7 +107,7 @@ impl<'a> Run<'a> {
 /// Why an attempt has no result.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Failure {
-    /// `overloaded` or `unavailable`: the attempt had no effect.
+    /// `overloaded`, `unavailable` or `full`: the attempt had no effect.
     Refused,
     /// A log position or an outcome that the background load has displaced.
     Expired,
@@ -160,11 +168,12 @@ impl<'a> Client<'a> {
         timeout: Duration,
     ) -> Result<T, Failure> {
         let path = format!("/v1/{procedure}");
-        let can_expire = self.run.settings.background_load.is_some();
+        let can_expire = self.run.settings.has_unrecorded_commits();
         let result = self.gateways[gateway_index].post_json(&path, body, timeout);
         let failure = match &result {
             Ok((200, response)) => return Ok(serde_json::from_slice(response).unwrap()),
             Ok((429 | 503, _)) => Failure::Refused,
+            Ok((507, _)) if self.run.settings.schedule == Schedule::Shortages => Failure::Refused,
             Ok((410, _)) if can_expire => Failure::Expired,
             Ok((500 | 504, _)) | Err(_) => Failure::Unknown,
             Ok((status_code, response)) => panic!(

@@ -179,7 +179,11 @@ impl Nemesis<'_> {
 
     /// Returns the count of the nodes that wrote during the fault. A torn write of a short record
     /// often keeps the whole record, and one replica that has it hides the loss at all others.
-    fn restart_without_unsynced_writes(&mut self, nodes: &[&Node], tear_probability: f64) -> usize {
+    pub(super) fn restart_without_unsynced_writes(
+        &mut self,
+        nodes: &[&Node],
+        tear_probability: f64,
+    ) -> usize {
         let cluster = self.run.cluster;
         let write_counts = Vec::from_iter((nodes.iter()).filter_map(|node| {
             let is_torn = self.random.random_bool(tear_probability);

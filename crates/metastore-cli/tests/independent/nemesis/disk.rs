@@ -22,6 +22,12 @@ pub enum DiskFault {
     Full,
     /// Syncs fail with EIO.
     SyncError,
+    /// The background syncs of the metadata files have no effect yet, as on a host with many replicas.
+    DeferredMetadataSync,
+    /// Reads of segments fail with EIO.
+    SegmentReadError,
+    /// So do those of their metadata files.
+    ReadError,
 }
 
 impl Cluster {
@@ -42,11 +48,14 @@ impl Cluster {
     /// Changes the active fault of `node`, and keeps its undo records.
     pub(super) fn write_control_file(&self, node: &Node, fault: DiskFault) {
         // The fields of `struct control`.
-        let fields: [u32; 4] = match fault {
-            DiskFault::None => [0, 0, 0, 0],
-            DiskFault::SyncDelay(delay_ms) => [1, delay_ms, 0, 0],
-            DiskFault::Full => [1, 0, 1, 0],
-            DiskFault::SyncError => [1, 0, 0, 1],
+        let fields: [u32; 7] = match fault {
+            DiskFault::None => [0, 0, 0, 0, 0, 0, 0],
+            DiskFault::SyncDelay(delay_ms) => [1, delay_ms, 0, 0, 0, 0, 0],
+            DiskFault::Full => [1, 0, 1, 0, 0, 0, 0],
+            DiskFault::SyncError => [1, 0, 0, 1, 0, 0, 0],
+            DiskFault::DeferredMetadataSync => [1, 0, 0, 0, 1, 0, 0],
+            DiskFault::SegmentReadError => [1, 0, 0, 0, 0, 1, 0],
+            DiskFault::ReadError => [1, 0, 0, 0, 0, 1, 1],
         };
         let directory = self.get_shim_directory(node);
         // The node maps this file, so it must never be truncated.
@@ -55,6 +64,13 @@ impl Cluster {
         let control = control.open(directory.join("control")).unwrap();
         let bytes = fields.map(u32::to_ne_bytes);
         control.write_all_at(bytes.as_flattened(), 0).unwrap();
+    }
+
+    /// Returns whether the shim has failed a read of `node` since the start of its last fault.
+    pub(super) fn has_failed_read(&self, node: &Node) -> bool {
+        self.get_shim_directory(node)
+            .join("undo/failed-read")
+            .exists()
     }
 
     /// Undoes the unsynced writes of the stopped `node`, entirely or, if `is_torn`, in a random half

@@ -1,11 +1,14 @@
 //! Injects faults, within the fault model of `docs/store/guarantees.md`, and requires progress.
 
 mod broken_links;
+mod commands;
 mod crashes;
 mod disk;
+mod machines;
 mod operations;
 mod overlapping;
 mod partitions;
+mod shortages;
 mod snapshots;
 
 use std::collections::BTreeSet;

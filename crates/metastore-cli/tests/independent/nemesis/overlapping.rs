@@ -6,21 +6,17 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 
+use super::commands::Backup;
 use super::disk::{DiskFault, corrupt_segments};
 use super::{Fault, MAX_TARGET_GROUP_COUNT, Nemesis};
 use crate::cluster::Node;
 
 const STEPS_PER_ROUND: usize = 24;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// The `--timeout` of an operator's command, which the other faults may keep from completing.
-const COMMAND_TIMEOUT_ARGUMENT: &str = "--timeout=5";
-/// A command is then killed. The backup of a large group with slow disks would take many minutes.
-const MAX_COMMAND_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
@@ -99,6 +95,9 @@ struct Round<'a> {
     states: Vec<NodeState>,
     allows_faulty_majority: bool,
     is_previous_release: bool,
+    /// Whether a node was faulty before the current step.
+    had_faults: bool,
+    backups: Vec<Backup>,
 }
 
 impl Round<'_> {
@@ -170,6 +169,8 @@ impl Nemesis<'_> {
                 allows_faulty_majority: round_index % 2 == 1
                     && (settings.background_load.is_none() || is_second_half),
                 is_previous_release,
+                had_faults: false,
+                backups: Vec::new(),
             };
             for _ in 0..STEPS_PER_ROUND {
                 self.run_step(&mut round);
@@ -180,8 +181,14 @@ impl Nemesis<'_> {
             }
             self.print_step("the end of the round", &[]);
             self.heal_nodes(&mut round, &Vec::from_iter(0..nodes.len()));
-            self.empty_diverged_replicas(&mut round);
+            self.wait_for_rejoins(&round);
             self.verify_service();
+            // So that each run has one, without a fault.
+            if round_index == 0 && !round.is_previous_release {
+                cluster.query_status(&["--wait", "--timeout=120"]);
+                round.backups.extend(self.attempt_backup(false, || {}));
+            }
+            (round.backups.into_iter()).for_each(|backup| self.restore_backup(backup));
         }
         assert!(!is_previous_release, "the run ended before its upgrade");
     }
@@ -206,6 +213,8 @@ impl Nemesis<'_> {
                     states: vec![NodeState::default(); nodes.len()],
                     allows_faulty_majority: false,
                     is_previous_release: false,
+                    had_faults: false,
+                    backups: Vec::new(),
                 };
                 let mut indices = pair.map(|replica_index| {
                     let suffix = format!("-{replica_index}");
@@ -232,37 +241,34 @@ impl Nemesis<'_> {
         }
     }
 
-    /// Waits for the replicas that have lost a disk in this round. One whose old disk was absent from
-    /// a recovery may stop as diverged, which is a known issue, and then starts again without it.
-    fn empty_diverged_replicas(&mut self, round: &mut Round) {
+    /// Waits until the replicas that have lost a disk in this round vote. One whose old disk was absent from a recovery
+    /// reports the log that it has set aside, and no majority was rolled back, so the operator deletes that.
+    fn wait_for_rejoins(&self, round: &Round) {
         let run = self.run;
-        for index in 0..round.nodes.len() {
-            if !round.states[index].has_lost_disk {
-                continue;
-            }
-            let node = &round.nodes[index];
-            let is_diverged =
-                run.retry_until_success(&format!("the rejoin of {}", node.name), |_| {
-                    let status = run
-                        .cluster
-                        .create_connection(node)
-                        .get_status(STATUS_TIMEOUT)?;
-                    let problem = status["problem"].as_str().unwrap_or_default();
-                    let is_diverged =
-                        problem.starts_with("it has entries that its group's leader lacks");
-                    (is_diverged || status["is_serving"] == true).then_some(is_diverged)
-                });
-            if is_diverged {
-                assert!(
-                    round.states[index].has_old_disk,
-                    "{} has diverged without an old disk",
-                    node.name
-                );
-                run.recorder
-                    .add_count("known issue: an old disk has diverged", 1);
-                self.lose_disks(round, &[index], DiskLoss::Empty);
-                self.heal_nodes(round, &[index]);
-            }
+        for (node, state) in
+            (round.nodes.iter().zip(&round.states)).filter(|(_, state)| state.has_lost_disk)
+        {
+            run.retry_until_success(&format!("the rejoin of {}", node.name), |_| {
+                let status = (run.cluster.create_connection(node)).get_status(STATUS_TIMEOUT)?;
+                if (status["problem"].as_str())
+                    .is_some_and(|text| text.starts_with("it votes again, but"))
+                {
+                    assert!(
+                        state.has_old_disk,
+                        "{} has diverged without an old disk",
+                        node.name
+                    );
+                    assert_eq!(status["is_voting"], true);
+                    run.recorder
+                        .add_count("replica: set a diverged log aside", 1);
+                    let paths =
+                        (1..).map(|number| node.data_directory.join(format!("diverged-{number}")));
+                    paths
+                        .take_while(|path| path.exists())
+                        .for_each(|path| fs::remove_dir_all(path).unwrap());
+                }
+                (status["is_serving"] == true).then_some(())
+            });
         }
     }
 
@@ -270,6 +276,7 @@ impl Nemesis<'_> {
         self.run.propagate_failure();
         let weighted_step = STEP_WEIGHTS.choose_weighted(&mut self.random, |step| step.1);
         let step = weighted_step.unwrap().0;
+        round.had_faults = (round.states.iter()).any(|state| state.is_faulty || state.is_damaged);
         let indices = self.choose_step_targets(round, step);
         let targets = round.select_nodes(&indices, |_| true);
         if targets.is_empty() && step != Step::Backup {
@@ -373,6 +380,14 @@ impl Nemesis<'_> {
     fn apply_step(&mut self, round: &mut Round, step: Step, indices: &[usize]) {
         let cluster = self.run.cluster;
         let targets = round.select_nodes(indices, |_| true);
+        let slow_nodes = round.select_nodes(&Vec::from_iter(0..round.nodes.len()), |state| {
+            state.outage == Some(Outage::SlowDisk)
+        });
+        let end_slow_disks = || {
+            slow_nodes
+                .iter()
+                .for_each(|node| cluster.set_disk_fault(node, DiskFault::None))
+        };
         match step {
             Step::Kill => {
                 self.kill_nodes(round, indices);
@@ -400,40 +415,18 @@ impl Nemesis<'_> {
                 } else {
                     "restart"
                 };
-                self.attempt_command(action, &targets, COMMAND_TIMEOUT_ARGUMENT);
+                self.attempt_command(action, &targets, None, round.had_faults, end_slow_disks);
                 cluster.delete_snapshot(&targets[0]);
                 let state = &cluster.query_status(&[])[indices[0]].state;
                 round.set_outage(indices, (state == "stopped").then_some(Outage::Stopped));
             }
             Step::Backup if round.is_previous_release => {}
             Step::Backup => {
-                let directory = tempfile::tempdir_in(&self.run.settings.output_directory).unwrap();
-                let path = directory.path().join("backup");
-                self.attempt_command("backup", &[], path.to_str().unwrap());
+                let backup = self.attempt_backup(round.had_faults, end_slow_disks);
+                round.backups.extend(backup);
             }
             Step::Heal => self.heal_nodes(round, indices),
         }
-    }
-
-    fn attempt_command(&self, action: &str, targets: &[Node], argument: &str) {
-        let mut command = self.run.cluster.create_action(action, targets);
-        command.arg(argument).stdout(Stdio::null());
-        let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
-        let deadline = Instant::now() + MAX_COMMAND_DURATION;
-        while process.try_wait().unwrap().is_none() && Instant::now() < deadline {
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        _ = process.kill();
-        let output = process.wait_with_output().unwrap();
-        let error = String::from_utf8_lossy(&output.stderr);
-        assert!(!error.contains("panicked"), "{command:?}: {error}");
-        let result = if output.status.success() {
-            "succeeded"
-        } else {
-            println!("  {}", error.lines().last().unwrap_or_default());
-            "refused or incomplete"
-        };
-        (self.run.recorder).add_count(&format!("command: {action}, {result}"), 1);
     }
 
     fn kill_nodes(&self, round: &mut Round, indices: &[usize]) {

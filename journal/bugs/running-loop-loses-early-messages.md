@@ -21,7 +21,8 @@
 A model that reviewed the fix still saw 4 of 13 shapes fail, with the name in a message for a call or a name that had not started. Those entries now send keepalives too:
 `a_loop_keeps_alive_the_names_in_messages_for_frames_that_have_not_started`.
 
-**Bound.** An instance keeps the messages of at most `mailbox_limit` calls, since it cannot tell them from late ones.
+**Still open.** An instance keeps the messages of at most `mailbox_limit` calls, and none of a call that begins with a timeout, since it cannot tell them from late ones.
+`a_loop_keeps_the_messages_of_more_calls_than_mailbox_limit` is expected to fail.
 
 **Cost.** Late messages of such a call may stay until its loop ends. A frame that sends keepalives decodes its buffered messages that have names, eight times in an `abandon_timeout`.
 

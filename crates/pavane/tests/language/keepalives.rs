@@ -1,8 +1,8 @@
 //! A running loop keeps alive the names that wait for its end.
 
 use crate::case::*;
-use crate::cluster::{ABANDON_TIMEOUT, Cluster};
-use pavane::__private::Delivery;
+use crate::cluster::{ABANDON_TIMEOUT, Cluster, Log};
+use pavane::__private::{Delivery, ParameterValue, Parameters};
 
 const ITERATION_COUNT: u32 = 90;
 
@@ -338,6 +338,23 @@ fn a_loop_keeps_alive_the_names_in_messages_for_frames_that_have_not_started() {
         run_request(bind_behind_idle_name::Request {}).0,
     ];
     assert_eq!(responses, [[true]; 2]);
+}
+
+/// An open bug: the messages of later calls look like late ones, of which an endless loop must keep few.
+#[test]
+#[should_panic(expected = "the request was abandoned")]
+fn a_loop_keeps_the_messages_of_more_calls_than_mailbox_limit() {
+    let parameters = [("Node.mailbox_limit".to_owned(), ParameterValue::Integer(8))];
+    let (logs, parameters) = (vec![Log::new(); 3], Parameters(parameters.into()));
+    let mut cluster =
+        Cluster::recover_with_parameters(describe_system(), nodes::peer(), logs, parameters)
+            .unwrap();
+    cluster.send_request(0, produce_ahead::Request { variant: 0 });
+    cluster.run_for(5 * ABANDON_TIMEOUT);
+    assert!(
+        matches!(cluster.responses[..], [Ok(_)]),
+        "the request was abandoned"
+    );
 }
 
 #[test]

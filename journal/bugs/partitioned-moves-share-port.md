@@ -6,9 +6,9 @@
 
 **Cause.** Each command took the lowest port that it knew to be free, and the two reached no common node.
 
-**Fix.** A `move`, or an `init` that adds nodes, takes the lowest port only if more than half of the nodes answer. Two such commands share a node.
+**Fix.** A move takes the lowest port only if more than half of the nodes answer. Two such commands share a node.
 Otherwise the port is `first_port`, plus the node count rounded up to a multiple of 100, plus the node's index (`assign_exclusive_port`).
-`replace --accept-loss` keeps the lowest port, since the operator has declared the others dead. So does an addition while no node runs, which has [its own check](manifest-ahead-stops-cluster.md).
+`replace --accept-loss` keeps the lowest port, since the operator has declared the others dead.
 
 | Rejected | Reason |
 |---|---|
@@ -16,6 +16,10 @@ Otherwise the port is `first_port`, plus the node count rounded up to a multiple
 | Let the destination decide | It may run no node yet |
 | Always derive the port from the index | Every moved node would leave its machine's range |
 
-**Test.** `changes_on_both_sides_of_a_partition_assign_different_ports` in `stale_manifests.rs` got port 2000 twice.
+**Test.** `moves_on_both_sides_of_a_partition_assign_different_ports` in `stale_manifests.rs` got port 2000 twice.
 
 **Cost.** A firewall must admit those ports too.
+
+**Open.** A node that `init` adds on one side can still get the port of one that is moved on the other (`addition_and_move_on_both_sides_of_a_partition_assign_different_ports`). `move` repairs that.
+The first version gave added nodes exclusive ports too. A model that wrote none of it then ran one topology on both sides: each gateway got two ports, and running ones exited when the link returned.
+So an addition must not depend on who answers, and the side of the majority cannot know of it.

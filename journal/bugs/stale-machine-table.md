@@ -25,3 +25,6 @@ A correction made while no node runs spreads with the next `init` or start in th
 `crates/pavane-runtime/tests/placement_history.rs`.
 
 **Cost.** An optional field in the manifest and the placement, and one sync on each node when a machine is added.
+
+A model that wrote none of this found two siblings. A machine that was edited with nodes and emptied later had no record, so every edit now gets one. A move from a stale directory used the former `first_port`,
+which made later exports disagree, so it now takes that from the nodes too. The tests are `move_does_not_use_the_former_host_of_an_emptied_machine` and `move_uses_the_first_port_that_the_nodes_of_a_machine_have`.

@@ -21,5 +21,7 @@ of surviving disks that the replacement of a dead replica needs.
 **Cost.** The other machines must be bootstrapped before such a replacement. A durable node without replicas cannot be moved before its first start either.
 
 **If the dead machine had already received its permits,** the move was recorded, but the group never served. The guess was that a recovery admits the successor as the group's one lost disk,
-but a first election needs every replica's permit. The move now issues one if all other replicas know of it, and have current directories and empty logs, since no entry can then have been committed.
+but a first election needs every replica's permit. The move now issues one if half of the replicas know of it, and have current directories and empty logs, since no entry can then have been committed.
 `machine_that_dies_between_its_bootstrap_and_the_first_election_is_replaced` failed before.
+The first version needed all other replicas, and a repeated `replace` issued nothing. A model that wrote none of it found both
+(`two_machines_of_five_that_die_before_the_first_election_are_replaced_by_repeated_commands`).

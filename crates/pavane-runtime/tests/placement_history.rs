@@ -225,3 +225,30 @@ fn placement_does_not_change_a_witness() {
     move_node(&mut edited, "shard-0-0", "d").unwrap();
     assert!(original.merge_placement(&edited.get_placement()).is_err());
 }
+
+#[test]
+fn move_uses_the_first_port_that_the_nodes_of_a_machine_have() {
+    let mut original = create_with_spare_machine();
+    move_node(&mut original, "log-0-0", "d").unwrap();
+    let machines = [A, B, C, "name = 'd', first_port = 8000"];
+    let current = resolve_machines(&machines, Some(&original)).unwrap();
+    let mut outdated = merge_placements(original, &current);
+    move_node(&mut outdated, "shard-0-0", "d").unwrap();
+    assert_eq!(outdated.nodes[0].address, "d:8001");
+    let updated = resolve_machines(&machines, Some(&outdated)).unwrap();
+    assert_eq!(updated.nodes, outdated.nodes);
+}
+
+#[test]
+fn move_does_not_use_the_former_host_of_an_emptied_machine() {
+    let original = create_with_spare_machine();
+    let machines = [A, B, "name = 'c', host = 'z'", D];
+    let mut current = resolve_machines(&machines, Some(&original)).unwrap();
+    for name in ["shard-0-2", "log-0-2"] {
+        move_node(&mut current, name, "d").unwrap();
+    }
+    let mut outdated = merge_placements(original, &current);
+    let error = move_node(&mut outdated, "shard-0-0", "c").unwrap_err();
+    assert!(error.contains("with the host z"), "{error}");
+    move_node(&mut current, "shard-0-0", "c").unwrap();
+}

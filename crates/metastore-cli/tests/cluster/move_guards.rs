@@ -359,3 +359,35 @@ fn repeated_replace_starts_no_node_that_the_operator_has_stopped() {
     machines.run_pavane("m4", "replace m5");
     assert_ne!(machines.get_text("shard-0-2", "state"), "serving");
 }
+
+#[test]
+fn two_machines_of_five_that_die_before_the_first_election_are_replaced_by_repeated_commands() {
+    let machines = Machines::create();
+    let format_machines = |numbers: &[u8]| {
+        (format_topology(numbers).replace("replicas = 3", "replicas = 5"))
+            .replace("count = 2", "count = 1")
+    };
+    expect_success(machines.run_init(&format_machines(&[1, 2, 3, 4, 5])));
+    expect_success(machines.run_init(&format_machines(&[1, 2, 3, 4, 5, 6, 7])));
+    for name in ["m4", "m5", "m1", "m2", "m3"] {
+        machines.distribute_files(name);
+        machines.start_machine(name);
+        machines.deliver_permits(name);
+        if ["m4", "m5"].contains(&name) {
+            machines.stop_machines(&[name]);
+        }
+    }
+    for (old, new) in [("m4", "m6"), ("m5", "m7")] {
+        let arguments = format!("replace {old} --to {new} --no-start");
+        machines.run_pavane(OPERATOR, &arguments);
+        assert_eq!(machines.count_permits(), 2);
+        // A kill after the publication of the move leaves no permit.
+        fs::remove_dir_all(machines.get_path("operator/permits")).unwrap();
+        machines.run_pavane(OPERATOR, &arguments);
+        assert_eq!(machines.count_permits(), 2);
+        machines.distribute_files(new);
+        machines.start_machine(new);
+        machines.deliver_permits(new);
+    }
+    machines.commit_keys(2);
+}

@@ -336,33 +336,44 @@ fn init_lists_the_failure_domains() {
     assert!(stdout.contains(expected), "{stdout}");
 }
 
-#[test]
-fn changes_on_both_sides_of_a_partition_assign_different_ports() {
-    let machines = Machines::start("");
+/// Moves a replica to `m4` while `m1` is unreachable, and then leaves only `m1` running. Returns the topology.
+fn move_replica_behind_partition(machines: &Machines) -> String {
     let topology = format_topology(&[1, 2, 3, 4]) + "first_port = 2000";
     for directory in [OPERATOR, "m1"] {
         expect_success(machines.run_init_in(directory, &topology, &[]));
     }
-    // The command of each side reaches no node of the other one.
     machines.stop_machines(&["m1"]);
     machines.run_pavane(OPERATOR, "move shard-0-0 --to m4 --no-start");
+    let address = machines.run_pavane(OPERATOR, "address shard-0-0");
+    assert_eq!(address, "127.0.0.4:2000\n");
     machines.stop_machines(&["m2", "m3"]);
     machines.start_machine("m1");
-    machines.run_pavane("m1", "move gateway-0 --to m4 --no-start");
-    let topology = topology.replace("count = 1", "count = 2") + "\nkinds = ['gateway', 'shard']";
-    let topology = topology.replace("'m3'", "'m3'\nkinds = ['shard', 'sequencer']");
-    let topology = topology.replace("'m2'", "'m2'\nkinds = ['shard', 'sequencer']");
-    let topology = topology.replace("'m1'", "'m1'\nkinds = ['shard', 'sequencer']");
-    expect_success(machines.run_init_in("m1", &topology, &[]));
+    topology
+}
 
-    let addresses = [
-        (OPERATOR, "shard-0-0"),
-        ("m1", "gateway-0"),
-        ("m1", "gateway-1"),
-    ]
-    .map(|(directory, name)| machines.run_pavane(directory, &format!("address {name}")));
-    let expected = [2000, 2109, 2110].map(|port| format!("127.0.0.4:{port}\n"));
-    assert_eq!(addresses, expected);
+#[test]
+fn moves_on_both_sides_of_a_partition_assign_different_ports() {
+    let machines = Machines::start("");
+    move_replica_behind_partition(&machines);
+    machines.run_pavane("m1", "move gateway-0 --to m4 --no-start");
+    let address = machines.run_pavane("m1", "address gateway-0");
+    assert_eq!(address, "127.0.0.4:2109\n");
+}
+
+/// An open bug: both sides must give an added node the same port (journal/bugs/partitioned-moves-share-port.md).
+#[test]
+#[should_panic(expected = "the added node has the port of the moved one")]
+fn addition_and_move_on_both_sides_of_a_partition_assign_different_ports() {
+    let machines = Machines::start("");
+    let topology = move_replica_behind_partition(&machines).replace("count = 1", "count = 2");
+    expect_success(machines.run_init_in("m1", &topology, &[]));
+    let address = machines.run_pavane("m1", "address gateway-1");
+    // The directory of a test that panics is kept.
+    drop(machines);
+    assert_ne!(
+        address, "127.0.0.4:2000\n",
+        "the added node has the port of the moved one"
+    );
 }
 
 #[test]

@@ -147,7 +147,6 @@ impl InstallArguments {
                 manifest.tls == previous.manifest.tls || !survey.has_process(previous),
                 "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
             );
-            relocation::separate_added_ports(previous, survey, &mut manifest)?;
             relocation::record_new_hosts(previous, survey, &mut manifest, &build, false)?;
             bootstrap::issue_added_permits(previous, survey, &mut manifest, &build)?;
             relocation::apply_new_addresses(previous, survey, &manifest, &build)?;

@@ -183,20 +183,6 @@ fn verify_added_ports(
     Ok(())
 }
 
-/// Gives the nodes that `manifest` adds ports that no command behind a partition can assign.
-pub fn separate_added_ports(
-    previous: &Cluster,
-    survey: &ClusterStatus,
-    manifest: &mut Manifest,
-) -> Result<()> {
-    if survey.is_minority() && survey.reports.iter().any(NodeReport::has_answered) {
-        (previous.manifest.nodes.len()..manifest.nodes.len())
-            .try_for_each(|index| manifest.assign_exclusive_port(index))
-            .map_err(anyhow::Error::msg)?;
-    }
-    Ok(())
-}
-
 /// Tells the running nodes of the spare machines of `manifest`, unless they have its placement. One that
 /// misses this learns them from its peers.
 fn publish_spare_machines(
@@ -313,36 +299,58 @@ fn verify_surviving_disks(
     Ok(None)
 }
 
-/// Returns whether the group of the moved `node` has never had an entry. A first election needs a current directory on
-/// every replica, so the successor then needs a permit. `survey` is from before the move.
+/// Returns whether the moved `node` needs a permit. A first election needs a current directory on every replica, so it
+/// does if its group has never had an entry. `survey` is from before the move, or before the repetition of its command.
 ///
-/// The majority of a commit includes another replica. Each must have an empty log after it has learned of the move.
-fn is_group_unstarted(cluster: &Cluster, survey: &ClusterStatus, node: &NodeEntry) -> Result<bool> {
+/// The majority of a commit intersects each half of the group. So half must have empty logs after they have learned of the move.
+fn needs_permit(cluster: &Cluster, survey: &ClusterStatus, node: &NodeEntry) -> Result<bool> {
     let is_empty = |replica: &NodeReport| {
         replica.gauges.get("log_last_index") == Some(&0) && !replica.counts_in_quorums()
     };
-    let mut others = cluster.list_group_nodes(&[node]);
-    others.retain(|other| other.name != node.name);
-    let is_other = |report: &&NodeReport| others.iter().any(|other| other.name == report.name);
+    let mut replicas = cluster.list_group_nodes(&[node]);
+    let replica_count = replicas.len();
+    let reports = (survey.reports.iter())
+        .filter(|report| report.group == node.group && report.has_answered());
     // The permits of a restore have its time.
-    if others.is_empty()
-        || cluster.manifest.origin.is_some()
-        || !survey.reports.iter().filter(is_other).all(is_empty)
-    {
+    if node.group.is_none() || cluster.manifest.origin.is_some() || !reports.clone().all(is_empty) {
         return Ok(false);
     }
+    replicas.retain(|replica| reports.clone().any(|report| report.name == replica.name));
     let index = (cluster.manifest.find_node(&node.name)).expect("the manifest has the node");
-    let is_new = |other: &NodeDescription| {
-        other.has_current_disk
-            && other.acceptance_time_ms.is_none()
-            && other.placement.get_generation(index) == node.generation
+    let is_current = |replica: &NodeDescription| {
+        replica.has_current_disk
+            && replica.acceptance_time_ms.is_none()
+            && replica.placement.get_generation(index) == node.generation
     };
     let client = StatusClient::new(cluster)?;
-    let responses = client.send_requests(&others, &ControlRequest::Describe)?;
-    Ok(
-        (responses.iter()).all(|response| response.as_ref().is_ok_and(is_new))
-            && client.query_nodes(&others)?.iter().all(is_empty),
-    )
+    let responses = client.send_requests(&replicas, &ControlRequest::Describe)?;
+    let mut responses = responses.iter();
+    replicas.retain(|_| {
+        responses
+            .next()
+            .is_some_and(|response| response.as_ref().is_ok_and(is_current))
+    });
+    Ok(2 * replicas.len() >= replica_count
+        && !replicas.contains(&node)
+        && client.query_nodes(&replicas)?.iter().all(is_empty))
+}
+
+/// Issues the permits that the moved `nodes` need. The caller locks the directory.
+fn issue_successor_permits(
+    cluster: &Cluster,
+    survey: &ClusterStatus,
+    nodes: &[&NodeEntry],
+) -> Result<()> {
+    for node in nodes {
+        if needs_permit(cluster, survey, node)? {
+            (cluster.directory).issue_permit(cluster.manifest.cluster_id, &node.name, 0)?;
+            print_line(format_args!(
+                "The group of {} is new; unless that node next starts in this directory, run `pavane cluster bootstrap` here once it runs",
+                node.name
+            ))?;
+        }
+    }
+    Ok(())
 }
 
 impl MoveArguments {
@@ -446,6 +454,10 @@ impl MoveArguments {
     /// Starts the nodes that an interrupted `replace` has moved, and waits for those that it has started.
     fn complete_earlier_move(&self, cluster: &Cluster, survey: &ClusterStatus) -> Result<()> {
         print_line("The machine has no node to move")?;
+        let successors = (cluster.manifest.nodes.iter()).filter(|node| self.is_successor(node));
+        let lock = lock_directory(cluster.directory.get_root())?;
+        issue_successor_permits(cluster, survey, &Vec::from_iter(successors))?;
+        drop(lock);
         let (mut stopped_names, mut running_nodes) = (Vec::new(), Vec::new());
         let pairs = cluster.manifest.nodes.iter().zip(&survey.reports);
         for (node, report) in pairs.filter(|(node, _)| self.is_successor(node)) {
@@ -540,15 +552,7 @@ impl MoveArguments {
         cluster.manifest = manifest;
         cluster.save_placement()?;
         let names = Vec::from_iter(names);
-        for node in cluster.find_nodes(&names)? {
-            if is_group_unstarted(&cluster, &survey, node)? {
-                (cluster.directory).issue_permit(cluster.manifest.cluster_id, &node.name, 0)?;
-                print_line(format_args!(
-                    "The group of {} is new; if that node starts in another directory, then run `pavane cluster bootstrap` here",
-                    node.name
-                ))?;
-            }
-        }
+        issue_successor_permits(&cluster, &survey, &cluster.find_nodes(&names)?)?;
         Ok((cluster, names, goal))
     }
 

@@ -139,7 +139,7 @@ pub struct Manifest {
     /// The machines, including those without a node.
     #[serde(default)]
     pub machines: Vec<MachineSpec>,
-    /// The latest tables of the machines without a node, from any directory.
+    /// The latest edits of `machines` in any directory, for a move to a machine without a node.
     #[serde(default, skip_serializing_if = "SpareMachines::is_empty")]
     pub spare_machines: SpareMachines,
     /// The groups and nodes that release 0.5.0 or earlier has seen with data. Only the upgrade reads it.
@@ -179,7 +179,7 @@ impl Manifest {
                 .collect(),
             machines: topology.machines.clone(),
             spare_machines: previous
-                .map(|previous| SpareMachines::record_edits(previous, &topology.machines, &nodes))
+                .map(|previous| SpareMachines::record_edits(previous, &topology.machines))
                 .unwrap_or_default(),
             bootstrapped_groups: previous
                 .map(|manifest| manifest.bootstrapped_groups.clone())

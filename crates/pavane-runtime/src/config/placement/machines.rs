@@ -179,7 +179,17 @@ pub(super) fn update_machines(
     Ok(nodes)
 }
 
-/// Returns `machines` with the hosts that `nodes` have, for a move of `moved_node` to `target`. Only the
+/// Returns the `first_port` from which all of `nodes` on `machine` have their ports. An edit to the lowest of those
+/// ports changes no entry, so that of the table then applies.
+fn find_edited_first_port(machine: &MachineSpec, nodes: &[NodeEntry]) -> Option<u16> {
+    let mut nodes = (nodes.iter()).filter(|node| node.machine.as_ref() == Some(&machine.name));
+    let first_port = nodes.clone().next()?.first_port?;
+    let lowest_port = (nodes.clone().filter_map(|node| get_port(&node.address))).min();
+    (lowest_port != machine.first_port && nodes.all(|node| node.first_port == Some(first_port)))
+        .then_some(first_port)
+}
+
+/// Returns `machines` with the hosts and first ports that `nodes` have, for a move of `moved_node` to `target`. Only the
 /// nodes' entries travel between copies of a manifest, so `machines` lacks the edits in other directories.
 /// A machine that a node contradicts in another way accepts no kind, and a move that depends on it is refused.
 pub(super) fn reconcile_machines(
@@ -222,6 +232,7 @@ pub(super) fn reconcile_machines(
         if let Some(&host) = hosts.get(&machine.name) {
             machine.host = Some(host.to_owned());
         }
+        machine.first_port = find_edited_first_port(machine, nodes).or(machine.first_port);
     }
     Ok(reconciled)
 }

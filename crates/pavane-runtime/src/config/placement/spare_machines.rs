@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::disk::get_unix_time_ms;
 use crate::config::{MachineSpec, Manifest, NodeEntry};
 
-/// The latest table of each machine that was added or edited while it had no node, by name.
+/// The latest table of each machine that was added or edited, by name. It counts once the machine has no node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpareMachines(BTreeMap<String, Revision>);
 
@@ -29,18 +29,14 @@ impl SpareMachines {
         self.0.is_empty()
     }
 
-    /// Returns those of `previous`, with the changes of `machines`, on which `nodes` are placed.
-    pub(in crate::config) fn record_edits(
-        previous: &Manifest,
-        machines: &[MachineSpec],
-        nodes: &[NodeEntry],
-    ) -> Self {
+    /// Returns those of `previous`, with the changes of `machines`.
+    pub(in crate::config) fn record_edits(previous: &Manifest, machines: &[MachineSpec]) -> Self {
         let mut revisions = previous.spare_machines.0.clone();
         for machine in machines {
             let known = revisions.get(&machine.name);
             let is_edited = match known {
                 Some(revision) => revision.machine != *machine,
-                None => !previous.machines.contains(machine) && !has_node(machine, nodes),
+                None => !previous.machines.contains(machine),
             };
             if is_edited {
                 let number = get_unix_time_ms().max(known.map_or(0, |known| known.number + 1));

@@ -12,6 +12,7 @@ from store_cluster import Cluster, HarnessError
 
 ITEM_BYTES = int(os.environ.get("ITEM_BYTES", 400))
 KEYS_PER_COMMIT = 2000
+ATTEMPT_COUNT = 10
 DOCUMENTED_OVERHEAD_BYTES = 75
 
 
@@ -22,8 +23,12 @@ async def run_test(cluster, is_control):
     async def add_keys(count):
         for _ in range(count // KEYS_PER_COMMIT):
             items = [os.urandom(ITEM_BYTES // 2).hex() for _ in range(KEYS_PER_COMMIT)]
-            status, response = await cluster.commit({item[:key_bytes]: item[key_bytes:] for item in items})
-            if status != 200:
+            # A repetition writes the same keys, so it does not change their number.
+            for _ in range(ATTEMPT_COUNT):
+                status, response = await cluster.commit({item[:key_bytes]: item[key_bytes:] for item in items})
+                if status == 200:
+                    break
+            else:
                 raise HarnessError(f"commit returned {status} {response}")
         await asyncio.sleep(3)
         return cluster.get_memory_mib("shard-0-0")

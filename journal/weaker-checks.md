@@ -1,22 +1,33 @@
 # Checks that are weaker than they were, or than they should be
 
-A model that wrote none of the changes read 19 loosened or exempted checks at 9f516fc2. It ran no scenario, so no edit below is known to pass or to finish. Paths are below `protocols/`, except those of the store's tests.
+A model that wrote none of the changes read 19 loosened or exempted checks at 9f516fc2, and named the edit that restores each. I then applied those edits, and ran each scenario once on a loaded machine.
+Paths are below `protocols/`, except those of the store's tests.
+
+## Restored
+
+| Check | Edit and result |
+|---|---|
+| The fault test's `empty_diverged_replicas` and `attempt_command` | The first is deleted, and the second requires that the command ends |
+| `witness-lost-disk` | With `Disk::Old` it found a bug: a candidate diverged over a late entry that it had adopted. It passes with the fix |
+| `witness-elections` | Added again. It takes 300 processor seconds |
+| `witness-replacement`, `resumption-and-*`, `superseded-*`, `resumed-snapshot`, `absent-writer*` | Their limits of 0 are deleted. `absent-writer-with-catch-up` is new |
+| Moves with lost disks, and `routed-retry-below-floor` | Their limits are deleted. Those with old disks or a restore have a decoupled variant with losses, since the stateful search of two did not end within a minute |
+| `refused-retry` | It expects the read beside the transaction, and the retry's message |
+| `tests/cluster/rollback.rs` | After a rollback that a shard or gateway can prove, reads and commits without a watermark must be refused |
 
 ## Still weaker
 
-| Check | Weakness | Edit that restores it |
+| Check | Weakness | Attempt |
 |---|---|---|
-| The store's mutations of a failed minority | All three patch the election, and none a round or the sequencer's group | Add `leader.acknowledgements ... until all` on `transaction-with-failed-sequencer` and `handoff-with-failed-shard`, as before 5dbed674. They ended as incomplete then |
-| `metastore/src/scenarios/failed_minority.rs` | The read spans no shards, the requests have two clients, and there is no catch-up, timeout, loss or abandonment | `create_read(&[0, 1])`, one `Client`, and no limits |
-| `replicated-log/src/scenarios/witnesses.rs` | `witness-elections` is gone | Add the scenario: 3 replicas, 3 elections, 1 write, 1 catch-up, 2 pulls |
-| `metastore/src/scenarios/whole_store.rs`, `sequencer/src/scenarios/absence.rs` | No quick or nightly scenario of the store has the shipped window with a failover | Delete the window of 1, and move both extended scenarios into the nightly suite |
-| `examples/textbook-two-phase-commit` | Deadlock with losses is undecided | Delete `allow_losses(0)`. That search exceeded 30 GiB |
-| `two-failovers`, `three-failovers`, `two-rejoins-*` | The first two do not finish, and the others have no recorded result | Run the latter. The former need a cheaper search |
-| The refused read in `metastore/src/scenarios/outages.rs` | Any `Overloaded` meets the goal, also one at admission | Expect a read and a commit in the gateway's load, and match the retry's message |
-| `absent-writer*` | Limited faults | Delete the limits |
-| `metastore/src/scenarios/moves.rs`, and the fault test's partitions | No losses, and no commit during a partition if shards move | Delete `allow_losses(0)`. Pause the moves, and choose the key by `list_shards` |
-| `omit_timeouts` in `replicated-log/src/scenarios/resumption.rs`, and `partial_recovery.rs` | No timeouts | Delete the limits |
-| The store's `tests/cluster/rollback.rs` | Only a client with a watermark is expected to notice the rollback of every disk | Add the expected failures of `cada7313^` and `23cda0bb^` |
+| The store's mutations of a failed minority | All three patch the election, and none a round | `until all` in the round of `handoff-with-failed-shard` was incomplete after 198 s, with 5 states |
+| `metastore/src/scenarios/failed_minority.rs` | No timeout; losses only for a put; no abandonment or catch-up for a transaction; the transaction before a read is in the setup | Reads now span shards. None of the rest finished within 120 processor seconds |
+| `metastore/src/scenarios/whole_store.rs`, `sequencer/src/scenarios/absence.rs` | No quick or nightly scenario of the store has the shipped window with a failover | Not tried |
+| `examples/textbook-two-phase-commit` | Deadlock with losses is undecided | That search exceeded 30 GiB |
+| `two-failovers`, `three-failovers`, `two-rejoins-*` | They have no result | Not run |
+| `partial-recovery-and-elections` | No timeouts | It did not finish within 115 processor seconds even so |
+| The fault test | Its backups under overlapping faults are not restored. No commit is required during a partition if shards move | Not tried |
+| `sequencer-failover-to-old-disk` | No losses | With losses it has a violation, which is [an open bug](bugs/sequencer-leader-lacks-cuts.md) |
+| `witnessed-cut`, `accepted-loss-of-a-decision`, `accepted-loss-after-a-decision` | No losses; the latter two also no timeouts or abandonments | The first was incomplete after 1,450 processor seconds, and the last after 100 s |
 
 ## As strict
 

@@ -219,6 +219,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_failover("witness-announcement", 3, Bounds { elections: 1, writes: 1, ..NONE })
             .limit_starts("elect", 2)
             .limit_starts("announce_witness", 1),
+        allow_adoptions(add_witnesses(create_scenario("witness-elections", 3, Bounds {
+            elections: 3, writes: 1, catch_ups: 1, ..NONE
+        }), 3), 2)
+            .set_parameter("chunk_entry_count", 1),
         create_adopted_epoch(),
         create_replacement(),
         create_damaged_replica(),

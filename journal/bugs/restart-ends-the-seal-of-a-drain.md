@@ -18,3 +18,6 @@ it misses a node that starts between the command's survey and the seal, and woul
 
 **Test.** `node_that_ends_after_a_drain_does_not_start_before_down`. Without the refusal, it waits for an exit that never comes.
 `replica_that_starts_after_the_seal_starts_no_instance_until_the_seal_ends` counted one instance before.
+
+**A second drain.** A model that wrote none of the code found that a replica which any command had sealed ignored the `Seal` packets of all later drains. It now follows a seal that ends over a second after
+its own last one (`replica_follows_only_a_seal_that_outlasts_that_of_its_last_command`). Following each one after its pause has ended was rejected, since a late packet would then refuse requests after a failed drain.

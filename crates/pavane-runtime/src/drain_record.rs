@@ -16,6 +16,9 @@ const FILE_NAME: &str = "drain.json";
 /// The time by which a record outlasts its seal, so that most renewals need no write.
 const RENEWAL_MARGIN: Duration = Duration::from_secs(5);
 
+/// The time by which the deadlines of one command's seal may differ between replicas.
+const MAX_SEAL_SKEW: Duration = Duration::from_secs(1);
+
 #[derive(Serialize, Deserialize)]
 struct Contents {
     build_id: String,
@@ -75,6 +78,7 @@ impl DrainRecord {
         let now = SystemTime::now();
         let ttl = ttl.min(Duration::from_secs(u32::MAX.into()));
         let deadline = now + ttl;
+        self.is_following = false;
         self.announced_deadline = self.announced_deadline.max(Some(Instant::now() + ttl));
         if self.end_time.is_none_or(|end_time| end_time < deadline) {
             let contents = Contents {
@@ -96,11 +100,17 @@ impl DrainRecord {
         Some(self.end_time.map_or(Duration::ZERO, |_| ttl))
     }
 
-    /// Returns whether the `ttl` of a replica applies. It does not once a command has sealed this process,
-    /// since that reaches it again, and may overtake the replica.
+    /// Returns whether the `ttl` of a replica applies. It does not for a seal that a command has given this process
+    /// too, since that reaches it again, and may overtake the replica.
     pub fn follow_seal(&mut self, ttl: Duration) -> bool {
-        let was_following = std::mem::replace(&mut self.is_following, !ttl.is_zero());
-        self.announced_deadline.is_none() && (was_following || self.is_following)
+        if ttl.is_zero() {
+            return std::mem::take(&mut self.is_following);
+        }
+        let is_later = self.announced_deadline.is_none_or(|deadline| {
+            ttl > (deadline + MAX_SEAL_SKEW).saturating_duration_since(Instant::now())
+        });
+        self.is_following |= is_later;
+        is_later
     }
 
     /// Records that the seal has ended.
@@ -110,5 +120,26 @@ impl DrainRecord {
         {
             tracing::warn!("cannot delete `{FILE_NAME}`, which delays the next start: {error}");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replica_follows_only_a_seal_that_outlasts_that_of_its_last_command() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut record = DrainRecord::verify_start(directory.path().to_owned(), "build").unwrap();
+        let [short_ttl, ttl, long_ttl] = [1, 3600, 7200].map(Duration::from_secs);
+        record.store_seal(ttl).unwrap();
+        record.erase_seal();
+        assert!(!record.follow_seal(short_ttl) && !record.follow_seal(Duration::ZERO));
+        // The command of the next drain does not reach this process.
+        assert!(record.follow_seal(long_ttl) && record.follow_seal(Duration::ZERO));
+        // The end of a followed seal does not end that of a later command.
+        assert!(record.follow_seal(long_ttl));
+        record.store_seal(ttl).unwrap();
+        assert!(!record.follow_seal(Duration::ZERO));
     }
 }

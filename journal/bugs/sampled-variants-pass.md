@@ -27,6 +27,9 @@ The log reads nonces and many durations, so every user's scenario with a log wou
 | Let `configure_log` accept all samples | It would cover the user's own reads |
 | Refuse by the estimated cost | Its factor for symmetry is n!, and a gather of 13 has about 2^13 |
 
+The first version kept independent durations for the first variant alone. A model that tested the change passed two draws that only the fifth variant reaches. Every variant now has them
+once the code needs them, and the one that first reads two runs again (`durations_that_only_a_later_variant_reads_are_independent`).
+
 **What remains.** Durations have three values and nonces 16 assignments, which the report prints.
 
 **Tests.** `parity/required_variants.rs`.

@@ -11,7 +11,7 @@ use std::time::Instant;
 use super::strategy::Finding;
 use super::{BoundReport, CheckArguments, Checker, Reduction, ScenarioReport, Verdict};
 use crate::machine::Machine;
-use crate::scenario::{SYMMETRIC_VARIANT_INDEX, Scenario};
+use crate::scenario::{INDEPENDENT_SAMPLES_BIT, SYMMETRIC_VARIANT_INDEX, Scenario};
 use crate::search::Engine;
 use crate::system::SystemMachine;
 use crate::system::bounds::{AppliedBounds, Bound};
@@ -198,6 +198,13 @@ impl Checker {
             schedule_count /= INDEPENDENT_TIMING_FACTOR;
         }
         let mut remaining_budget = TRANSITION_BUDGET;
+        // Whether a variant after the first was the first to read two durations in one step.
+        let mut has_late_samples = false;
+        let needs_independent_samples = |has_late_samples| {
+            has_late_samples
+                || scenario.required_variant_count.is_none()
+                    && bounds.is_required(Bound::CoupledSamples)
+        };
         loop {
             let is_small = estimated_cost <= remaining_budget;
             let required_index = variants.find_required_index(is_small);
@@ -219,8 +226,12 @@ impl Checker {
                 (_, true) => None,
                 (_, false) => Some(TRANSITION_BUDGET),
             };
+            let mut variant_index = required_index.unwrap_or(variants.count + 1);
+            if variant_index > 1 && needs_independent_samples(has_late_samples) {
+                variant_index |= INDEPENDENT_SAMPLES_BIT;
+            }
             let variant = Scenario {
-                variant_index: required_index.unwrap_or(variants.count + 1),
+                variant_index,
                 omits_durations: scenario.omits_durations && !is_sampled,
                 state_limit,
                 // Random schedules must not add a property that the scenario has given up.
@@ -249,7 +260,14 @@ impl Checker {
             } else if is_sampled || other.report.result == Verdict::Incomplete {
                 break;
             }
+            let had_samples = bounds.has_bound(Bound::CoupledSamples);
             bounds.merge_bounds(&variant_machine.applied_bounds);
+            if !variant.has_independent_samples() {
+                has_late_samples = !had_samples && bounds.has_bound(Bound::CoupledSamples);
+                if needs_independent_samples(has_late_samples) {
+                    continue;
+                }
+            }
             if is_symmetric {
                 variants.has_symmetric_search = true;
             } else {

@@ -28,6 +28,8 @@ pub const UNLIMITED: usize = usize::MAX;
 
 /// The index of the variant that keeps the nonces, the member names and the symmetry of the main search.
 pub(crate) const SYMMETRIC_VARIANT_INDEX: u16 = u16::MAX;
+/// Set in the index of a variant after the first if it has independent timing values too.
+pub(crate) const INDEPENDENT_SAMPLES_BIT: u16 = 1 << 15;
 
 /// When a scenario runs. Each suite includes those before it.
 #[derive(
@@ -481,13 +483,13 @@ impl Scenario {
     pub(crate) fn get_asymmetric_variant_index(&self) -> u16 {
         match self.variant_index {
             SYMMETRIC_VARIANT_INDEX => 0,
-            index => index,
+            index => index & !INDEPENDENT_SAMPLES_BIT,
         }
     }
 
     /// Whether the durations that one step reads vary independently.
     pub(crate) fn has_independent_samples(&self) -> bool {
-        matches!(self.variant_index, 1 | SYMMETRIC_VARIANT_INDEX)
+        self.variant_index == 1 || self.variant_index & INDEPENDENT_SAMPLES_BIT != 0
     }
 
     /// Allows `limit` crashes in total among the nodes of the kind, each with one of `disks`.

@@ -42,3 +42,11 @@ fn endless_rounds_without_progress_are_a_violation() {
     let scenario = create_scenario(u64::MAX);
     assert_fails(describe_system(), scenario, ViolationKind::Progress);
 }
+
+/// The deadline needs more than 100 times the step limit, and no state repeats.
+#[test]
+#[should_panic(expected = "INCOMPLETE")]
+fn endless_rounds_before_a_distant_deadline_are_a_violation() {
+    let scenario = create_scenario(u64::MAX).set_progress_deadline(Duration::from_secs(3_600));
+    assert_fails(describe_system(), scenario, ViolationKind::Progress);
+}

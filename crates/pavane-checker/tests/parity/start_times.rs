@@ -21,6 +21,41 @@ choreography! {
     }
 }
 
+mod late_draws {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    choreography! {
+        protocol LateDraws;
+
+        role Server { durable start_time_ms: Cell<u64> }
+
+        node server { Server }
+
+        /// Only a start with an earlier time draws, and the first variants have none.
+        on start compare_draws at server: Server {
+            server.{
+                let time_ms = context.get_recovery().start_time_ms;
+                if time_ms < std::mem::replace(&mut *self.start_time_ms, time_ms) {
+                    let delay = context.draw_duration(SECOND, 2 * SECOND);
+                    assert_eq!(delay, context.draw_duration(SECOND, 2 * SECOND));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn durations_that_only_a_later_variant_reads_are_independent() {
+        let scenario = Scenario::new("late-draws")
+            .add_nodes(nodes::server(), 1)
+            .allow_restarts("server", 1, &[Disk::Intact]);
+        for scenario in [scenario.clone(), scenario.allow_sampled_variants()] {
+            assert_fails(describe_system(), scenario, ViolationKind::Panic);
+        }
+    }
+}
+
 fn create_scenario(is_expected: fn(i64) -> bool) -> Scenario {
     Scenario::new("starts")
         .add_nodes(nodes::server(), 1)

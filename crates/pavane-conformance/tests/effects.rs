@@ -41,6 +41,8 @@ choreography! {
         loading: Timer,
         is_ready: bool,
         lacks_result: bool,
+        has_sent: bool,
+        has_late_message: bool,
     }
     role Log {}
     role Counter {}
@@ -108,6 +110,28 @@ choreography! {
     on request fetch(seconds: u32) at worker: Worker {
         worker.{ self.loading.set(5 * SECOND, context); }
         wait worker.(self.is_ready) timeout (seconds * SECOND) else { wait worker.(false); }
+    }
+
+    /// Like `fetch`, with `seconds` only for the retry after a restart.
+    on request fetch_again(seconds: u32) at worker: Worker {
+        let is_retry: bool = worker.(std::mem::replace(&mut *self.is_locked, true));
+        worker.{ self.loading.set(5 * SECOND, context); }
+        wait worker.(self.is_ready) timeout (if is_retry { seconds * SECOND } else { 10 * SECOND }) else {
+            wait worker.(false);
+        }
+    }
+
+    on request watch(is_watching: bool) at front: Front {
+        front.{ if is_watching { context.watch_leader(context.get_single_member::<Counter>()); } }
+        wait front.(false) timeout (TIMEOUT) else { front.{ self.timeout_count += 1; } }
+    }
+
+    /// A restart between the send and the receive clears `has_sent`.
+    durable on request send_to_self() at worker: Worker {
+        let receiver: Worker = worker.(context.get_member());
+        worker.{ self.has_sent = true; }
+        worker.(()) -> receiver._: ();
+        receiver.{ self.has_late_message = !self.has_sent; }
     }
 
     on request ping(is_replicated: bool) at front: Front {
@@ -384,6 +408,76 @@ fn one_failover_expires_the_same_timeouts() {
             |counts| counts.iter().sum::<u8>() <= 1,
         );
         [counts.iter().sum::<u8>() > 1, has_violation(scenario)]
+    });
+}
+
+#[test]
+fn a_failover_expires_the_same_waits() {
+    assert_verdicts_agree([false, true], |&is_watching| {
+        let topology = [(nodes::front(), 1), (nodes::counter(), 1)];
+        let (request, mut cluster) = (watch::Request { is_watching }, Cluster::start(&topology));
+        cluster.0.send_request(0, &request);
+        cluster.run_for(SECOND, |_| true);
+        (cluster.0.get_node(0)).handle_leader_change(Member::from_group(1), &[]);
+        cluster.run_for(SECOND, |_| true);
+        let scenario = create_scenario(&topology)
+            .run_unreplicated("counter")
+            .add_request("front", request)
+            .allow_deadlock()
+            .add_node_invariant("no wait expires", |node| {
+                (node.get_role::<Front>()).is_none_or(|front| front.timeout_count == 0)
+            });
+        [
+            cluster.get_role::<Front>(0).timeout_count > 0,
+            has_violation(scenario),
+        ]
+    });
+}
+
+#[test]
+fn a_timeout_that_only_a_fault_shortens_has_its_own_duration() {
+    assert_verdicts_agree([1, 6], |&seconds| {
+        let (request, mut cluster) = (
+            fetch_again::Request { seconds },
+            Cluster::start(&list_pair()),
+        );
+        assert!(cluster.is_answered(1, &request));
+        cluster.0.restart_node(1);
+        let scenario = create_scenario(&list_pair())
+            .add_client(
+                Client::new()
+                    .send("worker", request.clone())
+                    .send("worker", request.clone()),
+            )
+            .allow_restarts("worker", 1, &[Disk::Intact])
+            .require_progress_with_all_procedures();
+        [!cluster.is_answered(1, &request), has_violation(scenario)]
+    });
+}
+
+#[test]
+fn a_durable_message_to_its_own_node_survives_a_restart() {
+    assert_verdicts_agree([false, true], |&has_restart| {
+        let mut cluster = Cluster::start(&list_pair());
+        cluster.0.send_request(1, &send_to_self::Request {});
+        cluster.run_for(SECOND, |_| false);
+        if has_restart {
+            cluster.0.restart_node(1);
+        }
+        cluster.run_for(TIMEOUT, |_| true);
+        // The parameter turns on the channels of durable messages, as on a cluster.
+        let scenario = create_scenario(&list_pair())
+            .set_parameter("Node.mailbox_limit", 100)
+            .add_request("worker", send_to_self::Request {})
+            .allow_restarts("worker", has_restart.into(), &[Disk::Intact])
+            .allow_deadlock()
+            .add_node_invariant("no message follows a restart", |node| {
+                (node.get_role::<Worker>()).is_none_or(|worker| !worker.has_late_message)
+            });
+        [
+            cluster.get_role::<Worker>(1).has_late_message,
+            has_violation(scenario),
+        ]
     });
 }
 

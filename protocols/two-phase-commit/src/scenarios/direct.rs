@@ -155,6 +155,8 @@ fn create_shared_verdict() -> Scenario {
         .add_setup(Setup::request("driver", stall_sequencer::Request {}))
         .add_client(client.send("driver", get::Request {}))
         .limit_starts("share_verdicts", 1)
+        // The read first waits for the slices.
+        .limit_timeouts_in("exchange_batch", 1)
         .expect_node("a key is readable before its slice", |node| {
             (node.get_role::<Participant>())
                 .is_some_and(|shard| shard.find_committed_write(b"key").is_some())

@@ -30,3 +30,6 @@ All six tests of the simulation's `moves/progress.rs` failed with "the move has 
 A scan skipped the hidden keys of a copy or a purge in one step, without a bound. A page that ends at a hidden key was rejected, since the merged page could be empty, which gives a client no `after`.
 The shard instead continues the same page in its next turn after each `step_weight_limit` hidden keys, at the same cut. If that takes longer than `version_retention` on a busy shard, the scan starts again, and is finally refused.
 The test is `a_scan_skips_the_hidden_keys_of_a_copy_in_bounded_steps`, and the scenario `scan-of-hidden-keys` has a mutation.
+
+**Still open.** A model that wrote none of the code ran 32 scanners over 2.4 million hidden keys. Large commits waited behind them for the turn's budget and ended as `unknown`, and a third of the scans were refused.
+The scans need a budget of their own, and the oldest must continue first. That was not built. `scans_of_hidden_keys_delay_no_large_commit` is expected to fail.

@@ -16,6 +16,9 @@ The answer now waits for the count, which the shard sends at once.
 | In a batch | It has no result, and the gateway sends it again by itself. So it delays no read of that batch |
 | At the home of a transaction | The home votes like another shard. The gateway aborts the other parts, and only then asks the home for the recorded conflict. A wait before the vote would have kept their keys locked |
 
+That vote first had the rank of another shard's conflict, so a full shard's refusal replaced it, although the conflict was recorded. A model that wrote none of the code found that.
+It now outranks `full`, as `a_full_shard_does_not_override_a_conflict_that_the_home_has_just_recorded` shows.
+
 A retry needs the counts of its own conflict, which the leader keeps until they hold. With the shard's latest counts, as the retry of a conflict used before for its entries, it would never end on a busy shard whose rounds exceed `wait_timeout`.
 
 **Tests.** `rollback_to_before_a_conflict_is_refused` and `rollback_to_before_an_unreported_conflict_is_refused` in the store's `forked_rollbacks.rs`. The scenarios `lost-change` and `rollback-after-conflict` have a mutation each.

@@ -469,7 +469,7 @@ choreography! {
             if let Some(outcome) = coordinator.(tally.get_outcome(needs_confirmation)) {
                 return coordinator.((convert_expiry(outcome, retries.may_have_committed), plan));
             }
-            if coordinator.(matches!(tally, VoteOutcome::Conflict | VoteOutcome::Rejected(Outcome::Conflict))) {
+            if coordinator.(matches!(tally, VoteOutcome::Conflict | VoteOutcome::UnstoredConflict | VoteOutcome::Rejected(Outcome::Conflict))) {
                 // Unless the home shard records it, a delayed attempt could still commit.
                 let outcome: Outcome =
                     call commit_on_shard(plan.home, plan.create_conflict_attempt(needs_confirmation)) at coordinator;

@@ -57,12 +57,15 @@ impl Participant {
         if !is_new {
             return surplus;
         }
+        // A known outcome is not imported again, so that of another shard of its source may be needed later.
         let has_left = |shard| {
             shard != interval
                 && !self.owned_shards.contains_interval(shard)
-                && !self.list_imported_intervals().contains(&shard)
+                && surplus.foreign_count == 0
         };
-        if range.is_empty() || only_shard.is_some_and(has_left) {
+        if self.count_imported_shards() == 0
+            && (range.is_empty() || only_shard.is_some_and(has_left))
+        {
             // No retry needs an outcome of this queue.
             return OutcomeSurplus {
                 only_shard: Some(interval),

@@ -395,7 +395,7 @@ impl Participant {
                     Outcome::Conflict if !attempt.is_home() => VoteOutcome::Conflict,
                     // The coordinator frees the other shards' keys, and then waits for the count.
                     _ if self.is_unstored_conflict(&attempt.commit, rejection) => {
-                        VoteOutcome::Conflict
+                        VoteOutcome::UnstoredConflict
                     }
                     Outcome::Conflict if self.has_confirmation(&attempt) => {
                         VoteOutcome::ConfirmedConflict

@@ -24,10 +24,12 @@ pub(crate) enum VoteOutcome {
     /// A version before 0.3.0 recorded a conflict under these ids, and the conditions at that shard hold.
     /// Unless one fails elsewhere, the request may have other content.
     UnconfirmedConflict,
-    /// A shard other than the home has found a conflict, or the home may not reveal its own yet.
+    /// A shard other than the home has found a conflict.
     Conflict,
     /// A shard is short of memory or disk. Only the home would know of an earlier outcome.
     Full(RefusalReason),
+    /// The home has recorded a conflict, and may not reveal it yet.
+    UnstoredConflict,
     /// The home has recorded a conflict, a shard may have forgotten the request, or it has compared writes.
     Rejected(Outcome),
     /// A group does not serve its shard, whose owner may have recorded an outcome.

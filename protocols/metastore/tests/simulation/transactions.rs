@@ -194,3 +194,31 @@ fn transactions_commit_at_shards_whose_rounds_exceed_the_timeout_of_a_probe() {
         assert_eq!(response.err(), None);
     }
 }
+
+#[test]
+fn a_full_shard_does_not_override_a_conflict_that_the_home_has_just_recorded() {
+    let mut cluster = Cluster::start(0, &[]);
+    let (home_key, other_key) = (find_key("a", 0), find_key("b", 1));
+    let shortage = pavane::Shortage {
+        disk: pavane::ShortageLevel::Critical,
+        ..Default::default()
+    };
+    cluster.get_node(1).set_shortage(shortage);
+    let request = create_put(1, &[(&home_key, "1"), (&other_key, "1")]);
+    assert_eq!(
+        cluster.call(&request).unwrap_err().kind,
+        pavane::RefusalKind::Full
+    );
+    let request = crate::add_condition(
+        metastore::commit::Request {
+            request_id: 2,
+            ..request
+        },
+        home_key.into(),
+        Some(1),
+    );
+    assert_eq!(
+        cluster.call(&request),
+        Ok(metastore::CommitResponse::Conflict)
+    );
+}

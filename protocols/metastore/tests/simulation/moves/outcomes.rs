@@ -128,3 +128,28 @@ fn a_target_keeps_its_outcomes_although_a_shard_has_just_passed_through_it() {
 fn a_target_keeps_its_outcomes_although_several_shards_have_passed_through_it() {
     verify_retries_after(&[(0, 1), (0, 0), (8, 1), (8, 2), (12, 1), (12, 0), (1, 1)]);
 }
+
+/// The outcomes of shard 0 first reach group 4 with shard 1, and so stay at the start of its queue.
+#[test]
+fn an_idle_target_keeps_the_outcomes_that_an_earlier_shard_has_brought() {
+    let mut cluster = Cluster::start_with_shards(0, &[("outcome_window", 8)], 5);
+    let commit_requests = |cluster: &mut Cluster, shard_index: usize| {
+        let mut keys = (0..).map(|number| format!("key{number}"));
+        let key = keys
+            .find(|key| compute_shard_index(key.as_bytes(), 5) == shard_index)
+            .unwrap();
+        Vec::from_iter((0..8).map(|index| {
+            cluster.call(&create_put(10 * shard_index as u64 + index, &[(&key, "1")]))
+        }))
+    };
+    let outcomes = commit_requests(&mut cluster, 0);
+    run_move(&mut cluster, 1, 0);
+    run_move(&mut cluster, 1, 2);
+    commit_requests(&mut cluster, 1);
+    commit_requests(&mut cluster, 2);
+    for (shard, group) in [(1, 4), (1, 1), (0, 4)] {
+        run_move(&mut cluster, shard, group);
+    }
+    commit_requests(&mut cluster, 4);
+    assert_eq!(commit_requests(&mut cluster, 0), outcomes);
+}

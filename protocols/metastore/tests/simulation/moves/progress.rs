@@ -99,6 +99,15 @@ fn a_move_waits_for_a_full_target_unless_its_own_copy_may_have_filled_it() {
     assert_eq!(target.store.count_keys(), 0);
 }
 
+/// Stops the move of shard 0 once group 1 has 84 keys.
+fn begin_large_copy(cluster: &mut Cluster) {
+    request_move(cluster, 1, 0).unwrap();
+    while cluster.get_node(1).list_gauges()["keys"] < 84 {
+        cluster.run_tick();
+    }
+    cluster.broken_links = vec![(0, 1)];
+}
+
 /// Group 1 has a partial copy of the keys `{TAG}0` to `{TAG}99`, between keys of its own.
 #[test]
 fn a_scan_skips_the_hidden_keys_of_a_copy_in_bounded_steps() {
@@ -113,11 +122,7 @@ fn a_scan_skips_the_hidden_keys_of_a_copy_in_bounded_steps() {
             .chain(own_keys.map(Into::into)),
     );
     expected_keys.sort();
-    request_move(&mut cluster, 1, 0).unwrap();
-    while cluster.get_node(1).list_gauges()["keys"] < 84 {
-        cluster.run_tick();
-    }
-    cluster.broken_links = vec![(0, 1)];
+    begin_large_copy(&mut cluster);
 
     let start_time = cluster.now;
     let request = metastore::scan::Request {
@@ -135,5 +140,32 @@ fn a_scan_skips_the_hidden_keys_of_a_copy_in_bounded_steps() {
     assert!(
         duration >= Duration::from_millis(40),
         "duration is {duration:?}"
+    );
+}
+
+/// An open bug: each step of such a scan takes the whole turn's budget, which large commits share.
+#[test]
+#[should_panic(expected = "the commit has waited for the scans")]
+fn scans_of_hidden_keys_delay_no_large_commit() {
+    let mut cluster = Cluster::start(0, &[("step_weight_limit", 2)]);
+    fill_shard(&mut cluster);
+    begin_large_copy(&mut cluster);
+    for _ in 0..40 {
+        cluster.send_request(&metastore::scan::Request {
+            prefix: "".into(),
+            after: None,
+            limit: 1,
+        });
+    }
+    cluster.run_for(Duration::from_millis(50));
+    let tag = crate::find_key("other", 1);
+    let keys = Vec::from_iter((0..300).map(|number| format!("{{{tag}}}{number}")));
+    let pairs = Vec::from_iter(keys.iter().map(|key| (key.as_str(), "1")));
+    let start_time = cluster.now;
+    let result = cluster.call(&create_put(2, &pairs));
+    let duration = cluster.now - start_time;
+    assert!(
+        result.is_ok() && duration < Duration::from_millis(200),
+        "the commit has waited for the scans for {duration:?}"
     );
 }

@@ -75,6 +75,19 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_cluster("slow-writer", 1, 0)
             .limit_starts("probe", 2)
             .limit_timeouts(2)
+            .require_progress(&[])
+            .add_progress_goal(
+                "no member that answers holds back transactions",
+                |node| {
+                    let subscriber = node.get_role::<Subscriber>()?;
+                    Some(
+                        subscriber
+                            .are_responsive(&subscriber.contact.stalled_members)
+                            .is_ready(),
+                    )
+                },
+                |views: &[bool]| !views.contains(&false),
+            )
             .expect_node(
                 "a stalled writer that answers late gets transactions",
                 find_subscriber(|subscriber| {

@@ -53,6 +53,18 @@ fn create_refusing_former_owner() -> Scenario {
         .allow_restarts("shard", 1, &[Disk::Empty])
         .limit_starts("probe", 1)
         .limit_starts("ask_all_groups", 1)
+        .require_progress(&["ask_all_groups", "fetch_reassignments"])
+        .add_progress_goal(
+            "a gateway that knows of a refusing group also knows of the move",
+            |node| {
+                let gateway = node.get_role::<Gateway>()?;
+                Some(
+                    gateway.coordinator.subscriber.mismatches.is_empty()
+                        || !gateway.reassignments.is_empty(),
+                )
+            },
+            |views: &[bool]| !views.contains(&false),
+        )
         .expect_node("the gateway learns of the move", |node| {
             (node.get_role::<Gateway>()).is_some_and(|gateway| !gateway.reassignments.is_empty())
         })

@@ -280,3 +280,19 @@ With the fix, none of 3,939 did.
 
 Not fixed: after `restore` of an older backup on two machines and a newer one on the third, the store serves the newer one without a warning.
 After any violation in the log order, porcupine-rs searches without hints; it took up to 15 GB and was stopped.
+
+## Four faults that had exposed bugs
+
+None of these was in the test. The schedules `machine-faults` and `shortages` have them. Each mutation undoes one fix, and was run with three seeds.
+
+| Fault | Mutation | Each of the three runs |
+|---|---|---|
+| A former process keeps running beside its successor, and alone reaches the leader | `former-process-keeps-voting` | A stale read |
+| The second start after a power loss that discards frames of the metadata files | `metadata-frame-of-another-batch` | A node panicked at its start |
+| All replicas of a group start while their reads fail | `read-error-discards-the-log` | Every replica set its log aside |
+| A shard fills its disk limit, and is emptied | `only-writes-advance-a-checkpoint` | No commit within 120 s |
+
+The power loss is that of the shim, which here also skips the background syncs of the metadata files. No file system is shut down. The shortage is one of disk, not of memory.
+The first run of the failing reads found [a new bug](bugs/transient-read-errors-stall-group.md).
+
+A restored backup is not compared with the log, since the restored cluster decides the running commits by itself. It must have each commit that had ended before the command, no refused or later one, and no part of a transaction.

@@ -33,6 +33,9 @@ The runtime now replays the log once for each run of intact records, up to the l
 
 **Wrong guess.** The scenarios passed with three empty candidates, and the real store did not recover. Its first checkpoint drops index 0 at once, so no run began at an empty log. That led to the third rule.
 
+**A regression.** A model that wrote none of the code corrupted a witness too. Its run named a base that no checkpoint follows, and the candidate that skipped to it panicked as the leader.
+A witness now names none (`witness_names_no_base_among_its_salvaged_entries`).
+
 **A deleted first segment.** If its metadata file is gone too, the log may have no whole checkpoint pass, and the replay skipped every record. A second replay now applies them to the default state,
 which shows the end and the entries. The progress record, not that state, says whether the replica was still rejoining.
 

@@ -19,6 +19,10 @@ The last option alone trades the detection of a lost commit for the redundancy o
 it moves its log to `diverged-N/`, opens again, rejoins and votes. It reports a problem until that directory is deleted, so `up` and `status --wait` still fail. A replica that knows of a lost commit still stops,
 as does a node with unreplicated data.
 
+**A regression.** A model that wrote none of the code returned such a disk to a sequencer that had detected the loss, and refused. The first version set the log aside anyway, its report was hidden behind the refusal,
+and the manual's remedy no longer kept the entry. The node now waits until its group's leader reports no problem, adds the report to any other, and says how to put the log back.
+The test is `absent_disk_keeps_its_log_until_the_group_serves_and_can_then_be_selected`.
+
 **A sibling.** In `witness-lost-disk-3` with an old disk, a witness voted in a recovery, forgot that, and stored a late append. A candidate adopted the entry, and then stopped over it.
 An adoption now records the end that the candidate has acknowledged, as [an append does](late-entry-diverges.md). The mutation `adopted-entry-diverges` undoes that.
 

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use crate::admin::NodeStatus;
 use crate::config::{ClusterDirectory, Manifest, NodeEntry};
 use crate::control::{ControlClient, ControlRequest, NodeDescription};
 
@@ -14,7 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The time for which a replica with an unreadable log waits for others that start with it.
 const PEER_START_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most by which an address without an answer delays a start.
-const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn create_runtime() -> io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread()
@@ -64,24 +65,33 @@ impl ReplicaGroup {
         peers.filter(is_complete).count() >= (replica_count / 2 + 1).min(replica_count - 1)
     }
 
+    /// Returns the status of the process that answers as `node` at its address.
+    fn query_status(&self, node: &NodeEntry) -> Option<NodeStatus> {
+        let mut config = ControlClient::new(&self.directory, &self.manifest)
+            .ok()?
+            .config;
+        config.connect_timeout = STATUS_TIMEOUT;
+        let runtime = create_runtime().ok()?;
+        let status = runtime.block_on(crate::client::query_status(&config, &node.address));
+        // A resolution may still block one of its threads.
+        runtime.shutdown_background();
+        (status.ok()).filter(|status| {
+            status.cluster_id == self.manifest.cluster_id && status.name == node.name
+        })
+    }
+
     /// Returns whether another process answers as this replica at its address. A node whose host is a name listens on all
     /// interfaces, also on a machine that has lost the name (journal/bugs/superseded-process-votes.md).
     pub fn has_running_successor(&self) -> bool {
-        let query_address = || {
-            let mut config = ControlClient::new(&self.directory, &self.manifest)
-                .ok()?
-                .config;
-            config.connect_timeout = SUCCESSOR_TIMEOUT;
-            let runtime = create_runtime().ok()?;
-            let status = runtime.block_on(crate::client::query_status(&config, &self.node.address));
-            // A resolution may still block one of its threads.
-            runtime.shutdown_background();
-            status.ok()
-        };
-        self.node.address.parse::<SocketAddr>().is_err()
-            && query_address().is_some_and(|status| {
-                (status.cluster_id, &status.name) == (self.manifest.cluster_id, &self.node.name)
-            })
+        self.node.address.parse::<SocketAddr>().is_err() && self.query_status(&self.node).is_some()
+    }
+
+    /// Returns whether another replica leads, and reports no problem.
+    pub fn has_serving_leader(&mut self) -> bool {
+        self.directory.merge_recorded_placements(&mut self.manifest);
+        let peers = (self.list_replicas()).filter(|other| other.name != self.node.name);
+        (peers.filter_map(|peer| self.query_status(peer)))
+            .any(|status| status.is_leader == Some(true) && status.is_serving)
     }
 
     /// Returns whether the group can do without this replica's log, after a wait for its start.

@@ -481,8 +481,9 @@ async fn majority_without_its_first_segments_and_their_metadata_recovers() {
     }
 }
 
-#[tokio::test]
-async fn disk_with_an_uncommitted_entry_votes_again_after_a_recovery_without_it() {
+/// Lets the group recover without the leader's disk, which alone has commit 2, and puts that back. Returns the stopped
+/// leader and its followers.
+async fn return_absent_disk() -> (Cluster, String, Vec<String>) {
     let cluster = start_cluster();
     let (client, mut followers) = (
         cluster.create_client(),
@@ -517,17 +518,144 @@ async fn disk_with_an_uncommitted_entry_votes_again_after_a_recovery_without_it(
     cluster.run_pavane(&["kill", &leader]);
     fs::remove_dir_all(&path).unwrap();
     fs::rename(&unmounted_path, &path).unwrap();
-    cluster.run_pavane(&["start", &leader]);
+    (cluster, leader, followers)
+}
 
-    let has_report = || {
-        let output = cluster
-            .create_pavane_command(&["status", "--wait", "--timeout", "1"])
-            .output()
-            .unwrap();
-        !output.status.success()
-            && String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
-                .contains("it votes again, but")
-    };
+fn has_report(cluster: &Cluster, expected: &str) -> bool {
+    let mut command = cluster.create_pavane_command(&["status", "--wait", "--timeout", "1"]);
+    let output = command.output().unwrap();
+    !output.status.success()
+        && String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains(expected)
+}
+
+#[tokio::test]
+async fn absent_disk_keeps_its_log_until_the_group_serves_and_can_then_be_selected() {
+    let (cluster, leader, followers) = return_absent_disk().await;
+    let path = get_node_path(&cluster, &leader);
+    // The group's leader then reports that it cannot reach the sequencer.
+    let sequencers = cluster.list_nodes("name", |node| node["kind"] == "sequencer");
+    cluster.apply_action("kill", &[&sequencers[..], &followers].concat());
+    cluster.apply_action("start", &followers);
+    cluster.run_pavane(&["start", &leader]);
+    // Each of these takes a second.
+    for _ in 0..4 {
+        wait_until(|| has_report(&cluster, "it has entries that its group's leader lacks"));
+        assert!(!path.join("diverged-1").exists());
+    }
+    cluster.apply_action("start", &sequencers);
+    wait_until(|| has_report(&cluster, "it votes again, but"));
+    cluster.apply_action("kill", &followers);
+    wait_until(|| has_report(&cluster, ". Also, "));
+
+    cluster.run_pavane(&["down"]);
+    for entry in fs::read_dir(path.join("diverged-1"))
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        fs::rename(entry.path(), path.join(entry.file_name())).unwrap();
+    }
+    fs::remove_dir(path.join("diverged-1")).unwrap();
+    (followers.iter()).for_each(|name| fs::remove_dir_all(get_node_path(&cluster, name)).unwrap());
+    cluster.run_pavane(&["accept-loss"]);
+    cluster.run_pavane(&["up"]);
+    let response = cluster.create_client().read_keys(vec!["key".into()]).await;
+    assert!(response.unwrap()[0].value.as_deref() == Some(&create_value(2)[..]));
+}
+
+/// An open bug. No disk was rolled back, which the replica cannot tell.
+#[tokio::test]
+#[should_panic(expected = "reports a possible divergence")]
+async fn disk_with_an_uncommitted_entry_rejoins_without_a_report() {
+    let (cluster, leader, _) = return_absent_disk().await;
+    cluster.run_pavane(&["start", &leader]);
+    let mut is_reported = false;
+    wait_until(|| {
+        is_reported = has_report(&cluster, "it votes again, but");
+        is_reported || !has_report(&cluster, "")
+    });
+    // A panic would keep its directory.
+    drop(cluster);
+    assert!(!is_reported, "{leader} reports a possible divergence");
+}
+
+/// An open bug. Nothing shows that the corrupt logs end where the intact one does.
+#[tokio::test]
+#[should_panic(expected = "its stored data is lost")]
+async fn majority_that_has_lost_its_last_record_recovers_from_a_current_replica() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    replicate_values(&cluster, &client, &names).await;
+    cluster.apply_action("kill", &names);
+    for name in &names[..2] {
+        corrupt_log(&cluster, name, 4);
+        let (first_path, position, _) = find_value(&cluster, name, 4).unwrap();
+        for path in list_segments(&cluster, name)
+            .into_iter()
+            .filter(|path| *path >= first_path)
+        {
+            let length = if path == first_path {
+                position + 8192
+            } else {
+                4096
+            };
+            File::options()
+                .write(true)
+                .open(path)
+                .unwrap()
+                .set_len(length as u64)
+                .unwrap();
+        }
+    }
+    let output = cluster
+        .create_pavane_command(&["up", "--timeout", "5"])
+        .output();
+    // A panic would keep its directory.
+    drop(cluster);
+    expect_success(output.unwrap());
+}
+
+#[tokio::test]
+async fn witness_names_no_base_among_its_salvaged_entries() {
+    let topology = "group = [{ kind = 'shard', replicas = 3, witnesses = 1 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }]";
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let client = cluster.create_client();
+    let is_witness = |node: &serde_json::Value| node["gauges"].get("log_witness_entries").is_some();
+    let witness = cluster.list_nodes("name", is_witness).remove(0);
+    let full_replicas =
+        cluster.list_nodes("name", |node| node["kind"] == "shard" && !is_witness(node));
+    replicate_values(&cluster, &client, &full_replicas).await;
+    wait_until(|| {
+        !cluster
+            .list_nodes("name", |node| {
+                is_witness(node) && node["gauges"]["log_first_index"].as_u64() > Some(5)
+            })
+            .is_empty()
+    });
+    cluster.apply_action("kill", &full_replicas[1..]);
+    for number in 5..=8 {
+        commit_value(&client, number).await;
+    }
+    cluster.apply_action("kill", &[full_replicas[0].clone(), witness.clone()]);
+    // No log has value 1, so no candidate may begin after it.
+    (full_replicas.iter()).for_each(|name| corrupt_log(&cluster, name, 1));
+    corrupt_log(&cluster, &witness, 7);
+    let output = cluster
+        .create_pavane_command(&["up", "--timeout", "6"])
+        .output();
+    assert_failure(output.unwrap(), "its stored data is lost");
+    assert!(
+        cluster
+            .list_nodes("name", |node| node["state"] == "stopped")
+            .is_empty()
+    );
+}
+
+#[tokio::test]
+async fn disk_with_an_uncommitted_entry_votes_again_after_a_recovery_without_it() {
+    let (cluster, leader, followers) = return_absent_disk().await;
+    let path = get_node_path(&cluster, &leader);
+    cluster.run_pavane(&["start", &leader]);
+    let has_report = || has_report(&cluster, "it votes again, but");
     wait_until(has_report);
     cluster.apply_action("kill", &followers[..1]);
     commit_value(&cluster.create_client(), 3).await;

@@ -11,9 +11,9 @@ use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success, wait_until};
 /// A further one is the former machine.
 const MACHINE_COUNT: usize = 3;
 
-#[test]
-#[ignore = "needs root"]
-fn former_process_does_not_start_beside_its_successor_as_root() {
+/// Starts a running follower again on the former machine, which also has its IP address if `has_same_address`, and
+/// requires the refusal.
+fn start_former_process(has_same_address: bool) {
     // The build may need the network.
     let executable_directory = &*EXECUTABLE_DIRECTORY;
     let run_test = move || {
@@ -76,22 +76,45 @@ fn former_process_does_not_start_beside_its_successor_as_root() {
             _ = fs::remove_dir_all(&copy_path);
             copy_command.output().unwrap().status.success()
         });
+        for index in (0..MACHINE_COUNT)
+            .filter(|index| has_same_address && follower["machine"] == format!("m{index}"))
+        {
+            let mut command = Command::new("ip");
+            command.args(["address", "add", &get_host(index), "dev", "lo"]);
+            expect_success(run_command(MACHINE_COUNT, &command));
+        }
         // The timeout ends a process that starts.
         let mut command = Command::new("timeout");
         command
-            .arg("20")
+            .arg(if has_same_address { "3" } else { "60" })
             .arg(fs::read_link(format!("/proc/{}/exe", follower["pid"])).unwrap());
         command
             .args(["--node", follower["name"].as_str().unwrap(), "--data-dir"])
             .arg(&copy_path);
         let output = run_command(MACHINE_COUNT, &command);
-        run_pavane(&["status", "--wait", "--timeout", "20"]);
-        let error = String::from_utf8_lossy(&output.stderr);
-        assert_eq!(output.status.code(), Some(1), "{error}");
-        assert!(
-            error.contains("another process runs as this replica"),
-            "{error}"
-        );
+        if output.status.code() == Some(1) {
+            run_pavane(&["status", "--wait"]);
+        }
+        output
     };
-    std::thread::spawn(run_test).join().unwrap();
+    let output = std::thread::spawn(run_test).join().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(1) && error.contains("another process runs as this replica"),
+        "the former process is not refused: {error}"
+    );
+}
+
+#[test]
+#[ignore = "needs root"]
+fn former_process_does_not_start_beside_its_successor_as_root() {
+    start_former_process(false);
+}
+
+/// An open bug. The address leads each machine to itself.
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "the former process is not refused")]
+fn former_process_with_the_same_address_does_not_start_as_root() {
+    start_former_process(true);
 }

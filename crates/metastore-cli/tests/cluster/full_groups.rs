@@ -335,6 +335,29 @@ async fn overwrites_stop_before_the_global_log_exceeds_the_memory_limit() {
     }
 }
 
+/// An open bug. The end of the global log is promised, and alone exceeds the limit.
+#[tokio::test]
+#[should_panic(expected = "the emptied group stays full")]
+async fn emptied_group_takes_a_key_although_its_retained_log_exceeds_the_limit() {
+    let (cluster, mut writer) = start_limited_group("disk", 16 << 20, 1 << 30, true);
+    while writer.write_group(0).await {}
+    assert!(writer.write_keys(0..KEYS_PER_COMMIT, None).await);
+    // Each write that a checkpoint has made room for extends that log.
+    let mut last_commit_time = Instant::now();
+    for _ in 0..(64 << 20) / (KEYS_PER_COMMIT * VALUE_BYTES) {
+        while !writer.write_group(0).await {
+            if last_commit_time.elapsed() > Duration::from_secs(3) {
+                // A panic would keep its directory.
+                drop(cluster);
+                panic!("the emptied group stays full");
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        last_commit_time = Instant::now();
+        assert!(writer.write_keys(0..KEYS_PER_COMMIT, None).await);
+    }
+}
+
 /// Returns the peak resident memory of each shard replica.
 fn list_peak_bytes(cluster: &Cluster) -> Vec<usize> {
     let status: Value =

@@ -72,7 +72,7 @@ pub(crate) fn recover_node(
             node.start_after_recovery(rand::random(), recovery)
                 .map_err(create_error)?;
             if recovery.lost_log_end.is_some() {
-                supply_salvaged_entries(path, &mut node, &create_node);
+                supply_salvaged_entries(path, recovery.is_witness, &mut node, &create_node);
             }
         }
         Ok((node, writer))

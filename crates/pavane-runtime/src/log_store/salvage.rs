@@ -117,10 +117,11 @@ fn export_run(
     path: &Path,
     run: &Range<u64>,
     (mut node, assumes_genesis): (Node, bool),
+    is_witness: bool,
 ) -> Option<Vec<Vec<u8>>> {
     let (mut records, mut end_offset) = (BTreeMap::new(), 0);
-    // Index 0 would make the first element the base of the log.
-    let mut first_index = u64::from(assumes_genesis);
+    // Index 0 would make the first element a base that a checkpoint follows.
+    let mut first_index = u64::from(assumes_genesis || is_witness);
     for (offset, record) in iter_intact_records(path).take_while(|pair| pair.0 < run.end) {
         if offset != end_offset && end_offset > 0 {
             first_index = first_index.max(read_gauge(&node, "log_last_index")? + 1);
@@ -149,6 +150,7 @@ fn export_run(
 /// Passes the intact entries of its last corrupt log to the started `node`, whose directory is at `path`.
 pub(crate) fn supply_salvaged_entries(
     path: &Path,
+    is_witness: bool,
     node: &mut Node,
     create_node: impl Fn() -> Node,
 ) {
@@ -159,7 +161,8 @@ pub(crate) fn supply_salvaged_entries(
         let runs = list_last_runs(path).into_iter();
         for chunk in runs
             .filter_map(|run| {
-                iter_replay_nodes(&create_node).find_map(|node| export_run(path, &run, node))
+                iter_replay_nodes(&create_node)
+                    .find_map(|node| export_run(path, &run, node, is_witness))
             })
             .flatten()
         {

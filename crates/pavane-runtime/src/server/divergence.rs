@@ -1,62 +1,85 @@
 //! Lets a replica rejoin whose disk has missed a recovery, and keeps its log for the operator
 //! (journal/bugs/uncommitted-entry-stops-as-diverged.md).
 //!
-//! The entries that the group lacks are committed only if another disk was rolled back, which no node can tell. The
-//! group continues without them in either case, so the replica votes again, and reports them until their files are deleted.
+//! The entries that the group lacks are committed only if another disk was rolled back, which the replica cannot tell.
+//! If the group serves without them, the replica votes again, and reports them until their files are deleted. A group
+//! that refuses may have detected their loss, so the log then stays in place.
 
 use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pavane_wal::{Directory, Identity};
 
 use super::Server;
 use crate::NodeError;
+use crate::replica_group::ReplicaGroup;
 
-/// The time for which the replica first reports its last commit, which stops the peers that contradict it.
-const REPORT_DURATION: Duration = Duration::from_secs(1);
+/// The time before each query of the group. The replica meanwhile reports its last commit, which stops the peers that contradict it.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct DivergenceState {
-    /// Whether the group can supply all data of this node.
-    can_replace_log: bool,
-    /// The time since which the replica has been stopped.
-    stop_time: Option<Duration>,
+    /// Given if it can supply all data of this node.
+    group: Option<ReplicaGroup>,
+    /// The time of the next query, while the replica is stopped.
+    query_time: Option<Duration>,
+    query: Option<JoinHandle<bool>>,
+    is_group_serving: bool,
     /// The logs that this or an earlier process has set aside.
     paths: Vec<PathBuf>,
 }
 
 impl DivergenceState {
     /// `path` is the node's directory.
-    pub fn load(path: &Path, can_replace_log: bool) -> pavane_wal::Result<Self> {
+    pub fn load(path: &Path, group: Option<ReplicaGroup>) -> pavane_wal::Result<Self> {
         Ok(Self {
-            can_replace_log,
-            stop_time: None,
+            group,
+            query_time: None,
+            query: None,
+            is_group_serving: false,
             paths: Directory::list_diverged_directories(path)?,
         })
     }
 
-    pub fn describe_problem(&self) -> Option<String> {
-        let path = self.paths.iter().find(|path| path.exists())?.display();
+    /// Adds the report of a log that was set aside to the node's other `problem`.
+    pub fn extend_problem(&self, problem: Option<String>) -> Option<String> {
+        let Some(path) = self.paths.iter().find(|path| path.exists()) else {
+            return problem;
+        };
+        let prefix = problem.map_or("it votes again, but".to_owned(), |text| text + ". Also,");
         Some(format!(
-            "it votes again, but {path} has entries that its group's leader lacks, from before a recovery without that \
-             disk. They are committed only if another replica's disk was rolled back. If none was, delete that directory. \
-             Otherwise stop the group, and put all current data directories back"
+            "{prefix} {} has entries that its group's leader lacks, from before a recovery without that disk. They are \
+             committed only if another replica's disk was rolled back. If none was, delete that directory. To keep them, \
+             stop the cluster, move its files to its parent, move away the directories of all other replicas of the group, \
+             and run `pavane cluster accept-loss` on every machine",
+            path.display()
         ))
+    }
+
+    /// Returns whether a query has found that the group serves.
+    fn poll_group(&mut self, now: Duration) -> bool {
+        if let Some(query) = self.query.take_if(|query| query.is_finished()) {
+            self.is_group_serving = query.join().unwrap_or(false);
+            self.query_time = None;
+        }
+        if now >= *self.query_time.get_or_insert(now + QUERY_INTERVAL)
+            && self.query.is_none()
+            && let Some(mut group) = self.group.clone()
+        {
+            let builder = thread::Builder::new().name("divergence".to_owned());
+            self.query = builder.spawn(move || group.has_serving_leader()).ok();
+        }
+        self.is_group_serving
     }
 }
 
 impl Server {
     /// Whether this replica must open again without its log.
     pub(super) fn is_log_replacement_due(&mut self) -> bool {
-        let state = &mut self.divergence;
-        let is_stopped = state.can_replace_log
-            && self.stop_time.is_none()
+        self.stop_time.is_none()
             && self.node.get_voting() == Some(false)
-            && self
-                .node
-                .list_gauges()
-                .contains_key("log_unproven_divergence");
-        state.stop_time = is_stopped.then(|| state.stop_time.unwrap_or(self.now));
-        (state.stop_time).is_some_and(|time| self.now >= time + REPORT_DURATION)
+            && (self.node.list_gauges()).contains_key("log_unproven_divergence")
+            && self.divergence.poll_group(self.now)
     }
 
     /// Closes this node, and sets its log aside if `is_log_replaced`.

@@ -117,6 +117,7 @@ impl Server {
             )
         })?;
 
+        let divergence = DivergenceState::load(&path, replica_group.clone())?;
         let cleaner = replica_group.map(|group| CorruptFileCleaner::spawn(path.clone(), group));
         let corrupt_file_cleaner = cleaner.transpose()?;
 
@@ -207,7 +208,7 @@ impl Server {
             durable_work_time: Duration::ZERO,
             transferable_time: None,
             forced_checkpoint_time: Duration::ZERO,
-            divergence: DivergenceState::load(&path, is_replica)?,
+            divergence,
             pressure_sampler: share.spans_machines.then(Default::default),
             warning_count: (0, 0),
             input_buffer: Vec::new(),

@@ -47,14 +47,12 @@ impl Server {
 
     /// The roles of a replica report no stalled write, since it keeps appending in memory.
     fn describe_problem(&self) -> Option<String> {
-        let problem = self.get_problem().map(str::to_owned);
-        problem
-            .or_else(|| self.divergence.describe_problem())
-            .or_else(|| {
-                let seconds = self.storage.get_job_start()?.elapsed().as_secs();
-                (seconds >= STALLED_WRITE_SECONDS)
-                    .then(|| format!("a write to its disk has not completed for {seconds} s"))
-            })
+        let problem = self.get_problem().map(str::to_owned).or_else(|| {
+            let seconds = self.storage.get_job_start()?.elapsed().as_secs();
+            (seconds >= STALLED_WRITE_SECONDS)
+                .then(|| format!("a write to its disk has not completed for {seconds} s"))
+        });
+        self.divergence.extend_problem(problem)
     }
 
     pub(super) fn is_serving(&self) -> bool {

@@ -28,7 +28,8 @@ The macro cannot tell which types are `Copy`. The first version took nine variab
 
 **Test.** `a_moved_variable_can_be_assigned_again_in_a_later_step` in `local_code.rs`, which failed with E0382.
 
-**Cost.** A procedure has another fingerprint if it passes a mutable variable of its own `Copy` type by value, and only assigns it after the next step.
+The second version took each type for a moved one unless it was spelled like a known `Copy` type. A model that reviewed it had the stored instances of 0.6.0 refused for an alias of `u64`, which is worse than the rustc error.
+Only types that spell a known owning one, such as `Vec` or `String`, count now, so no program that compiled before changes. `a_frame_keeps_a_variable_of_a_copy_alias_that_was_passed_by_value` failed before.
 
-**Still open.** The macro sees no signatures. So it misses a move by a pattern, a macro, a field, or a method other than `into*`, `try_into`, `unwrap*` and `expect*`.
+**Still open.** The macro sees no signatures. So it misses the move of a variable of your own type, and one by a pattern, a macro, a field, or a method other than `into*`, `try_into`, `unwrap*` and `expect*`.
 An assignment inside an `if` of local code, or in a `par` block, still counts as a use. `a_variable_that_a_method_consumes_can_be_assigned_again` is expected to fail. A new `let` avoids the error.

@@ -9,16 +9,15 @@ use crate::program::{ActionKind, Code, Effect, Procedure, VariableId};
 use crate::source_text::format_tokens;
 use std::collections::BTreeSet;
 
-/// The words that spell only `Copy` types. The compiler sees no definition of a type.
-const COPY_TYPE_WORDS: &str = "u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize f32 f64 bool Option Result Member BootNonce";
+/// A type with one of these words is not `Copy`. Any other may be, since the compiler sees no definition of a type.
+const OWNING_TYPE_WORDS: &str =
+    "Vec VecDeque String Box Rc Arc BTreeMap BTreeSet Bytes ByteString MemberMap MemberSet";
 
-fn has_copy_type(procedure: &Procedure, variable: VariableId) -> bool {
+fn may_have_copy_type(procedure: &Procedure, variable: VariableId) -> bool {
     let spelling = format_tokens(&procedure[variable].ty);
-    let mut words = spelling.split(|character: char| !character.is_alphanumeric());
-    words.all(|word| {
-        !word.starts_with(char::is_alphabetic)
-            || COPY_TYPE_WORDS.split(' ').any(|listed| listed == word)
-    })
+    let mut words =
+        spelling.split(|character: char| !character.is_alphanumeric() && character != '_');
+    !words.any(|word| OWNING_TYPE_WORDS.split(' ').any(|listed| listed == word))
 }
 
 fn list_codes<'a>(procedure: &'a Procedure, vertex: &Vertex) -> Vec<&'a Code> {
@@ -55,7 +54,7 @@ fn list_moved(procedure: &Procedure, vertex: &Vertex) -> Vec<VariableId> {
     let mut moved = Vec::new();
     for code in list_codes(procedure, vertex) {
         let mut candidates = code.variables.clone();
-        candidates.retain(|&id| procedure[id].is_mutable && !has_copy_type(procedure, id));
+        candidates.retain(|&id| procedure[id].is_mutable && !may_have_copy_type(procedure, id));
         if candidates.is_empty() {
             continue;
         }

@@ -78,3 +78,28 @@ fn a_moved_variable_can_be_assigned_again_in_a_later_step() {
     });
     case::create_explorer().assert_outcomes(&["a:213"]);
 }
+
+/// Version 0.6.0 has stored frames with such a variable.
+#[test]
+fn a_frame_keeps_a_variable_of_a_copy_alias_that_was_passed_by_value() {
+    mod case {
+        use pavane::prelude::*;
+        type Offset = u64;
+        choreography! {
+            protocol Case;
+            role Peer { offsets: Vec<u64> }
+            node peer { Peer }
+
+            durable on request run() at a: Peer {
+                let mut offset: Offset = a.(7_654_321);
+                a.{ self.offsets.push(offset); }
+                sleep a.(Duration::from_secs(1));
+                a.{ offset = 1; self.offsets.push(offset); }
+            }
+        }
+    }
+    let mut cluster = Cluster::start(case::describe_system(), case::nodes::peer(), 1);
+    cluster.send_request(0, case::run::Request {});
+    let mut frames = cluster.nodes[0].list_frames();
+    assert!(frames.any(|status| format!("{:?}", status.frame).contains("7654321")));
+}

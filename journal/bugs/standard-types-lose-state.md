@@ -24,3 +24,6 @@ the sharing of an `Rc`, and whether a `Cow` borrows. A NaN has no encoding.
 The JSON form of `UnscopedAddressV6` is an object. What an earlier release has dropped stays lost.
 
 **Tests.** `a_standard_type_whose_encoding_omits_state_is_an_error` in `crates/pavane/tests/language/compile_errors.rs`, and `crates/pavane/tests/storage/standard_types.rs`, whose fixture the build before this fix wrote.
+
+**Host calls.** A model that reviewed the fix still lost both states in the result of a host call, which needed only an encoding. Its arguments and result now need a schema:
+`a_host_call_cannot_have_a_type_whose_encoding_loses_state` failed before. Events still need none, and `an_event_cannot_have_a_type_whose_encoding_loses_state` is expected to fail. No fix was tried for them.

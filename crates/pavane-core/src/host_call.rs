@@ -2,17 +2,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Data, decode};
+use crate::{Data, Schema, decode};
 
 /// The request that takes [`HostCallEvent::id`] and the encoded result.
 pub const COMPLETION_REQUEST_NAME: &str = "complete_host_call";
 
 /// The arguments of an operation that the host application performs for a role, such as file I/O.
-pub trait HostCall: Data {
+pub trait HostCall: Data + Schema {
     /// Identifies the operation, also in stored frames. It must be unique in a system.
     const NAME: &'static str;
     /// The result of the operation.
-    type Output: Data;
+    type Output: Data + Schema;
 }
 
 /// The event of one attempt of a call.

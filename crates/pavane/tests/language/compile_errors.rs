@@ -504,3 +504,28 @@ fn a_region_can_enclose_procedures_that_call_each_other_by_their_paths() {
     let run = "yield a; wait a.(self.count > 0); call self::relay() at a;";
     assert_eq!(compile_call_chain(caller, relay, run, false), "");
 }
+
+#[test]
+fn a_host_call_cannot_have_a_type_whose_encoding_loses_state() {
+    let compile_call = |output| {
+        compile_source(&format!(
+            "#[pavane::data] pub struct Reserve;
+            impl pavane::host::HostCall for Reserve {{ const NAME: &'static str = \"reserve\"; type Output = {output}; }}"
+        ))
+    };
+    assert_eq!(compile_call("std::ops::Range<u8>"), "");
+    for output in ["std::ops::RangeInclusive<u8>", "std::net::SocketAddr"] {
+        assert!(compile_call(output).contains("has no schema"), "{output}");
+    }
+}
+
+/// An open bug: an event needs no schema.
+#[test]
+#[should_panic(expected = "the event compiles")]
+fn an_event_cannot_have_a_type_whose_encoding_loses_state() {
+    let errors = compile_source(
+        "use pavane::prelude::*;
+        choreography! { protocol Shop; role Peer {} on start begin at a: Peer { emit a.(1..=1_u32); } }",
+    );
+    assert!(!errors.is_empty(), "the event compiles");
+}

@@ -44,5 +44,8 @@ The scenarios `salvaged-*` pass runs to the replicas as the runtime does, and ca
 
 **Cost.** Up to two replays of the corrupt log for each run, at each start until the replica votes.
 
+**Open.** If the intact replica has an uncommitted tail, and the corrupt logs have two later terms with gaps in the first, no run may replace that tail. A model that wrote none of the code found this after the protocol was frozen for a release.
+An untried fix lets a run replace entries if overlapping runs connect it to one of the last term. `corrupt_logs_of_two_later_terms_replace_the_uncommitted_entry_of_the_intact_replica` is expected to fail.
+
 **What no fix can cover.** If the damaged record is the last one that changed the log, nothing shows where that ended. If that holds for a majority, any commit may be missing, so the group stops until `accept-loss`.
 The bounds of 256 MiB and 16 runs are limits of this implementation.

@@ -32,7 +32,11 @@ The follower's report then forces a checkpoint, and says that the pass needs no 
 `follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_root` covers the skip, and `follower_without_space_waits_for_a_checkpoint_unless_its_entries_fit` the wait.
 No scenario does, since the checker has no disk space and retains no entry behind a checkpoint. The follower loses its part of the global log, and its group may refuse growth while it waits.
 
-**Remains.** A group whose share of `min_retained_bytes` exceeds its memory or disk stays full. The guarantees promise that end of the log, and only later commits displace it, which the shortage refuses.
+**Remains.** If the leader fails before that follower has caught up, the group cannot commit the checkpoint that would fit, and waits for the leader. An adoption from a witness states no space, and still fills the disk.
+A model that wrote none of the code found both after the protocol was frozen for a release. An untried fix keeps pacing the passes by the last report of a stopped replica.
+`follower_with_a_smaller_disk_completes_a_majority_after_overwrites_as_root` is expected to fail.
+
+A group whose share of `min_retained_bytes` exceeds its memory or disk stays full. The guarantees promise that end of the log, and only later commits displace it, which the shortage refuses.
 On disk no fix keeps both the promise and the limit. In memory one exists, and was not built: serve that end from the disk. The checkpoints carry it to emptied replicas, so it would change the stored state of every shard.
 `emptied_group_takes_a_key_although_its_retained_log_exceeds_the_limit` is expected to fail.
 A limit of a hidden parent that is set after the node's start is missed, and version 2 shows none.

@@ -481,9 +481,8 @@ async fn majority_without_its_first_segments_and_their_metadata_recovers() {
     }
 }
 
-/// Lets the group recover without the leader's disk, which alone has commit 2, and puts that back. Returns the stopped
-/// leader and its followers.
-async fn return_absent_disk() -> (Cluster, String, Vec<String>) {
+/// Kills all nodes while only the leader has commit 2. Returns that leader and its followers.
+async fn stop_with_uncommitted_entry() -> (Cluster, String, Vec<String>) {
     let cluster = start_cluster();
     let (client, mut followers) = (
         cluster.create_client(),
@@ -508,6 +507,40 @@ async fn return_absent_disk() -> (Cluster, String, Vec<String>) {
         () = storage => {}
     }
     cluster.apply_action("kill", &cluster.list_nodes("name", |_| true));
+    (cluster, leader, followers)
+}
+
+/// An open bug. Only a run of the last term may replace the uncommitted entry, and none of those reaches back to it.
+#[tokio::test]
+#[should_panic(expected = "its stored data is lost")]
+async fn corrupt_logs_of_two_later_terms_replace_the_uncommitted_entry_of_the_intact_replica() {
+    let (cluster, leader, followers) = stop_with_uncommitted_entry().await;
+    cluster.apply_action(
+        "start",
+        &cluster.list_nodes("name", |node| node["name"] != *leader),
+    );
+    let client = cluster.create_client();
+    for numbers in [3..7, 7..8] {
+        for number in numbers {
+            commit_value(&client, number).await;
+        }
+        cluster.apply_action("kill", &followers);
+        cluster.apply_action("start", &followers);
+    }
+    cluster.apply_action("kill", &followers);
+    corrupt_log(&cluster, &followers[0], 4);
+    corrupt_log(&cluster, &followers[1], 5);
+    let output = cluster
+        .create_pavane_command(&["up", "--timeout", "5"])
+        .output();
+    // A panic would keep its directory.
+    drop(cluster);
+    expect_success(output.unwrap());
+}
+
+/// Like [`stop_with_uncommitted_entry`]. The group then recovers without the leader's disk, which is put back.
+async fn return_absent_disk() -> (Cluster, String, Vec<String>) {
+    let (cluster, leader, followers) = stop_with_uncommitted_entry().await;
     cluster.run_pavane(&["down"]);
     let (path, unmounted_path) = (
         get_node_path(&cluster, &leader),

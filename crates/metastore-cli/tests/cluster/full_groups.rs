@@ -296,11 +296,12 @@ impl Drop for SmallDisk {
     }
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_root() {
+/// Overwrites more than the disk of a stopped follower takes. Returns that disk, the follower and the leader.
+async fn overflow_stopped_follower(
+    cluster: &Cluster,
+    is_rejoined: bool,
+) -> (SmallDisk, String, String) {
     const KEY_GROUP_COUNT: usize = 160;
-    let cluster = Cluster::start_topology(create_topology(None));
     let leader = cluster.wait_for_leader("shard-0");
     let followers = cluster.list_nodes("name", |node| {
         node["kind"] == "shard" && node["name"] != *leader
@@ -310,6 +311,12 @@ async fn follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_ro
     let mut command = Command::new("mount");
     command.args(["-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs"]);
     expect_success(command.arg(&disk.0).output().unwrap());
+    if is_rejoined {
+        cluster.run_pavane(&["up"]);
+        cluster.apply_action("kill", &followers[..1]);
+        // Its report counts for 5 s.
+        tokio::time::sleep(Duration::from_secs(6)).await;
+    }
 
     let mut writer = RandomWriter {
         client: cluster.create_client(),
@@ -318,10 +325,40 @@ async fn follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_ro
     for index in 0..8 * KEY_GROUP_COUNT {
         assert!(writer.write_group(index % KEY_GROUP_COUNT).await);
     }
-    cluster.apply_action("start", &followers[..1]);
+    (disk, followers[0].clone(), leader)
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_root() {
+    let cluster = Cluster::start_topology(create_topology(None));
+    let (_disk, follower, leader) = overflow_stopped_follower(&cluster, false).await;
+    cluster.apply_action("start", &[follower]);
     cluster.run_pavane(&["status", "--wait", "--timeout", "120"]);
     cluster.apply_action("kill", &[leader]);
+    let mut writer = RandomWriter {
+        client: cluster.create_client(),
+        state: 1,
+    };
     assert!(writer.write_keys(0..1, None).await);
+}
+
+/// An open bug. Only a new checkpoint would fit, and the group cannot commit one without that follower.
+#[tokio::test]
+#[ignore = "needs root"]
+#[should_panic(expected = "the majority answers no read")]
+async fn follower_with_a_smaller_disk_completes_a_majority_after_overwrites_as_root() {
+    let cluster = Cluster::start_topology(create_topology(None));
+    let (disk, follower, leader) = overflow_stopped_follower(&cluster, true).await;
+    cluster.apply_action("kill", &[leader]);
+    cluster.apply_action("start", &[follower]);
+    let client = cluster
+        .create_client()
+        .with_timeout(Duration::from_secs(15));
+    let result = client.read_keys(vec!["absent".into()]).await;
+    // A panic would keep its directory.
+    drop((disk, cluster));
+    result.expect("the majority answers no read");
 }
 
 #[tokio::test]

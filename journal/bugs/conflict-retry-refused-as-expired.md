@@ -30,6 +30,7 @@ client by then. That retry must get `expired`, as it does from those versions, b
 2. Another client wrote the same values, the request had a true conflict, and S dropped other outcomes of its client.
 
 Once the log entry is trimmed, neither a key nor a client's floor names the writer. `conflict` would be a wrong answer in the first history, and `expired` is wrong in neither.
+`an_unconfirmed_conflict_of_version_0_4_0_outlasts_the_outcomes_of_another_shard` shows those votes, and is expected to fail. An attempt to show it on the stored cluster of 0.4.0 got the conflict.
 
 ## Tests and cost
 

@@ -409,4 +409,18 @@ mod tests {
             assert_eq!(vote.tally.get_outcome(false), Some(Outcome::WRONG_GROUP));
         }
     }
+
+    /// An open bug: the other shard may have forgotten a commit of version 0.2.0, which leaves the same data.
+    #[test]
+    #[should_panic(expected = "the retry does not get its conflict")]
+    fn an_unconfirmed_conflict_of_version_0_4_0_outlasts_the_outcomes_of_another_shard() {
+        let [home, other] = [Outcome::Conflict, Outcome::Expired]
+            .map(|outcome| Vote::new(VoteOutcome::Rejected(outcome)));
+        let outcome = home.join(other).tally.get_outcome(true);
+        assert_ne!(
+            outcome,
+            Some(Outcome::Expired),
+            "the retry does not get its conflict"
+        );
+    }
 }

@@ -450,6 +450,8 @@ fn a_timeout_that_only_a_fault_shortens_has_its_own_duration() {
                     .send("worker", request.clone()),
             )
             .allow_restarts("worker", 1, &[Disk::Intact])
+            // A retry would arm its timeout in the continuation, not in a state of the search.
+            .allow_refusals("fetch_again")
             .require_progress_with_all_procedures();
         [!cluster.is_answered(1, &request), has_violation(scenario)]
     });

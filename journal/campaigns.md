@@ -152,6 +152,46 @@ An undecided outcome is neither confirmed nor refuted.
 Each stopped round waited for one batch of 25 programs. The slowest had seed 200359, one of whose steps has thousands of outcomes;
 the verification of symmetry of `af80b27` is quadratic in that number.
 
+### A short run at `90636269`
+
+On 4 cores of a shared machine, from seed 700000: `--differential --count 100`, and `--count 200 --planted-count 4`.
+
+| Outcome of 100 programs | Reached | Undecided | Missed |
+|---|---|---|---|
+| Final state | 766 | 34 | 0 |
+| Final state, not pruned | 76 | 24 | 0 |
+| Final state, by the decoupled engine | 193 | 7 | 0 |
+| Records of a deposed leader | 30 | 4 | 0 |
+| A request that never ends | 8 | 0 | 0 |
+
+The 200 conformance programs had 1,839,425 states and 22,328 compared executions; 181 were explored exhaustively. Of 16 planted bugs, all but one dropped label were detected.
+One program failed, seed 700379, by a fault of the oracle. A name decided a branch in which another name's timeout could `return`, so it has to await a label after the branch, but the oracle
+required one atomic step across it. It now does so only if that name alone decides every jump. The seed then passed, and the same 15 planted bugs were detected, with all four split steps.
+
+### The effects of faults, with each fix undone
+
+Each change was made to the checker alone, and `cargo test -p pavane-conformance --test effects` run. The last three tests were added because no test failed, or none had such a wait.
+
+| Undone | Tests that fail |
+|---|---|
+| A failover expires every timeout that awaits its group | `one_failover_expires_the_same_timeouts` |
+| A durable message can die with its sender | `a_durable_message_ends_with_a_sender_that_never_returns` |
+| A lost response is retried | `the_retry_after_a_lost_response_has_the_same_result` |
+| A frame that awaits a loop is abandoned without keepalives | The three tests of pauses |
+| Early messages are reclaimed | `the_same_early_messages_are_reclaimed` |
+| The collector runs for a frame with a permit | `the_collector_releases_the_same_permits` |
+| A failover expires a wait that watches the leader | `a_failover_expires_the_same_waits` |
+| A restart repeats a node's durable messages to itself | `a_durable_message_to_its_own_node_survives_a_restart` |
+| A state has the durations of its armed timers | `a_timeout_that_only_a_fault_shortens_has_its_own_duration` |
+
+Host calls have a comparison, but no fix to undo. The false passes of symmetry, views and vacuity have no counterpart on production nodes, and tests of their own in pavane-checker.
+
+## An installation outside the checkout
+
+At `65130712`, once from a local git URL and once from the archives of `cargo package`, which replaced the registry. Both builds were unoptimized. The crate came from `pavane new`, and had a replicated role,
+the log, `itertools`, `hex`, `sha2`, `thiserror` and `serde_json`. Its scenarios with `run_unreplicated` and with a log of three replicas were `passed, complete, compositional`.
+The nightly gate passed with `--require-coverage`, `--mutations` and `--merge`. Four nodes served it, and kept its data across a restart. The first attempt found [a false rejection](bugs/downcast-counts-as-interior-mutability.md).
+
 ## Generated mutants
 
 These are samples (`--sample 240 --time-limit 2`) as of `f8c90eb`, under the quick suites of each crate and of the crates that use it, without

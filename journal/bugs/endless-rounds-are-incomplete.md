@@ -12,6 +12,9 @@ Testing the deadline before the step limit would make every timeout above ten mi
 that ends at the next count (`a_wait_beside_an_unbounded_counter_is_undecided_whether_or_not_it_ends`). `set_progress_deadline` shortens it. The tables of the transitions never free an id, so
 freeing the states of a continuation was not tried.
 
-**Tests.** `parity/progress_deadline.rs`. The one with the default deadline is ignored for its time.
+The store's case is one of memory. With a log that awaits all replicas, `handoff-with-failed-shard` is a violation after 293 s with `--threads 1 --memory 24G`, and had 13.5 GB resident near its end.
+Its retries run for 257 virtual seconds, since the deadline of 10 s applies only at the step limit. Each further thread can run such a continuation, so that mutation is not in the suite.
+
+**Tests.** `parity/progress_deadline.rs`. The one with the default deadline is ignored for its time, and `endless_rounds_before_a_distant_deadline_are_a_violation` is expected to fail.
 
 **Cost.** Such a run takes up to 100 times as many steps, and keeps their states.

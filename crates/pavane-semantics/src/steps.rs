@@ -23,8 +23,9 @@ type LastTags = BTreeMap<Name, u32>;
 #[derive(Default)]
 struct Effects {
     acting_names: BTreeSet<Name>,
-    /// The labels of the enclosing loops that its jumps target, and `None` for a `return`.
-    jumps: BTreeSet<Option<usize>>,
+    /// The labels of the enclosing loops that its jumps target, and `None` for a `return`. Each has the
+    /// deciders of the blocks around it, and `None` for a block without one.
+    jumps: BTreeMap<Option<usize>, BTreeSet<Option<Name>>>,
 }
 
 #[derive(Default)]
@@ -67,12 +68,18 @@ impl Walker {
     /// Keeps the tags of the names that pass the blocks without a label, and restores `outer`.
     fn leave_blocks(&mut self, outer: Effects, decider: Option<Name>, last_tags: &mut LastTags) {
         let effects = &mut self.effects;
+        for deciders in effects.jumps.values_mut() {
+            deciders.insert(decider);
+        }
+        // A name that does not decide a jump alone awaits a label that says whether it continues.
         last_tags.retain(|&name, _| {
             !effects.acting_names.contains(&name)
-                && (effects.jumps.is_empty() || Some(name) == decider)
+                && (effects.jumps.values().flatten()).all(|&other| other == Some(name))
         });
         effects.acting_names.extend(outer.acting_names);
-        effects.jumps.extend(outer.jumps);
+        for (target, deciders) in outer.jumps {
+            effects.jumps.entry(target).or_default().extend(deciders);
+        }
     }
 
     fn walk_block(&mut self, block: &Block, last_tags: &mut LastTags) {
@@ -125,13 +132,13 @@ impl Walker {
                 self.leave_blocks(outer, None, last_tags);
             }
             Statement::Break(label) | Statement::Continue(label) => {
-                self.effects.jumps.insert(Some(*label));
+                self.effects.jumps.entry(Some(*label)).or_default();
             }
             Statement::Return(value) => {
                 if let Some(value) = value {
                     self.add_evaluation(0, value, last_tags);
                 }
-                self.effects.jumps.insert(None);
+                self.effects.jumps.entry(None).or_default();
             }
             Statement::Pause { name, .. } => self.end_step(*name, last_tags),
             Statement::Wait { name, timeout, .. } => {

@@ -545,3 +545,21 @@ fn a_step_whose_change_has_no_encoding_is_suspended_at_its_second_panic() {
         has_encoding_panic = suspensions.is_writing_record.get();
     }
 }
+
+#[test]
+#[should_panic(expected = "the node has panicked again")]
+fn a_durable_start_procedure_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
+    assert_start_does_not_repeat_panic(11);
+}
+
+#[test]
+#[should_panic(expected = "the node has panicked again")]
+fn a_volatile_start_procedure_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
+    assert_start_does_not_repeat_panic(12);
+}
+
+#[test]
+#[should_panic(expected = "the node has panicked again")]
+fn a_loop_does_not_repeat_the_panic_of_an_instance_that_it_spawns() {
+    RestartedNode::restart_after_panic(spawn_in_loop::Request {});
+}

@@ -52,6 +52,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
             create("read")
                 .add_setup(Setup::request("gateway", transaction.clone()))
                 .add_request("gateway", create_read(&[0, 1])),
+            create("single-read")
+                .add_setup(Setup::request("gateway", transaction.clone()))
+                .add_request("gateway", create_read(&[1])),
             create("handoff")
                 .add_setup(Setup::request("gateway", acquisition.clone()))
                 .add_request("gateway", handoff.clone())

@@ -51,16 +51,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
         races::list_scenarios(),
         refusals::list_scenarios(),
         reroutes::list_scenarios(),
+        restores::list_scenarios(),
         retries::list_scenarios(),
         scripts::list_scenarios(),
         shortages::list_scenarios(),
         slow_holders::list_scenarios(),
         whole_store::list_scenarios(),
-        vec![
-            fleet::create_scenario(),
-            restores::create_scenario(),
-            restores::create_lost_decision(),
-        ],
+        vec![fleet::create_scenario(), restores::create_lost_decision()],
     ];
     Vec::from_iter((groups.into_iter().flatten()).map(Scenario::allow_sampled_variants))
 }

@@ -19,8 +19,19 @@ fn get_version(node: &NodeView) -> Option<u64> {
     Some(shard.get_newest(&find_key(0))?.1)
 }
 
-pub fn create_scenario() -> Scenario {
-    create_nodes("restore-with-unproven-entry", 1)
+/// Only the search without losses decides deadlocks.
+pub fn list_scenarios() -> Vec<Scenario> {
+    vec![
+        create_restore("restore-with-unproven-entry")
+            .allow_losses(0)
+            .limit_timeouts(0)
+            .limit_abandonments(0),
+        create_restore("restore-with-unproven-entry-and-losses").set_engine(Engine::Decoupled),
+    ]
+}
+
+fn create_restore(name: &str) -> Scenario {
+    create_nodes(name, 1)
         .set_parameter("trusts_disks", false)
         .add_setup(Setup::exclude("create_cut"))
         .add_setup(Setup::request("gateway", create_commit(1, &[], &[0])))
@@ -28,7 +39,6 @@ pub fn create_scenario() -> Scenario {
         .allow_restarts("sequencer", 1, INTACT)
         .map_recoveries("shard", mark_restore)
         .map_recoveries("sequencer", mark_restore)
-        .set_engine(Engine::Decoupled)
         .limit_starts("reconcile_ownership", 1)
         .add_global_invariant(
             "no entry gets a new version once it has a position",

@@ -34,6 +34,16 @@ pub fn list_scenarios() -> Vec<Scenario> {
         .set_parameter("window_size", 16)
         .set_suite(Suite::Extended),
         add_requests(create_whole_store("three-replicas", 3, 1)).set_suite(Suite::Nightly),
+        // The new leader and the conflict each need a report.
+        create_whole_store("conflict-with-failover", 3, 1)
+            .limit_starts("report_term", 2)
+            .add_setup(Setup::request("gateway", create_commit(2, &[], &[0])))
+            .add_request("gateway", create_transaction())
+            .expect_response(
+                "the transaction conflicts",
+                |_: &commit::Request, response| *response == CommitResponse::Conflict,
+            )
+            .set_suite(Suite::Nightly),
         add_requests(create_whole_store("busy-shards", 3, 1))
             .set_parameter("busy_commit_count", 1)
             .set_suite(Suite::Nightly),

@@ -19,7 +19,7 @@ After a power loss the record is not exact, the sector may hold an acknowledged 
 A deleted last segment with such a batch has the same effect if someone puts it back after a start.
 
 **Tests.** `deleted_segment_costs_only_its_payloads_if_a_later_one_shows_its_end` failed with "the segment is missing", `metadata_file_is_synced_without_a_further_append` with "no sync", and
-`majority_with_deleted_segments_supplies_the_commit_that_the_intact_replica_missed` with "its stored data is lost". `bad_sector_without_acknowledged_data_stops_no_replica` failed with "the log is kept". It also requires the truncation.
+`majority_with_deleted_segments_supplies_the_commit_that_the_intact_replica_missed` with "its stored data is lost". `bad_sector_stops_a_replica_only_if_it_could_hold_an_acknowledged_batch` failed with "the log is kept". It also requires the truncation.
 
 **Cost.** Each such sync commits the file system's journal, off the commit path. With more than 8 replicas on a host the interval grows by 32 ms for each, so a host makes at most about 31 rounds a second.
 Their effect on latency was not measured.

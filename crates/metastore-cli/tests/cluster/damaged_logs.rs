@@ -241,18 +241,20 @@ async fn corrupt_files_are_deleted_only_if_space_is_short_and_the_other_replicas
 }
 
 #[tokio::test]
-async fn bad_sector_without_acknowledged_data_stops_no_replica() {
+async fn bad_sector_stops_a_replica_only_if_it_could_hold_an_acknowledged_batch() {
     let cluster = start_cluster();
     let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
     let library_path = compile_library(&cluster, "failing_read");
     cluster.apply_action("kill", &names[2..]);
     // The first unused block could hold a further batch, and a later one could not.
-    for block_distance in [2, 0] {
+    for (block_distance, is_batch_acknowledged) in [(2, false), (0, false), (0, true)] {
         let (key, value) = ("key".into(), Some("value".into()));
         (client
             .commit_writes(Vec::new(), vec![Write { key, value }])
             .await)
             .unwrap();
+        // The follower answers this round only once its last batch is synced.
+        client.read_keys(vec!["key".into()]).await.unwrap();
         cluster.apply_action("kill", &names[1..2]);
         let find_unused_block = |path: PathBuf| {
             let bytes = fs::read(&path).unwrap();
@@ -262,12 +264,25 @@ async fn bad_sector_without_acknowledged_data_stops_no_replica() {
         };
         let segments = list_segments(&cluster, &names[1]).into_iter();
         let (path, offset) = segments.rev().find_map(find_unused_block).unwrap();
-        let inode = fs::metadata(&path).unwrap().ino();
+        let (inode, length) = fs::metadata(&path)
+            .map(|file| (file.ino(), file.len()))
+            .unwrap();
+        // Without its metadata, the last batch is then an unreadable one after the end of the log.
+        let offset = offset - 4096 * usize::from(is_batch_acknowledged);
+        if is_batch_acknowledged {
+            fs::remove_file(path.with_extension("meta")).unwrap();
+        }
         let mut command = cluster.create_pavane_command(&["start", &names[1]]);
         command
             .env("LD_PRELOAD", &library_path)
             .env("BAD_INODE", inode.to_string())
             .env("BAD_OFFSET", offset.to_string());
+        if is_batch_acknowledged {
+            assert_failure(command.output().unwrap(), "the log is kept");
+            assert_eq!(fs::metadata(path).unwrap().len(), length);
+            cluster.run_pavane(&["start", &names[1]]);
+            continue;
+        }
         expect_success(command.output().unwrap());
         // Otherwise a batch there would overlap the next segment once it is readable again.
         assert!(block_distance > 0 || fs::metadata(path).unwrap().len() == offset as u64);

@@ -311,28 +311,28 @@ async fn overflow_stopped_follower(
     let mut command = Command::new("mount");
     command.args(["-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs"]);
     expect_success(command.arg(&disk.0).output().unwrap());
+    let mut writer = RandomWriter {
+        client: cluster.create_client(),
+        state: 1,
+    };
     if is_rejoined {
+        for index in 0..KEY_GROUP_COUNT {
+            assert!(writer.write_group(index).await);
+        }
         cluster.run_pavane(&["up"]);
         cluster.apply_action("kill", &followers[..1]);
         // Its report counts for 5 s.
         tokio::time::sleep(Duration::from_secs(6)).await;
     }
-
-    let mut writer = RandomWriter {
-        client: cluster.create_client(),
-        state: 1,
-    };
     for index in 0..8 * KEY_GROUP_COUNT {
         assert!(writer.write_group(index % KEY_GROUP_COUNT).await);
     }
     (disk, followers[0].clone(), leader)
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_root() {
+async fn verify_short_catch_up(is_rejoined: bool) {
     let cluster = Cluster::start_topology(create_topology(None));
-    let (_disk, follower, leader) = overflow_stopped_follower(&cluster, false).await;
+    let (_disk, follower, leader) = overflow_stopped_follower(&cluster, is_rejoined).await;
     cluster.apply_action("start", &[follower]);
     cluster.run_pavane(&["status", "--wait", "--timeout", "120"]);
     cluster.apply_action("kill", &[leader]);
@@ -341,6 +341,18 @@ async fn follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_ro
         state: 1,
     };
     assert!(writer.write_keys(0..1, None).await);
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn follower_with_a_smaller_disk_skips_the_overwrites_that_do_not_fit_as_root() {
+    verify_short_catch_up(true).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn follower_with_a_smaller_disk_and_no_log_skips_the_overwrites_as_root() {
+    verify_short_catch_up(false).await;
 }
 
 /// An open bug. Only a new checkpoint would fit, and the group cannot commit one without that follower.

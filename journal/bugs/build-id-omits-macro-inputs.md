@@ -18,6 +18,8 @@ It omits `Cargo.toml`, which derives read for the names of crates and which hold
 | Refuse macros of other crates | That includes the derives of serde and Borsh |
 
 **Not covered.** A macro's reads of the environment, of the network or through a child process, and a compilation by a server such as sccache's.
+A model that wrote none of the code then found more: the entries of a directory, a file that is opened read-write, and an absent file. No fix was tried for those, and
+`id_depends_on_a_directory_that_a_procedural_macro_lists` is expected to fail.
 
 **Test.** `id_depends_on_a_file_that_a_procedural_macro_reads`.
 

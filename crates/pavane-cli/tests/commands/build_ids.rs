@@ -294,26 +294,46 @@ fn create_dependent_project() -> Project {
     project
 }
 
-#[test]
-fn id_depends_on_a_file_that_a_procedural_macro_reads() {
+/// Creates a project whose procedural macro expands to `expression`, a string that may use the macro's `directory`.
+fn create_macro_project(name: &str, expression: &str) -> Project {
     let source = DECISION_SOURCE.replace("u8 = 1", "u8 = codes::read_code!()");
-    let project = create_project("macro-input", &source, "");
+    let project = create_project(name, &source, "");
     let dependencies = "[dependencies]\ncodes = { path = 'codes' }";
     project.replace_text("Cargo.toml", "[dependencies]", dependencies);
     let manifest = "package = { name = 'codes', edition = '2024' }\nlib = { proc-macro = true }";
     write_file(&project, "codes/Cargo.toml", manifest);
-    let library = r#"#[proc_macro]
-        pub fn read_code(_: proc_macro::TokenStream) -> proc_macro::TokenStream {
-            let path = concat!(env!("CARGO_MANIFEST_DIR"), "/code.txt");
-            std::fs::read_to_string(path).unwrap().parse().unwrap()
-        }"#;
-    write_file(&project, "codes/src/lib.rs", library);
+    let library = format!(
+        r#"#[proc_macro]
+        pub fn read_code(_: proc_macro::TokenStream) -> proc_macro::TokenStream {{
+            let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR"));
+            {expression}.parse().unwrap()
+        }}"#
+    );
+    write_file(&project, "codes/src/lib.rs", &library);
+    project
+}
+
+#[test]
+fn id_depends_on_a_file_that_a_procedural_macro_reads() {
+    let expression = r#"std::fs::read_to_string(directory.join("code.txt")).unwrap()"#;
+    let project = create_macro_project("macro-input", expression);
     let [old_id, new_id, restored_id] = ["1", "0", "1"].map(|code| {
         write_file(&project, "codes/code.txt", code);
         get_build_id(&project, &[])
     });
     assert_ne!(old_id, new_id, "the id omits the file");
     assert_eq!(old_id, restored_id);
+}
+
+#[test]
+#[should_panic(expected = "the id omits the directory")]
+fn id_depends_on_a_directory_that_a_procedural_macro_lists() {
+    let expression = "directory.read_dir().unwrap().count().to_string()";
+    let project = create_macro_project("macro-directory", expression);
+    let old_id = get_build_id(&project, &[]);
+    write_file(&project, "codes/added.txt", "");
+    let new_id = get_build_id(&project, &[]);
+    assert_ne!(old_id, new_id, "the id omits the directory");
 }
 
 #[test]

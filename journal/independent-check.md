@@ -296,3 +296,8 @@ The power loss is that of the shim, which here also skips the background syncs o
 The first run of the failing reads found [a new bug](bugs/transient-read-errors-stall-group.md).
 
 A restored backup is not compared with the log, since the restored cluster decides the running commits by itself. It must have each commit that had ended before the command, no refused or later one, and no part of a transaction.
+
+## A false violation after a shortage
+
+In one loaded run, the schedule of shortages reported a stale read: a lease was absent, and no entry of the log had freed it. The log ended three positions after the last entry that the test had read.
+The final read of the retained log began at a position that expired just then, and skipped the rest of its 4,096 positions, among them those three expiries. It now continues at the new first position.

@@ -16,3 +16,5 @@ The scenario `scan-on-congested-link` catches the mutation `pages-fill-congested
 **Remains.** Replies are held until their round commits, so one interval of `reply_bytes_per_second`, 9.6 MiB by default, can enter an empty queue. Small requests wait for that much of the link:
 in one run of the original load they took up to 2.5 s, 166 scans succeeded instead of about 50, and the others were refused as `overloaded`.
 `a_burst_of_large_reads_leaves_a_slow_link_to_small_replies` in the simulation shows that burst, and is expected to fail.
+
+**Cost.** Large reads through a congested gateway wait, and are refused after `wait_timeout`.

@@ -8,6 +8,7 @@ use metastore::{Write, read_log};
 use metastore_client::StoreClient;
 
 use crate::backups::{compile_library, get_backup_path};
+use crate::disk_evidence::change_boot_id;
 use crate::processes::assert_failure;
 use crate::support::{Cluster, expect_success, wait_until};
 
@@ -247,7 +248,14 @@ async fn bad_sector_stops_a_replica_only_if_it_could_hold_an_acknowledged_batch(
     let library_path = compile_library(&cluster, "failing_read");
     cluster.apply_action("kill", &names[2..]);
     // The first unused block could hold a further batch, and a later one could not.
-    for (block_distance, is_batch_acknowledged) in [(2, false), (0, false), (0, true)] {
+    // After a power loss, the node does not know what it has acknowledged.
+    let cases = [
+        (2, false, true),
+        (0, false, true),
+        (0, true, true),
+        (0, false, false),
+    ];
+    for (block_distance, is_batch_acknowledged, is_same_boot) in cases {
         let (key, value) = ("key".into(), Some("value".into()));
         (client
             .commit_writes(Vec::new(), vec![Write { key, value }])
@@ -272,12 +280,16 @@ async fn bad_sector_stops_a_replica_only_if_it_could_hold_an_acknowledged_batch(
         if is_batch_acknowledged {
             fs::remove_file(path.with_extension("meta")).unwrap();
         }
+        if !is_same_boot {
+            let markers = cluster.get_directory().join("markers");
+            change_boot_id(&markers.join(format!("{}.progress", names[1])));
+        }
         let mut command = cluster.create_pavane_command(&["start", &names[1]]);
         command
             .env("LD_PRELOAD", &library_path)
             .env("BAD_INODE", inode.to_string())
             .env("BAD_OFFSET", offset.to_string());
-        if is_batch_acknowledged {
+        if is_batch_acknowledged || !is_same_boot {
             assert_failure(command.output().unwrap(), "the log is kept");
             assert_eq!(fs::metadata(path).unwrap().len(), length);
             cluster.run_pavane(&["start", &names[1]]);
@@ -287,6 +299,7 @@ async fn bad_sector_stops_a_replica_only_if_it_could_hold_an_acknowledged_batch(
         // Otherwise a batch there would overlap the next segment once it is readable again.
         assert!(block_distance > 0 || fs::metadata(path).unwrap().len() == offset as u64);
     }
+    cluster.run_pavane(&["up"]);
     commit_value(&client, 1).await;
 }
 

@@ -92,24 +92,28 @@ fn rollback_that_keeps_the_inodes_and_includes_the_markers_is_refused() {
     }
 }
 
-#[test]
-fn graceful_stop_makes_the_recorded_offset_exact_after_a_reboot() {
+/// Makes the progress record in `directory`, if that is one, a record of an earlier boot.
+pub fn change_boot_id(directory: &Path) {
     const BOOT_ID_OFFSET: usize = 60;
 
+    for entry in fs::read_dir(directory).into_iter().flatten() {
+        let path = entry.unwrap().path();
+        if !path.is_symlink() {
+            edit_record(&path, |record| record[BOOT_ID_OFFSET] ^= 1);
+        }
+    }
+}
+
+#[test]
+fn graceful_stop_makes_the_recorded_offset_exact_after_a_reboot() {
     let machines = Machines::start("");
     machines.stop_machines(&NAMES);
     for name in NAMES {
         let root = machines.get_path(name);
         fs::rename(root.join("nodes"), root.join("original")).unwrap();
         copy_path(&root.join("original"), &root.join("nodes"));
-        let directories = fs::read_dir(root.join("markers")).unwrap();
-        let entries =
-            directories.flat_map(|entry| fs::read_dir(entry.unwrap().path()).into_iter().flatten());
-        for path in entries
-            .map(|entry| entry.unwrap().path())
-            .filter(|path| !path.is_symlink())
-        {
-            edit_record(&path, |record| record[BOOT_ID_OFFSET] ^= 1);
+        for entry in fs::read_dir(root.join("markers")).unwrap() {
+            change_boot_id(&entry.unwrap().path());
         }
     }
     for name in NAMES {

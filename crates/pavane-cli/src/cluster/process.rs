@@ -273,11 +273,16 @@ pub fn is_locked(file: &File) -> io::Result<bool> {
 mod tests {
     use super::*;
 
+    /// The child of a concurrent test can hold the lock between its `fork` and its `exec`.
     fn find_process(pid_path: &Path) -> Option<Process> {
-        match Process::find(pid_path.parent().unwrap(), pid_path).unwrap() {
-            Lookup::Found(process) => Some(process),
-            Lookup::Absent => None,
-            Lookup::Hidden => panic!("{} is locked", pid_path.display()),
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            match Process::find(pid_path.parent().unwrap(), pid_path).unwrap() {
+                Lookup::Found(process) => return Some(process),
+                Lookup::Absent => return None,
+                Lookup::Hidden => assert!(Instant::now() < deadline, "{pid_path:?} is locked"),
+            }
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 

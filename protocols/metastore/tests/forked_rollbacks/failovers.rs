@@ -96,6 +96,16 @@ fn leader_with_a_replaced_entry_does_not_answer() {
 fn returning_replica_leads_again_only_while_the_sequencer_serves() {
     let mut cluster = Cluster::start();
     cluster.commit_put(1);
+    let acquisition = metastore::acquire_lease::Request {
+        client_id: "holder".into(),
+        request_id: 1,
+        name: "volume".into(),
+        holder: "holder".into(),
+        ttl_ms: 3_600_000,
+    };
+    let metastore::LeaseResponse::Granted { token } = cluster.call_gateway(&acquisition) else {
+        panic!("the lease is not granted");
+    };
     let first_leader = cluster.find_leader(SHARD).unwrap();
     cluster.simulation.kill_node(first_leader);
     for index in SHARD.filter(|&index| index != first_leader) {
@@ -110,6 +120,14 @@ fn returning_replica_leads_again_only_while_the_sequencer_serves() {
         .call_gateway(&metastore::read::Request { keys })
         .items;
     assert_eq!(items[0].value, Some("1".into()));
+    let renewal = metastore::renew_lease::Request {
+        name: acquisition.name,
+        token,
+    };
+    assert_eq!(
+        cluster.call_gateway(&renewal),
+        metastore::LeaseResponse::Granted { token }
+    );
 
     crate::SEQUENCER.for_each(|index| cluster.simulation.start_node(index));
     cluster.run_ticks(12_000);

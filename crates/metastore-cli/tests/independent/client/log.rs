@@ -107,7 +107,11 @@ impl Client<'_> {
             start = self.run.retry_until_success("read_log", |_| {
                 match self.read_log_page(0, positions.clone(), MAX_ATTEMPT_TIMEOUT) {
                     Ok(page) => page.positions.last().map(|position| position + 1),
-                    Err(failure) => (failure == Failure::Expired).then_some(positions.end),
+                    // The rest of the page may still be retained.
+                    Err(Failure::Expired) => {
+                        Some(self.get_log_bounds().start).filter(|first| *first > positions.start)
+                    }
+                    Err(_) => None,
                 }
             });
         }

@@ -181,4 +181,5 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [The independent check of release 0.6.0](release-check.md)
 - [What the fixes after 0.6.0 cost on the commit path](cost-of-0.7.0.md)
 - [Which promises of 0.4.0 still hold](promises-since-0.4.0.md)
+- [The nightly suite after the fixes of 0.7.0](nightly-after-the-fixes.md)
 - [The single runs behind the figures of 0.6.0](runs-of-0.6.0.md)

@@ -17,7 +17,8 @@ The attempt in progress still ends by its timeout, so such a request takes up to
 In the simulation's `moves/routing.rs`, `running_requests_leave_a_former_owner_that_is_down` failed for all six kinds of request, and
 `a_gateway_finds_a_shard_whose_former_owner_waits_for_an_operator` with "shard-0 is behind the sequencer".
 
-The scenario `former-owner-with-old-disk` has a mutation. `silent-former-owner` has only a reachability goal, since any attempt may also time out at the new owner. The mutation `retry-ignores-new-map` fails it.
+The scenario `former-owner-with-old-disk` has a mutation. `silent-former-owner` has only a reachability goal, since any attempt may also time out at the new owner.
+That goal is also reached if retries ignore the map: such a mutation survived, even with `fails_expectation`. So only the simulation tests show this fix.
 
 ## Cost
 

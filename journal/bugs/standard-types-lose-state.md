@@ -26,4 +26,9 @@ The JSON form of `UnscopedAddressV6` is an object. What an earlier release has d
 **Tests.** `a_standard_type_whose_encoding_omits_state_is_an_error` in `crates/pavane/tests/language/compile_errors.rs`, and `crates/pavane/tests/storage/standard_types.rs`, whose fixture the build before this fix wrote.
 
 **Host calls.** A model that reviewed the fix still lost both states in the result of a host call, which needed only an encoding. Its arguments and result now need a schema:
-`a_host_call_cannot_have_a_type_whose_encoding_loses_state` failed before. Events still need none, and `an_event_cannot_have_a_type_whose_encoding_loses_state` is expected to fail. No fix was tried for them.
+`a_host_call_cannot_have_a_type_whose_encoding_loses_state` failed before.
+
+**Events and summaries.** `emit` and `Context::set_summary` lost them too, and now need a schema. `a_type_whose_encoding_loses_state_cannot_leave_a_role` covers both, and requests and results, which already needed one.
+An event whose type derives only Borsh's traits no longer compiles. No encoding changes.
+
+The other functions that take any Borsh value either hash it (`Signal::with`, `RecoveryId::hash_parts`), or exist to write the bytes that their caller has chosen (`encode`, `respond_with_view`).

@@ -13,6 +13,16 @@ pub trait Data: Debug + BorshSerialize + BorshDeserialize + 'static {}
 #[diagnostic::do_not_recommend]
 impl<T: Debug + BorshSerialize + BorshDeserialize + 'static> Data for T {}
 
+/// The bounds on an event. As one trait, they give one error. Only a type with a complete encoding has a schema.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is emitted: put `#[pavane::data]` before the definition of each of your types in it",
+    note = "use `pavane::InclusiveBounds` for `RangeInclusive`, `pavane::SocketAddress` for `SocketAddr` and `pavane::UnscopedAddressV6` for `SocketAddrV6`, whose encodings omit state"
+)]
+pub trait EventData: Data {}
+
+#[diagnostic::do_not_recommend]
+impl<T: Data + crate::Schema> EventData for T {}
+
 /// The object-safe form of [`Data`].
 pub trait Value: Debug {
     /// Appends the canonical encoding to `output`.

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::schema::SchemaHasher;
 use crate::{Data, Schema, decode};
 
 /// The request that takes [`HostCallEvent::id`] and the encoded result.
@@ -24,6 +25,12 @@ pub struct HostCallEvent {
     pub name: String,
     /// The encoded arguments.
     pub payload: Vec<u8>,
+}
+
+impl Schema for HostCallEvent {
+    fn describe_schema(hasher: &mut SchemaHasher) {
+        hasher.add_type::<(Vec<u8>, String, Vec<u8>)>();
+    }
 }
 
 impl HostCallEvent {

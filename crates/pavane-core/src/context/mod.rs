@@ -8,12 +8,13 @@ pub(crate) mod hints;
 pub use damage::DamageReport;
 pub(crate) use entries::EntryReads;
 
+use crate::codec::EventData;
 use crate::environment::Environment;
 use crate::host::Services;
 use crate::timing::Hint;
 use crate::{
-    BootNonce, Data, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Recovery,
-    ReplicatedStateMachine, Role, Signal,
+    BootNonce, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Recovery,
+    ReplicatedStateMachine, Role, Schema, Signal,
 };
 use std::time::Duration;
 
@@ -155,7 +156,7 @@ impl Context<'_> {
     }
 
     /// Publishes `event` once the role's earlier durable writes are synced.
-    pub fn emit<T: Data>(&mut self, event: &T) {
+    pub fn emit<T: EventData>(&mut self, event: &T) {
         if self.environment.is_checked() {
             self.environment
                 .observations
@@ -211,7 +212,7 @@ impl Context<'_> {
 
     /// Sets a few bytes that describe this replicated role's durable state. Each replica stores them before it
     /// acknowledges this step's changes, and can read them without a leader. Call it at each start too.
-    pub fn set_summary(&mut self, summary: &impl borsh::BorshSerialize) {
+    pub fn set_summary(&mut self, summary: &(impl borsh::BorshSerialize + Schema)) {
         self.services.summary.clear();
         crate::encode_into(summary, &mut self.services.summary);
     }

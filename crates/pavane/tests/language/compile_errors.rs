@@ -519,13 +519,29 @@ fn a_host_call_cannot_have_a_type_whose_encoding_loses_state() {
     }
 }
 
-/// An open bug: an event needs no schema.
 #[test]
-#[should_panic(expected = "the event compiles")]
-fn an_event_cannot_have_a_type_whose_encoding_loses_state() {
-    let errors = compile_source(
-        "use pavane::prelude::*;
-        choreography! { protocol Shop; role Peer {} on start begin at a: Peer { emit a.(1..=1_u32); } }",
-    );
-    assert!(!errors.is_empty(), "the event compiles");
+fn a_type_whose_encoding_loses_state_cannot_leave_a_role() {
+    for items in [
+        "on start begin at a: Peer { emit a.(None::<TYPE>); }",
+        "on start begin at a: Peer { a.{ context.emit(&None::<TYPE>); } }",
+        "on start begin at a: Peer { a.{ context.set_summary(&None::<TYPE>); } }",
+        "on request put(value: Option<TYPE>) at a: Peer { a.{ drop(value); } }",
+        "on request get() -> Option<TYPE> at a: Peer { return a.(None); }",
+        "on request get() -> Option<TYPE> at a: Peer { defer a.(|responder| responder.respond(&None, context)); }",
+    ] {
+        let compile_items = |ty| {
+            let items = items.replace("TYPE", ty);
+            compile_source(&format!(
+                "use pavane::prelude::*; choreography! {{ protocol Shop; role Peer {{}} {items} }}"
+            ))
+        };
+        assert_eq!(compile_items("std::ops::Range<u8>"), "", "{items}");
+        for (ty, replacement) in [
+            ("std::ops::RangeInclusive<u8>", "pavane::InclusiveBounds"),
+            ("std::net::SocketAddr", "pavane::SocketAddress"),
+        ] {
+            let errors = compile_items(ty);
+            assert!(errors.contains(replacement), "{items}, {ty}: {errors}");
+        }
+    }
 }

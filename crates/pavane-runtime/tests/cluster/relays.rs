@@ -91,7 +91,13 @@ pub async fn another_node_replaces_a_killed_or_paused_relay() {
 }
 
 pub async fn relay_does_not_buffer_for_a_paused_destination() {
-    let cluster = Cluster::start(SETTINGS, &[FRONT, BACK, REPLICAS[0]]).await;
+    // `back` may resume during a sync of the puts of `wait_for_round_trip`, and then sheds the posts beyond
+    // `backlog_bytes`. This value exceeds all posts, so only the transport can lose one.
+    let topology = format!(
+        "{SETTINGS}\n[parameters]\nNode.backlog_bytes = {}",
+        256 << 20
+    );
+    let cluster = Cluster::start(&topology, &[FRONT, BACK, REPLICAS[0]]).await;
     let front = cluster.connect_client(FRONT).await;
     let back = cluster.connect_client(BACK).await;
     set_partition(&front, &[BACK], &[BACK]).await;

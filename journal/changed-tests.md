@@ -76,3 +76,4 @@ Another model that wrote none of the changes compared the names of all tests and
 | The textbook example's `two-timeouts` allows no loss, and `two-timeouts-with-losses` decides only safety | Deadlock with losses is unchecked there, but the original exceeded 30 GiB without a verdict. The change was read, not run |
 | Three blocks of tests moved into helpers | No assertion changed |
 | `relay_does_not_buffer_for_a_paused_destination` raises `backlog_bytes` | Its assertions are unchanged. The destination sheds posts beyond 16 MiB while a sync runs, as documented. With each `fdatasync` delayed by up to 1.5 s, 20 of 20 runs failed before, and none afterwards |
+| Two tests of wire versions accept connections until one begins with `Hello` | Their assertions are unchanged. The node also connects to that address to deliver a permit, and about 1 run in 30 under load took that connection for the peer's |

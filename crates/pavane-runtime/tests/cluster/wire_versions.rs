@@ -8,6 +8,7 @@ use crate::fixture::*;
 use crate::protocol::echo;
 
 const VERSION: u8 = WireVersions::SUPPORTED.max;
+const HELLO_TAG: u8 = 0;
 const METRIC: &str = "pavane_wire_connections{kind=\"peer\",version=\"7\"}";
 
 fn encode_welcome(version: u8) -> [u8; 6] {
@@ -17,7 +18,7 @@ fn encode_welcome(version: u8) -> [u8; 6] {
 /// Returns the handshake of a client, or of node index 1 to node index 0.
 fn encode_hello(cluster: &Cluster, versions: &[u8], is_peer: bool) -> Vec<u8> {
     let peers = is_peer.then_some((1_u32, 0_u32));
-    let hello = pavane::encode(&(0_u8, Some(cluster.manifest.cluster_id.0), peers));
+    let hello = pavane::encode(&(HELLO_TAG, Some(cluster.manifest.cluster_id.0), peers));
     [b"\xF0PVN", versions, &pavane::encode(&hello)].concat()
 }
 
@@ -52,18 +53,30 @@ pub async fn disjoint_range_and_release_0_5_0_are_refused_with_both_ranges() {
     }
 }
 
-/// Returns the connection that `FRONT` opens to the address of the stopped node `BACK`, and its handshake.
+/// Reads the preamble and the first packet of `stream`.
+async fn read_handshake(stream: &mut TcpStream) -> std::io::Result<Vec<u8>> {
+    let mut handshake = vec![0; 10];
+    stream.read_exact(&mut handshake).await?;
+    let length: u32 = pavane::decode(&handshake[6..]).unwrap();
+    handshake.resize(10 + length as usize, 0);
+    stream.read_exact(&mut handshake[10..]).await?;
+    Ok(handshake)
+}
+
+/// Returns the peer connection that `FRONT` opens to the address of the stopped node `BACK`, and its handshake.
 async fn accept_peer(cluster: &Cluster) -> (TcpStream, Vec<u8>) {
     let listener = TcpListener::bind(cluster.get_address(BACK)).await.unwrap();
     let client = cluster.connect_client(FRONT).await;
     let _response = client.call(&create_put("key", "value"));
-    let mut stream = listener.accept().await.unwrap().0;
-    let mut handshake = vec![0; 10];
-    stream.read_exact(&mut handshake).await.unwrap();
-    let length: u32 = pavane::decode(&handshake[6..]).unwrap();
-    handshake.resize(10 + length as usize, 0);
-    stream.read_exact(&mut handshake[10..]).await.unwrap();
-    (stream, handshake)
+    // `FRONT` also opens control connections to that address, to deliver the permit of `BACK`.
+    loop {
+        let mut stream = listener.accept().await.unwrap().0;
+        if let Ok(handshake) = read_handshake(&mut stream).await
+            && handshake[10] == HELLO_TAG
+        {
+            return (stream, handshake);
+        }
+    }
 }
 
 pub async fn both_ends_of_a_peer_connection_learn_the_common_version() {

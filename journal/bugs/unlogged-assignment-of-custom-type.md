@@ -17,21 +17,30 @@ The `Store` of a shard is exempt, since copies of it might not fit the memory, a
 
 ## An assignment in a step
 
-**Open.** Only the checker reports it, in a scenario that reaches it. `assignment_to_a_field_of_a_custom_type_is_stored` is expected to fail.
+**How it showed.** A step assigned a new value to the field. Its request succeeded, and a restart gave the old value. Only the checker reported that, in a scenario that reached it.
 
-A node sees a field only through `Durable`. After an assignment, the field has the same address and type, and `has_changes` is false, as for an untouched one.
-Only the methods that read the whole value tell the two apart. None of these was built:
+**Cause.** A node sees a field only through `Durable`. After an assignment, the field has the same address and type, and `has_changes` is false, as for an untouched one.
+
+**Fix.** `Durable::get_identity` is a required method. A node compares the token in that `ValueIdentity` at each visit of the field, which precedes the step's outputs, and then renews it.
+Another token is a panic, in a node and in the checker. That covers `take`, `swap`, `*self = ...` in a method, and the assignment of a whole role.
+A clone from the same step has the current token and the pending changes, so its assignment is valid and is stored.
+
+The value is refused and not logged whole: a phased type does not fit one chunk, and the cursor of a running pass would belong to the old value.
+
+**Not covered.** A method that changes the type's own fields without recording it, or copies the identity into other contents, breaks the contract of `has_changes`. The checker reports that.
+
+**Tests.** `assignment_to_a_field_of_a_custom_type_is_refused` and `assignment_of_the_changed_current_value_is_stored`, each with and without `can_batch_changes`.
+
+**Cost.** One comparison for each visit. A custom type of 0.6.0 compiles only with the new method: add a `#[borsh(skip)]` field, or return the identity of a `Durable` value inside it. No stored format changes.
+An assignment of a new value whose pending changes replace the old one was valid, and now needs a clone of the old identity, as for `Counter` in `custom_records.rs`.
 
 | Option | Fails because |
 |---|---|
 | Compare the encoding after each step | A step then takes time in proportion to the value, which for a shard is all of its data |
-| Require an identity, as the library's types have | Every type that follows the documentation of 0.6.0 stops compiling. An assignment to one of its own fields keeps the identity |
 | Give the role a wrapper in place of the field | The macro cannot tell a custom type from an alias of `Table`, and `DerefMut` still permits the assignment |
 | Refuse `self.FIELD = ...` in the macro | It does not see the role's methods, or `mem::take` |
 
-No static rule is exact either. An assignment is valid if the new value has pending changes that replace the old one, as for `Counter` in `custom_records.rs`. Only a replay of those changes tells the two apart.
-
-That replay was measured outside a node, on a `BTreeMap<u64, u64>` with one core of a loaded AMD EPYC, as the least of nine runs:
+A replay of each step's changes would be exact. It was measured outside a node, on a `BTreeMap<u64, u64>` with one core of a loaded AMD EPYC, as the least of nine runs:
 
 | Rows | A step without changes: encode and compare | A step with one change: also decode a copy, apply and encode it |
 |---|---|---|

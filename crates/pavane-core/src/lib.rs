@@ -73,6 +73,7 @@ pub use credits::{CreditLimit, CreditPool, Load};
 pub use deque::find_partition_point;
 pub use durable::{
     Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table, UndoMethod,
+    ValueIdentity,
 };
 pub use environment::{Disk, Mode, MovedTimer, NodeConfig, Observations};
 pub use gather::{Join, JoinFunction, Joined, Max, Min, Replies, join_encoded};

@@ -53,8 +53,8 @@ pub use pavane_core::{
     LogProgress, Logged, Max, Member, MemberMap, MemberSet, Min, NodeKind, Ordered, PHASE_COUNT,
     Recovery, RecoveryId, Refusal, RefusalKind, ReplicatedStateMachine, Replies, Responder, Role,
     Schema, Sequence, Shortage, ShortageLevel, Signal, SpillSequence, System, Table, Timer, Timers,
-    UndoMethod, WorkerPool, borsh, bytes, convert_stored, decode, find_partition_point,
-    prefetch_range, prefetch_value, read_slice, serde, write_slice,
+    UndoMethod, ValueIdentity, WorkerPool, borsh, bytes, convert_stored, decode,
+    find_partition_point, prefetch_range, prefetch_value, read_slice, serde, write_slice,
 };
 pub use pavane_core::{InclusiveBounds, SocketAddress, UnscopedAddressV6};
 pub use pavane_macros::*;

@@ -144,6 +144,7 @@ pub struct Store {
     logged_bytes: u64,
     /// The part of `changes` that copies or purges a shard. It is not packed, and does not count in `logged_bytes`.
     imported_bytes: usize,
+    identity: pavane::ValueIdentity,
 }
 
 impl Store {
@@ -357,6 +358,10 @@ impl pavane::DurableSchema for Store {
 }
 
 impl Durable for Store {
+    fn get_identity(&mut self) -> &mut pavane::ValueIdentity {
+        &mut self.identity
+    }
+
     fn has_changes(&self) -> bool {
         !self.changes.is_empty()
     }

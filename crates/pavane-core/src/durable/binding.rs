@@ -8,8 +8,7 @@
 #[doc(hidden)]
 #[derive(Debug, Default)]
 pub struct Binding {
-    /// Unique within a role, or 0 for none.
-    pub(crate) token: u64,
+    pub(crate) identity: super::ValueIdentity,
     /// Whether the next record must hold the whole value.
     pub(crate) is_replaced: bool,
 }

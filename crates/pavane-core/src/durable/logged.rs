@@ -316,6 +316,10 @@ impl<T: Changeable> Durable for Logged<T> {
         super::UndoMethod::Snapshot
     }
 
+    fn get_identity(&mut self) -> &mut super::ValueIdentity {
+        &mut self.binding.identity
+    }
+
     fn get_binding(&mut self) -> Option<&mut Binding> {
         Some(&mut self.binding)
     }

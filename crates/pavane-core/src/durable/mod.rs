@@ -25,6 +25,7 @@ macro_rules! apply_without_conversion {
 mod binding;
 mod cell;
 mod delta;
+mod identity;
 mod legacy_changes;
 mod logged;
 mod migrated_keys;
@@ -35,6 +36,7 @@ mod table;
 
 pub use binding::Binding;
 pub use cell::Cell;
+pub use identity::ValueIdentity;
 pub(crate) use logged::invalidate_delta_bases;
 pub use logged::{Changeable, Logged};
 pub(crate) use migrated_keys::{KeyCollision, refuse_merged_keys};
@@ -73,6 +75,12 @@ pub enum UndoMethod {
     note = "use `Cell<{Self}>` for a small value, `Table<K, V>` for a map or `Sequence<T>` for a list"
 )]
 pub trait Durable: Value {
+    /// Returns a `#[borsh(skip)]` field of this value, or the identity of a `Durable` value inside it.
+    ///
+    /// The pending changes of an assigned value do not describe its difference from the logged one. So a step
+    /// that leaves a field of your own type with another identity panics, before any of its outputs.
+    fn get_identity(&mut self) -> &mut ValueIdentity;
+
     /// Whether `take_changes` has something to write.
     fn has_changes(&self) -> bool;
 
@@ -245,7 +253,7 @@ pub trait Durable: Value {
         Ok(())
     }
 
-    /// Returns the identity of a value whose replacement the node can log, as one chunk that follows
+    /// Returns the binding of a value whose replacement the node can log, as one chunk that follows
     /// `begin_rebuild`.
     #[doc(hidden)]
     fn get_binding(&mut self) -> Option<&mut Binding> {

@@ -323,6 +323,10 @@ impl<T: Data> Durable for Sequence<T> {
         Ok(())
     }
 
+    fn get_identity(&mut self) -> &mut super::ValueIdentity {
+        &mut self.binding.identity
+    }
+
     fn get_binding(&mut self) -> Option<&mut Binding> {
         Some(&mut self.binding)
     }

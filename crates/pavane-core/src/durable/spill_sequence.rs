@@ -362,6 +362,10 @@ impl<M: Data> Durable for SpillSequence<M> {
         self.elements.apply_undo(undo)
     }
 
+    fn get_identity(&mut self) -> &mut super::ValueIdentity {
+        &mut self.elements.binding.identity
+    }
+
     fn get_binding(&mut self) -> Option<&mut Binding> {
         Some(&mut self.elements.binding)
     }

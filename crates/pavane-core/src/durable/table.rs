@@ -275,6 +275,10 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
         self.apply_chunk(undo)
     }
 
+    fn get_identity(&mut self) -> &mut super::ValueIdentity {
+        &mut self.binding.identity
+    }
+
     fn get_binding(&mut self) -> Option<&mut Binding> {
         Some(&mut self.binding)
     }

@@ -1,7 +1,7 @@
 //! A role's fields, with the knowledge of which values their log describes.
 
 use super::verification::Verifier;
-use crate::durable::{discard_default_changes, is_unbatched};
+use crate::durable::{discard_default_changes, is_custom_type, is_unbatched};
 use crate::{Durable, Field, RoleId, RoleSchema, RoleState};
 use std::{any::Any, rc::Rc};
 
@@ -74,6 +74,20 @@ impl RoleInstance {
                 result.expect("a field decodes its own encoding");
             }
         });
+        self.accept_custom_values(|listed| listed == name);
+    }
+
+    /// Ties the fields of custom types whose names satisfy `is_selected` to the values that they hold.
+    pub fn accept_custom_values(&mut self, is_selected: impl Fn(&str) -> bool) {
+        let mut indices = self.durable_indices.iter();
+        self.state.visit_durable_fields(&mut |name, field| {
+            if let Field::Durable(field) = field {
+                let index = *indices.next().expect("a role has a fixed list of fields");
+                if is_custom_type(field) && is_selected(name) {
+                    field.get_identity().token = self.tokens[index];
+                }
+            }
+        });
     }
 
     fn bind_fields(&mut self) {
@@ -86,10 +100,10 @@ impl RoleInstance {
             self.last_token += 1;
             self.tokens.push(self.last_token);
             if let Field::Durable(field) = field {
-                match field.get_binding() {
-                    Some(binding) => binding.token = self.last_token,
-                    None => discard_default_changes(field),
+                if is_custom_type(field) {
+                    discard_default_changes(field);
                 }
+                field.get_identity().token = self.last_token;
             }
         });
     }
@@ -100,7 +114,9 @@ impl RoleInstance {
         self.state.visit_durable_fields(&mut |_, field| {
             if let Field::Durable(field) = field {
                 let index = *indices.next().expect("a role has a fixed list of fields");
+                let identity = field.get_identity().clone();
                 self.verifiers[index].enable_undo_verification(field);
+                *field.get_identity() = identity;
             }
         });
     }
@@ -125,6 +141,9 @@ impl RoleInstance {
     }
 
     /// Like [`RoleState::visit_fields`]. A durable field that holds another value has changes.
+    ///
+    /// # Panics
+    /// If that field has a custom type.
     pub fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, Field)) {
         self.visit_with(|state, visit| state.visit_fields(visit), visit);
     }
@@ -153,17 +172,33 @@ impl RoleInstance {
             };
             let index = *indices.next().expect("a role has a fixed list of fields");
             let (token, verifier) = (&mut self.tokens[index], self.verifiers.get_mut(index));
-            if let Some(binding) = field.get_binding()
-                && binding.token != *token
-            {
-                self.last_token += 1;
-                *token = self.last_token;
-                (binding.token, binding.is_replaced) = (*token, true);
-            }
-            let Some(verifier) = verifier else {
-                return visit(name, Field::Durable(field));
+            let is_custom = match field.get_binding() {
+                Some(binding) => {
+                    if binding.identity.token != *token {
+                        self.last_token += 1;
+                        *token = self.last_token;
+                        (binding.identity.token, binding.is_replaced) = (*token, true);
+                    }
+                    false
+                }
+                None => {
+                    verify_identity(name, field, *token);
+                    // The visit may take the pending changes, which makes each earlier clone stale.
+                    self.last_token += 1;
+                    *token = self.last_token;
+                    true
+                }
             };
-            visit_verified((name, field), verifier, *token, &mut visit);
+            match verifier {
+                Some(verifier) => visit_verified((name, field), verifier, *token, &mut visit),
+                None => {
+                    visit(name, Field::Durable(field));
+                    // A method such as `apply_chunk` may assign to `self`.
+                    if is_custom {
+                        field.get_identity().token = *token;
+                    }
+                }
+            }
         });
     }
 
@@ -184,19 +219,18 @@ impl RoleInstance {
         });
         let mut verifiers = self.verifiers.iter_mut().zip(&self.tokens);
         self.state
-            .visit_fields(&mut |_, field| match (verifiers.next(), field) {
+            .visit_fields(&mut |name, field| match (verifiers.next(), field) {
                 (None, _) => {}
                 (Some((verifier, _)), Field::Volatile(field)) => verifier.verify_encoding(field),
                 (Some((verifier, &token)), Field::Durable(field)) => {
-                    let is_replaced = field
-                        .get_binding()
-                        .is_some_and(|bound| bound.token != token);
+                    if is_custom_type(field) {
+                        verify_identity(name, field, token);
+                    }
+                    let is_replaced = field.get_identity().token != token;
                     // Pending changes are verified when they are taken.
                     if !is_replaced && !field.has_changes() {
                         verifier.verify_unchanged(field);
-                        if let Some(binding) = field.get_binding() {
-                            binding.token = token;
-                        }
+                        field.get_identity().token = token;
                     }
                 }
             });
@@ -212,7 +246,14 @@ fn visit_verified(
 ) {
     visit(name, Field::Durable(&mut verifier.wrap_field(field)));
     // The checker decodes values in place, which is no change.
-    if let Some(binding) = field.get_binding() {
-        binding.token = token;
-    }
+    field.get_identity().token = token;
+}
+
+/// Refuses an assignment to the field `name` of a custom type. Such a value has no form that a node could log whole.
+#[inline]
+fn verify_identity(name: &str, field: &mut dyn Durable, token: u64) {
+    assert!(
+        field.get_identity().token == token,
+        "local code has given durable field `{name}` another value, which its logged changes do not rebuild; change a field of your own `Durable` type through its methods, and do not assign, take or swap it"
+    );
 }

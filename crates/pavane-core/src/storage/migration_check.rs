@@ -1,6 +1,6 @@
 //! Refuses a migration whose result the log would not rebuild.
 //!
-//! The checker runs no migration, and a node notices no assignment to a field of a custom type. So
+//! The checker runs no migration, and a node notices no assignment to a part of a custom type. So
 //! the changes that such a field reports are replayed on a copy of its earlier value.
 
 use super::{RoleInstance, Storage, write_field_section};
@@ -24,6 +24,7 @@ impl Storage {
                 }
             });
         });
+        instance.accept_custom_values(|name| encodings.contains_key(name));
         let mut lost_name = None;
         instance.visit_durable(&mut |name, field| {
             let Some(encoding) = encodings.remove(name) else {

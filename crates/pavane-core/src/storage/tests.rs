@@ -33,6 +33,7 @@ struct PhasedMap {
     /// The entry that each pending change has replaced.
     #[borsh(skip)]
     undo: Vec<(u8, Option<(u8, u8)>)>,
+    identity: crate::ValueIdentity,
 }
 
 const MAX_UNDO_COUNT: usize = 1000;
@@ -51,6 +52,10 @@ impl PhasedMap {
 }
 
 impl Durable for PhasedMap {
+    fn get_identity(&mut self) -> &mut crate::ValueIdentity {
+        &mut self.identity
+    }
+
     fn has_changes(&self) -> bool {
         !self.changes.is_empty()
     }

@@ -463,6 +463,10 @@ impl Durable for VerifiedField<'_> {
         self.apply_logged(|field| field.set_phase(phase));
     }
 
+    fn get_identity(&mut self) -> &mut crate::ValueIdentity {
+        self.field.get_identity()
+    }
+
     fn get_binding(&mut self) -> Option<&mut Binding> {
         self.field.get_binding()
     }

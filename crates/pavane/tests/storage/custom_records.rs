@@ -10,13 +10,17 @@ macro_rules! define_counter {
 
             #[pavane::data(volatile)]
             #[derive(Default)]
-            pub struct Counter { count: u8, is_changed: bool }
+            pub struct Counter { count: u8, is_changed: bool, identity: pavane::ValueIdentity }
 
             impl DurableSchema for Counter {
                 type Records = (Record,);
             }
 
             impl Durable for Counter {
+                fn get_identity(&mut self) -> &mut pavane::ValueIdentity {
+                    &mut self.identity
+                }
+
                 fn has_changes(&self) -> bool {
                     self.is_changed
                 }
@@ -44,7 +48,7 @@ macro_rules! define_counter {
             }
         } {
             role Store { durable counter: Counter }
-        } |store, count| store.counter = Counter { count, is_changed: true });
+        } |store, count| store.counter = Counter { count, is_changed: true, ..store.counter.clone() });
     };
 }
 

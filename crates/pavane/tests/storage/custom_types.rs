@@ -4,7 +4,7 @@ use crate::cluster::{Cluster, Log};
 use crate::verification::{create_scenario, find_violation};
 use pavane::borsh::{BorshDeserialize, BorshSerialize};
 use pavane::prelude::*;
-use pavane::{Call, Changeable, UndoMethod, decode, encode, encode_into};
+use pavane::{Call, Changeable, UndoMethod, ValueIdentity, decode, encode, encode_into};
 use std::{collections::BTreeMap, io, ops::Bound};
 
 /// The variants of [`Rows`].
@@ -19,12 +19,14 @@ const WRONG_INVERSE: u8 = 3;
 const WRONG_CHUNKS: u8 = 4;
 /// It has the default of `PENDING_DEFAULT`, and writes no chunk for that value.
 const OMITTED_DEFAULT: u8 = 5;
+/// It has `can_batch_changes`, and its `take_changes` and `apply_changes` assign to `self`.
+const BATCHED: u8 = 6;
 
 /// A key, and its value or its removal.
 type Change = (u8, Option<u8>);
 
 /// A map that lists its insertions before its removals, and ends a pass with an empty chunk.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 #[borsh(crate = "pavane::borsh")]
 pub struct Rows<const VARIANT: u8> {
     values: BTreeMap<u8, u8>,
@@ -32,6 +34,8 @@ pub struct Rows<const VARIANT: u8> {
     changes: Vec<Change>,
     #[borsh(skip)]
     is_undo_recorded: bool,
+    #[borsh(skip)]
+    identity: ValueIdentity,
 }
 
 impl<const VARIANT: u8> Default for Rows<VARIANT> {
@@ -50,6 +54,7 @@ impl<const VARIANT: u8> Rows<VARIANT> {
             values,
             changes: Vec::new(),
             is_undo_recorded: false,
+            identity: ValueIdentity::default(),
         }
     }
 
@@ -64,6 +69,10 @@ impl<const VARIANT: u8> DurableSchema for Rows<VARIANT> {
 }
 
 impl<const VARIANT: u8> Durable for Rows<VARIANT> {
+    fn get_identity(&mut self) -> &mut ValueIdentity {
+        &mut self.identity
+    }
+
     fn has_changes(&self) -> bool {
         !self.changes.is_empty()
     }
@@ -71,9 +80,19 @@ impl<const VARIANT: u8> Durable for Rows<VARIANT> {
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
         self.changes.sort_by_key(|change| change.1.is_none());
         (self.changes.drain(..)).for_each(|change| encode_into(&change, output));
+        if VARIANT == BATCHED {
+            *self = Self::from_values(self.values.clone());
+        }
+    }
+
+    fn can_batch_changes(&self) -> bool {
+        VARIANT == BATCHED
     }
 
     fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
+        if VARIANT == BATCHED {
+            *self = Self::from_values(self.values.clone());
+        }
         self.apply_chunk(changes)
     }
 
@@ -271,6 +290,10 @@ impl<T> DurableSchema for Padded<T> {
 }
 
 impl<T: pavane::Data> Durable for Padded<T> {
+    fn get_identity(&mut self) -> &mut ValueIdentity {
+        self.0.get_identity()
+    }
+
     fn has_changes(&self) -> bool {
         self.0.has_changes()
     }
@@ -310,20 +333,64 @@ fn another_encoding_of_the_default_needs_its_own_declaration() {
     assert_eq!(undeclared::run(log, &[]), Ok(fields));
 }
 
-define_build!(replaced { use super::{PLAIN, Rows}; } {
-    role Store { durable rows: Rows<PLAIN> }
-} |store, key| store.rows = Rows::from_values([(key, 1)].into()));
+/// Defines a build whose request `write` selects one way to give `rows` another value.
+macro_rules! define_assignments {
+    ($name:ident, $variant:ident) => {
+        define_build!($name { use super::{$variant, Rows}; } {
+            role Store { durable rows: Rows<$variant>, durable other: Rows<$variant>, saved: Rows<$variant> }
+        } |store, operation| match operation {
+            0 => store.rows.put_row((0, Some(1))),
+            1 => {
+                let mut copy = store.rows.clone();
+                copy.put_row((1, Some(1)));
+                store.rows = copy;
+            }
+            2 => {
+                let mut rows = std::mem::take(&mut store.rows);
+                rows.put_row((2, Some(1)));
+                store.rows = rows;
+            }
+            3 => store.saved = store.rows.clone(),
+            4 => store.rows = Rows::from_values([(4, 1)].into()),
+            5 => drop(std::mem::take(&mut store.rows)),
+            6 => std::mem::swap(&mut store.rows, &mut store.other),
+            7 => store.rows = store.saved.clone(),
+            8 => {
+                store.rows = Rows::default();
+                store.rows.put_row((8, Some(1)));
+            }
+            _ => *store = pavane::Role::create(&Default::default()),
+        });
+    };
+}
+
+define_assignments!(unbatched, PLAIN);
+define_assignments!(batched, BATCHED);
 
 #[test]
-#[should_panic(expected = "the assignment is not stored")]
-fn assignment_to_a_field_of_a_custom_type_is_stored() {
-    let log = &mut Log::new();
-    let fields = replaced::run(log, &[1]);
-    assert_eq!(
-        replaced::run(log, &[]),
-        fields,
-        "the assignment is not stored"
-    );
+fn assignment_to_a_field_of_a_custom_type_is_refused() {
+    for run in [unbatched::run, batched::run] {
+        for operation in 4..=9 {
+            let result = std::panic::catch_unwind(|| run(&mut Log::new(), &[3, 0, operation]));
+            let payload = result.expect_err("the assignment is neither stored nor refused");
+            let message = payload.downcast::<String>().unwrap();
+            assert!(
+                message.contains("`Store.rows` another value"),
+                "operation {operation}: {message}"
+            );
+        }
+    }
+}
+
+#[test]
+fn assignment_of_the_changed_current_value_is_stored() {
+    for run in [unbatched::run, batched::run] {
+        let log = &mut Log::new();
+        run(log, &[0, 1]).unwrap();
+        let fields = run(log, &[2]).unwrap();
+        assert!(fields.contains("{0: 1, 1: 1, 2: 1}"), "{fields}");
+        assert_eq!(run(log, &[]), Ok(fields));
+    }
 }
 
 #[test]
@@ -465,6 +532,10 @@ impl DurableSchema for Wrapper {
 }
 
 impl Durable for Wrapper {
+    fn get_identity(&mut self) -> &mut ValueIdentity {
+        self.0.get_identity()
+    }
+
     fn has_changes(&self) -> bool {
         self.0.has_changes()
     }

@@ -48,6 +48,7 @@ pub struct Custom {
     values: [u8; 3],
     #[borsh(skip)]
     is_changed: bool,
+    identity: pavane::ValueIdentity,
 }
 
 impl Custom {
@@ -61,6 +62,10 @@ impl DurableSchema for Custom {
 }
 
 impl Durable for Custom {
+    fn get_identity(&mut self) -> &mut pavane::ValueIdentity {
+        &mut self.identity
+    }
+
     fn has_changes(&self) -> bool {
         self.is_changed
     }
@@ -102,6 +107,7 @@ pub struct Phased {
     phase: u8,
     #[borsh(skip)]
     is_changed: bool,
+    identity: pavane::ValueIdentity,
 }
 
 impl DurableSchema for Phased {
@@ -109,6 +115,10 @@ impl DurableSchema for Phased {
 }
 
 impl Durable for Phased {
+    fn get_identity(&mut self) -> &mut pavane::ValueIdentity {
+        &mut self.identity
+    }
+
     fn has_changes(&self) -> bool {
         self.is_changed
     }
@@ -227,7 +237,7 @@ fn state_outside_the_encoding_or_the_log_is_a_violation() {
         ),
         ("unreported", "it logged no change"),
         ("phased", "a checkpoint pass during which it changed"),
-        ("replaced", "it logged no change"),
+        ("replaced", "`Server.custom` another value"),
         (
             "omitted from changes",
             "a restart from its logged changes gives",

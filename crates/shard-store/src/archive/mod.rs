@@ -91,6 +91,10 @@ impl DurableSchema for Archive {
 }
 
 impl Durable for Archive {
+    fn get_identity(&mut self) -> &mut pavane::ValueIdentity {
+        self.boundaries.get_identity()
+    }
+
     fn has_changes(&self) -> bool {
         self.boundaries.has_changes()
     }

@@ -17,8 +17,9 @@ each derivation with its regions and their loop indices. A path is a hash of its
 | Compare the indices in the addresses | Rejected: a name that skips iterations counts them differently for bindings and calls |
 | Take the indices from the frame at the interruption | A frame drops an index once no iteration can follow, and `withhold_before_last_iteration` passed. The node's state now has the indices at the entry. Keeping them in the frame would have changed stored frames |
 
-If the interrupting node has not seen the entry, as after a failover, and the frame has dropped the index, the earlier iterations of that frame are still excused.
+**After a failover.** A leader that had loaded the frame from the log lacked those indices, so its interruption still excused the earlier iterations. A scenario with the log passed with such a leak.
+A checked node now keeps the indices beside the frame, and logs them with it. A production node's frames and records are unchanged.
 
-**Tests.** `parity/leaks.rs`.
+**Tests.** `parity/leaks.rs`, and `parity/failover_leaks.rs`, whose first test failed before.
 
-**Cost.** States that differ in which iteration was interrupted are distinct.
+**Cost.** States that differ in which iteration was interrupted are distinct, as are log entries that differ in the iteration of a region's latest entry.

@@ -108,6 +108,8 @@ pub struct Fidelity {
     pub has_durable_durations: bool,
     /// Whether the state holds the groups that each frame awaits, for [`crate::Node::list_awaiting_frames`].
     pub has_awaited_groups: bool,
+    /// Whether the state and the disk hold the loop indices at which a durable frame has entered each region.
+    pub has_region_entries: bool,
     /// The names of the protocols whose reads are omitted from [`TimingReads::required`].
     pub sampled_protocols: &'static [&'static str],
 }

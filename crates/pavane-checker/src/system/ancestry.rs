@@ -23,8 +23,6 @@ type RegionKey = (u64, Vec<u64>);
 pub(super) struct RegionHistory {
     /// Each region that a durable frame has left involuntarily.
     interruptions: Vec<(FrameId, RegionKey)>,
-    /// The latest entry of each region in a loop. A frame drops an index once no iteration can follow.
-    entries: Vec<(FrameId, RegionKey)>,
     /// Each name that a member of a group has bound, with the binder and its regions. Such a name is in an
     /// instance of its own, so its path does not identify its parent.
     bindings: Vec<(FrameId, FrameId, Vec<RegionKey>)>,
@@ -38,31 +36,13 @@ impl RegionHistory {
     /// Adds what the step of `node` has done.
     pub fn record_step(&mut self, node: &Node) {
         let observations = node.get_observations();
-        // An interruption begins a step, so it precedes that step's entries.
         for (frame, region) in observations
             .interruptions
             .iter()
             .filter(|entry| entry.0.is_durable())
         {
             let key = create_region_key(region.procedure, region.index, &region.iteration);
-            let entry = (self.entries.iter()).find(|(owner, (id, iteration))| {
-                (owner, *id) == (frame, key.0) && iteration.starts_with(&key.1)
-            });
-            (self.interruptions).push(entry.cloned().unwrap_or((*frame, key)));
-        }
-        for (frame, region) in observations
-            .region_entries
-            .iter()
-            .filter(|entry| entry.0.is_durable())
-        {
-            let key = create_region_key(region.procedure, region.index, &region.iteration);
-            (self.entries).retain(|(owner, (id, _))| (owner, *id) != (frame, key.0));
-            self.entries.push((*frame, key));
-        }
-        if !self.entries.is_empty() {
-            let frames = node.list_frames().filter(|status| status.frame.is_some());
-            let ids = Vec::from_iter(frames.map(|status| status.id));
-            self.entries.retain(|(owner, _)| ids.contains(owner));
+            self.interruptions.push((*frame, key));
         }
         for entry in &observations.derivations {
             if get_instance_id(entry.parent) != get_instance_id(entry.child) {
@@ -76,10 +56,8 @@ impl RegionHistory {
 
     /// Restores the canonical order, also after a renaming of members.
     pub fn sort_frames(&mut self) {
-        for entries in [&mut self.interruptions, &mut self.entries] {
-            entries.sort_by_cached_key(encode);
-            entries.dedup();
-        }
+        self.interruptions.sort_by_cached_key(encode);
+        self.interruptions.dedup();
         self.bindings.sort_by_cached_key(encode);
         self.bindings.dedup();
     }

@@ -194,6 +194,7 @@ impl SystemMachine {
             has_member_names: self.scenario.get_asymmetric_variant_index() > 0,
             sampled_protocols: self.scenario.sampled_protocols,
             has_durable_durations: self.plan.has_durations,
+            has_region_entries: self.plan.layout.tracks_interruptions,
             has_awaited_groups: !self.plan.group_clients.is_empty(),
         });
         node

@@ -11,6 +11,7 @@ mod cycles;
 mod durations;
 mod encodings;
 mod failover;
+mod failover_leaks;
 mod fault_effects;
 mod groups;
 mod hinted_conditions;

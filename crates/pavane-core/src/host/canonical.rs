@@ -131,6 +131,9 @@ impl RoleExecutor {
             if environment.fidelity.has_awaited_groups {
                 entry.awaited_groups.encode_state(output);
             }
+            if environment.fidelity.has_region_entries && entry.id.is_durable() {
+                encode_into(entry.list_region_entries(), output);
+            }
         }
         if environment.has_channels() {
             encode_into(&(&services.channels.windows, &self.collector), output);
@@ -203,6 +206,10 @@ impl RoleExecutor {
             self.entries.slots[slot].permits = permits;
             if step_context.environment.fidelity.has_awaited_groups {
                 self.entries.slots[slot].awaited_groups = AwaitedGroups::decode_state(input)?;
+            }
+            let entry = &mut self.entries.slots[slot];
+            if step_context.environment.fidelity.has_region_entries && entry.id.is_durable() {
+                entry.set_region_entries(BorshDeserialize::deserialize(input)?);
             }
         }
         for &(slot, _) in &restored {

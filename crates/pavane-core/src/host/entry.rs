@@ -52,6 +52,8 @@ pub(super) struct Extras {
     pub creator: Option<(u64, Box<Attribution>)>,
     /// Empty unless the role is replicated.
     pub stored_hashes: StoredHashes,
+    /// Empty without `Fidelity::has_region_entries`.
+    pub region_entries: super::region_entries::RegionEntries,
     /// The outermost caller, while the entry counts in [`Entries::count_pending_calls`].
     pending_root: Option<FrameId>,
 }

@@ -17,6 +17,7 @@ mod leader_change;
 mod mailbox;
 mod outputs;
 mod pending_returns;
+mod region_entries;
 mod responders;
 mod retransmission;
 mod schedule;

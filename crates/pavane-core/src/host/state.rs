@@ -18,6 +18,9 @@ const FRAME_FORMAT_VERSION: u8 = 5;
 /// The version in which a frame without an [`Entry::wait_sequence`] is stored.
 const UNORDERED_FORMAT_VERSION: u8 = 4;
 
+/// In the checker, this and [`Entry::list_region_entries`] precede the stored form of a frame that has any.
+const REGION_ENTRIES_TAG: u8 = u8::MAX;
+
 /// The callers and callees of a frame, by id. Those that have ended are omitted.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct SavedLinks {
@@ -131,10 +134,14 @@ impl RoleExecutor {
                 saved.1 = self.uptime.save_deadline(timeout.deadline);
             }
             let (procedure, lineage) = (entry.part.procedure.name, entry.get_lineage());
-            let bytes = match (entry.wait_sequence, entry.get_pending_return()) {
+            let mut bytes = match (entry.wait_sequence, entry.get_pending_return()) {
                 (0, None) => encode(&(UNORDERED_FORMAT_VERSION, procedure, saved, lineage)),
                 suffix => encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage, suffix)),
             };
+            if !entry.list_region_entries().is_empty() {
+                let prefix = encode(&(REGION_ENTRIES_TAG, entry.list_region_entries()));
+                bytes.splice(..0, prefix);
+            }
             let part = entry.part;
             if !is_canonical {
                 self.record_stored_hash(slot, &bytes, self.held.count_batches() + 1);
@@ -152,6 +159,8 @@ impl RoleExecutor {
         self.stored_frames
             .list_frames()
             .into_iter()
+            // The checker runs one build.
+            .filter(|bytes| bytes.first() != Some(&REGION_ENTRIES_TAG))
             .find_map(|bytes| {
                 let (_, procedure, saved) =
                     <(u8, String, SavedEntry)>::deserialize(&mut &bytes[..]).ok()?;
@@ -166,7 +175,10 @@ impl RoleExecutor {
         let (mut restored, mut outdated_slots) = (Vec::new(), Vec::new());
         let mut caller_indices = BTreeMap::new();
         for bytes in self.stored_frames.list_frames() {
-            let mut input = bytes.as_slice();
+            let (mut input, mut region_entries) = (bytes.as_slice(), Vec::new());
+            if step_context.environment.is_checked() && input.first() == Some(&REGION_ENTRIES_TAG) {
+                (_, region_entries) = <(u8, _)>::deserialize(&mut input)?;
+            }
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
             let ((mut saved, lineage), wait_sequence, pending_return): ((SavedEntry, _), u64, _) =
                 match version {
@@ -208,6 +220,7 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
                 self.record_stored_hash(entry.0, &bytes, 0);
             }
             self.entries.slots[entry.0].add_lineage(&lineage);
+            self.entries.slots[entry.0].set_region_entries(region_entries);
             self.entries.slots[entry.0].wait_sequence = wait_sequence;
             self.last_wait_sequence = self.last_wait_sequence.max(wait_sequence);
             if let Some(pending) = pending_return {

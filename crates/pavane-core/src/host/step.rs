@@ -329,11 +329,16 @@ impl RoleExecutor {
         let wait = match &mut entry.frame {
             Some(frame) => {
                 std::mem::swap(&mut entry.permits, &mut self.services.permits);
+                let first_index = step_context.environment.observations.interruptions.len();
                 let mut context =
                     step_context.create_context(&mut self.services, entry.part, entry.id);
                 context.trace_wake(wake);
                 let result = frame.resume(self.role.get_role(entry.part), &mut context, wake);
                 std::mem::swap(&mut entry.permits, &mut self.services.permits);
+                let environment = &mut *step_context.environment;
+                if environment.fidelity.has_region_entries && entry.id.is_durable() {
+                    entry.track_regions(&mut environment.observations, first_index);
+                }
                 result?
             }
             None => Wait::Done,

@@ -17,10 +17,20 @@ It omits `Cargo.toml`, which derives read for the names of crates and which hold
 | Hash all files of the local packages | An edit of a topology or of the declared pairs changes the id, and the macro may read any other path |
 | Refuse macros of other crates | That includes the derives of serde and Borsh |
 
-**Not covered.** A macro's reads of the environment, of the network or through a child process, and a compilation by a server such as sccache's.
-A model that wrote none of the code then found more: the entries of a directory, a file that is opened read-write, and an absent file. No fix was tried for those, and
-`id_depends_on_a_directory_that_a_procedural_macro_lists` is expected to fail.
+**Other reads.** A model that wrote none of the code found that the id still omitted a directory's entries, a file that is opened read-write, an absent file and the environment. The library now notes those too:
 
-**Test.** `id_depends_on_a_file_that_a_procedural_macro_reads`.
+| Read | In the id | Repeats the compilation through |
+|---|---|---|
+| `read_dir` | The names of the entries, and which are directories | The test for stale libraries |
+| `metadata`, `exists`, a failed `open` | The path and the length, if it exists. A macro may test each ancestor of the checkout | The same |
+| A read-write file that keeps its contents | The file | Cargo |
+| A file that the macro reads and then changes | A hash of what it has read, unless that was empty or its own output | Nothing: the id describes the compiled code |
+| `env::var` | The value, as for `env!`. Not the variables that locate Cargo, the checkout or temporary files | Cargo |
 
-**Cost.** About a second in each new target directory.
+**Not covered.** A macro's reads through a child process, the network or the clock; `env::vars`, file times and the targets of links; its reads for a registry or git package; and a compilation by a server such as sccache's.
+`id_depends_on_the_output_of_a_procedural_macros_child_process` is expected to fail.
+Only the expanded source would cover all, and printing it needs a nightly flag.
+
+**Tests.** `id_depends_on_a_file_that_a_procedural_macro_reads` and the three tests after it.
+
+**Cost.** About a second in each new target directory. A macro that reads a cache of its own, or a variable such as `HOME`, gives ids that differ between machines.

@@ -11,8 +11,9 @@ use super::build_inputs::{
     BuildInput, compute_relative_path, describe_features, describe_file, describe_text,
     describe_variable, describe_version,
 };
+use super::macro_inputs::MacroInput;
 use super::{Artifacts, Harness};
-use crate::files::{list_source_files, read_bytes, read_text};
+use crate::files::{list_source_files, normalize_path, read_bytes, read_text};
 
 /// The key of `[package.metadata.pavane]` that lists the pairs of compatible builds.
 const DECLARATION_KEY: &str = "compatible-builds";
@@ -29,6 +30,7 @@ pub(super) const BUILD_SCRIPT_SOURCE: &str = r#"fn main() {
 pub(super) struct DependencyInfo {
     pub paths: Vec<PathBuf>,
     variables: Vec<(String, Option<String>)>,
+    pub macro_inputs: Vec<MacroInput>,
 }
 
 impl DependencyInfo {
@@ -47,6 +49,8 @@ impl DependencyInfo {
                     name.unwrap_or(variable).to_owned(),
                     value.map(unescape_value),
                 ));
+            } else if let Some(input) = MacroInput::parse_line(line) {
+                info.macro_inputs.push(input);
             } else if let Some(path) = line.strip_suffix(':') {
                 info.paths.push(path.replace(r"\ ", " ").into());
             }
@@ -162,7 +166,24 @@ impl PackageInputs<'_> {
         Ok(())
     }
 
+    /// An absent path adds nothing, since a macro may test each ancestor of the checkout.
+    fn add_macro_input(&mut self, input: &MacroInput) -> Result<()> {
+        let Some(value) = input.read_value()? else {
+            return Ok(());
+        };
+        let path = normalize_path(&input.path);
+        let mut scripts = self.scripts.iter();
+        let path = match scripts.find_map(|script| path.strip_prefix(&script.out_dir).ok()) {
+            Some(suffix) => Path::new("$OUT_DIR").join(suffix),
+            None => compute_relative_path(&path, &self.directory),
+        };
+        let name = format!("path {} of {}", path.display(), self.package.name);
+        self.inputs.insert(describe_text(name, &value));
+        Ok(())
+    }
+
     fn add_library(&mut self, info: DependencyInfo) -> Result<()> {
+        (info.macro_inputs.iter()).try_for_each(|input| self.add_macro_input(input))?;
         info.paths.iter().try_for_each(|path| self.add_file(path))?;
         for (mut name, value) in info.variables {
             let portable_value = value
@@ -378,6 +399,7 @@ mod tests {
                 ("UNSET".into(), None),
                 ("TEXT".into(), Some("a=\n\\n:".into())),
             ],
+            macro_inputs: Vec::new(),
         };
         assert_eq!(DependencyInfo::parse_text(text), expected);
     }

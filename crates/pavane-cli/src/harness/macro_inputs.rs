@@ -1,10 +1,12 @@
-//! Makes rustc report the files that a procedural macro reads by itself.
+//! Makes rustc report the files, directories and variables that a procedural macro reads by itself.
 //!
 //! Stable Rust gives a macro no way to declare them. A preloaded library adds them to the dependency info,
 //! from which Cargo, the test for stale libraries and the build id all take the inputs of a crate.
 
 use std::ffi::OsString;
 use std::fs;
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +16,66 @@ use crate::files::{lock_directory, update_file};
 use crate::workspace::ProtocolPackage;
 
 const LIBRARY_SOURCE: &str = include_str!("../../preload/macro_inputs.rs");
+
+/// A read of a macro that Cargo cannot track.
+#[derive(Debug, PartialEq)]
+pub(super) struct MacroInput {
+    /// `entries`, `status`, or the hash of the contents that the macro has read and then changed.
+    kind: String,
+    pub path: PathBuf,
+}
+
+impl MacroInput {
+    /// Parses a `line` that the preloaded library has added to the dependency info.
+    pub fn parse_line(line: &str) -> Option<Self> {
+        let (kind, path) = line.strip_prefix("# macro-input:")?.split_once(':')?;
+        Some(Self {
+            kind: kind.to_owned(),
+            path: path.into(),
+        })
+    }
+
+    /// Returns whether the change time of the path shows a change of [`Self::read_value`], and little else.
+    pub fn has_change_time(&self) -> bool {
+        self.kind == "entries" || self.kind == "status" && !self.path.is_dir()
+    }
+
+    /// Describes what the macro would read now, or what it has overwritten. An absent path gives `None`.
+    pub fn read_value(&self) -> Result<Option<String>> {
+        if !matches!(self.kind.as_str(), "entries" | "status") {
+            return Ok(Some(format!("contents {}", self.kind)));
+        }
+        let read_path = || -> std::io::Result<String> {
+            let metadata = fs::metadata(&self.path)?;
+            if !metadata.is_dir() {
+                return Ok(format!("length {}", metadata.len()));
+            }
+            let mut entries = Vec::new();
+            if self.kind == "entries" {
+                for entry in fs::read_dir(&self.path)? {
+                    let entry = entry?;
+                    entries.push((entry.file_name(), entry.file_type()?.is_dir()));
+                }
+            }
+            entries.sort_unstable();
+            Ok(format!("{} {entries:?}", self.kind))
+        };
+        match read_path() {
+            Ok(value) => Ok(Some(value)),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+            {
+                Ok(None)
+            }
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                Ok(Some("denied".to_owned()))
+            }
+            Err(error) => {
+                Err(error).with_context(|| format!("cannot read {}", self.path.display()))
+            }
+        }
+    }
+}
 
 /// Puts `value` in front of the list in the variable `name` of `command`.
 fn prepend_variable(command: &mut Command, name: &str, mut value: OsString) {

@@ -17,6 +17,7 @@ use pavane_runtime::BuildIdentity;
 
 use super::Artifacts;
 use super::build_id::DependencyInfo;
+use super::macro_inputs::MacroInput;
 use crate::files::{list_source_files, normalize_path, read_bytes, read_text, update_file};
 use crate::workspace::ProtocolPackage;
 
@@ -58,7 +59,9 @@ struct Unit<'a> {
 
 impl<'a> Unit<'a> {
     fn describe_compilation(artifact: &'a Artifact, artifacts: &Artifacts) -> Result<Self> {
-        let paths = DependencyInfo::load_for_library(artifact, artifacts)?.paths;
+        let info = DependencyInfo::load_for_library(artifact, artifacts)?;
+        let (paths, macro_inputs) = (info.paths, info.macro_inputs);
+        let macro_values = macro_inputs.iter().map(MacroInput::read_value);
         let contents = paths.iter().map(|path| read_bytes(path));
         // Cargo repeats an invalidated run of a build script, but finds the library of that run fresh.
         let runs = (artifacts.build_scripts.iter()).filter(|run| {
@@ -73,7 +76,9 @@ impl<'a> Unit<'a> {
         let output_path = artifact.filenames[0].as_std_path();
         let directory = artifact.manifest_path.as_std_path().with_file_name("");
         let mut input_paths = Vec::new();
-        for path in paths.iter().map(|path| normalize_path(path)) {
+        let macro_paths = macro_inputs.iter().filter(|input| input.has_change_time());
+        let all_paths = paths.iter().chain(macro_paths.map(|input| &input.path));
+        for path in all_paths.map(|path| normalize_path(path)) {
             if !(artifacts.build_scripts.iter()).any(|run| path.starts_with(&run.out_dir)) {
                 // Renaming a directory changes no time of its files.
                 let parents = (path.ancestors().skip(1))
@@ -91,6 +96,7 @@ impl<'a> Unit<'a> {
             root_path: artifact.target.src_path.as_ref(),
             input_hash: BuildIdentity::compute_id(&(
                 contents.collect::<Result<Vec<_>>>()?,
+                macro_values.collect::<Result<Vec<_>>>()?,
                 run_times,
             )),
             is_fresh: artifact.fresh,

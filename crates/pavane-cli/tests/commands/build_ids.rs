@@ -325,15 +325,78 @@ fn id_depends_on_a_file_that_a_procedural_macro_reads() {
     assert_eq!(old_id, restored_id);
 }
 
+/// The expansion is the sum of five reads, and the macro also writes a scratch file.
+const READING_EXPRESSION: &str = r#"let path = |name| directory.join("data").join(name);
+    let open = |name| std::fs::File::options().read(true).write(true).open(path(name));
+    std::fs::write(path("output/scratch.txt"), std::process::id().to_string()).unwrap();
+    std::fs::read(path("output/scratch.txt")).unwrap();
+    (path("listed").read_dir().unwrap().count()
+        + std::io::read_to_string(open("writable.txt").unwrap()).unwrap().len()
+        + std::fs::read(path("optional.txt")).map_or(0, |bytes| bytes.len())
+        + usize::from(path("flag").exists())
+        + std::env::var("CODE_TEXT").map_or(0, |text| text.len())).to_string()"#;
+
+fn create_reading_project(name: &str) -> Project {
+    let project = create_macro_project(name, READING_EXPRESSION);
+    for name in ["listed/first", "writable.txt", "output/scratch.txt"] {
+        write_file(&project, &format!("codes/data/{name}"), "1");
+    }
+    project
+}
+
 #[test]
-#[should_panic(expected = "the id omits the directory")]
-fn id_depends_on_a_directory_that_a_procedural_macro_lists() {
-    let expression = "directory.read_dir().unwrap().count().to_string()";
+fn id_depends_on_the_other_reads_of_a_procedural_macro() {
+    let project = create_reading_project("macro-reads");
+    let original_id = get_build_id(&project, &[]);
+    let mut ids = BTreeSet::from([original_id.clone()]);
+    let variable_id = get_build_id(&project, &[("CODE_TEXT", "a\\\n")]);
+    assert!(ids.insert(variable_id), "the id omits the variable");
+    assert_eq!(get_build_id(&project, &[("UNREAD", "1")]), original_id);
+    for name in ["listed/second", "writable.txt", "optional.txt", "flag"] {
+        write_file(&project, &format!("codes/data/{name}"), "22");
+        let id = get_build_id(&project, &[]);
+        assert!(ids.insert(id), "the id omits {name}");
+    }
+    let checkout = create_reading_project("macro-reads");
+    assert_eq!(get_build_id(&checkout, &[]), original_id);
+}
+
+/// The id must describe the compiled code, so a new entry has to repeat the expansion.
+#[test]
+fn new_entry_of_a_directory_that_a_procedural_macro_lists_repeats_the_compilation() {
+    let expression =
+        r#"assert!(directory.join("data").read_dir().unwrap().count() == 1, "second entry"); "1""#;
     let project = create_macro_project("macro-directory", expression);
-    let old_id = get_build_id(&project, &[]);
-    write_file(&project, "codes/added.txt", "");
-    let new_id = get_build_id(&project, &[]);
-    assert_ne!(old_id, new_id, "the id omits the directory");
+    write_file(&project, "codes/data/first", "");
+    get_build_id(&project, &[]);
+    write_file(&project, "codes/data/second", "");
+    assert_contains(&project.run_pavane("build", 2).stderr, "second entry");
+}
+
+#[test]
+fn id_depends_on_a_file_that_a_procedural_macro_reads_and_overwrites() {
+    let expression = r#"let code = std::fs::read_to_string(directory.join("data/code.txt")).unwrap();
+        std::fs::write(directory.join("data/code.txt"), "2").unwrap();
+        code"#;
+    let [old_id, new_id] = ["0", "1"].map(|code| {
+        let project = create_macro_project("macro-overwrite", expression);
+        write_file(&project, "codes/data/code.txt", code);
+        get_build_id(&project, &[])
+    });
+    assert_ne!(old_id, new_id, "the id omits the file");
+}
+
+#[test]
+#[should_panic(expected = "the id omits the child's output")]
+fn id_depends_on_the_output_of_a_procedural_macros_child_process() {
+    let expression = r#"let output = std::process::Command::new("cat").arg(directory.join("code.txt")).output();
+        String::from_utf8(output.unwrap().stdout).unwrap()"#;
+    let [old_id, new_id] = ["0", "1"].map(|code| {
+        let project = create_macro_project("macro-child", expression);
+        write_file(&project, "codes/code.txt", code);
+        get_build_id(&project, &[])
+    });
+    assert_ne!(old_id, new_id, "the id omits the child's output");
 }
 
 #[test]

@@ -91,7 +91,12 @@ A further model, reviewing these changes on real nodes, found four more. Each te
 
 | Gap | Change | Test |
 |---|---|---|
-| The later blocks of a `par` overtake a first one that waits for a binding | An access in their first step, or a send to a name outside the first block, is an earlier one for it | `a_later_block_that_overtakes_a_binding_is_an_earlier_access` |
+| The later blocks of a `par` overtake a first one that waits for a binding | An access in their first step, or a send, is an earlier one for it | `a_later_block_that_overtakes_a_binding_is_an_earlier_access` |
 | A `cleanup` undid a write that a binding had delayed | The entry of its `scope` is an earlier access | `the_entry_of_a_scope_with_a_cleanup_is_an_earlier_access` |
 | The region of another name still skipped the send after a write that had not moved, or that a repair had hoisted, and an activation | Limiting the rule to moved statements was wrong. Each send or binding inside any region is a later access, and each call there counts as interruptible | `the_region_of_another_name_cannot_skip_the_send_of_a_step` |
 | One arm reached the identical write in the next iteration | A second pass follows the end of a loop to its start | `the_next_iteration_does_not_hide_a_split` |
+
+**The receiver of a later block's send.** The first change of that table exempted a send to any participant of the first block, although only the sender of the label or binding may need it. A model that wrote none of the code, testing the
+compiler on real nodes, gave an auditor an unrelated statement in the first block, and the auditor read the bank between a send and the write of the same step. A send of a later block could also overtake a write of the first one.
+The rule of calls now applies: the send is exempt only if the first block has one other participant, which receives it and sends the label or binding. `a_send_of_a_later_block_is_exempt_only_if_its_receiver_sends_the_binding` failed before.
+The generated code of every block in the repository is unchanged. A program of that shape is refused or gets another fingerprint; with three participants, so does one whose later block sends only to the binder.

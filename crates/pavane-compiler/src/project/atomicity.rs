@@ -355,18 +355,33 @@ impl<'a> Verifier<'a> {
                 let siblings = OuterAccesses::new(index > 0, index + 1 < bodies.len());
                 let mut cases = vec![accesses.join(siblings)];
                 // So the later blocks overtake a first one that waits for a label or binding.
-                let has_access = |&later: &BodyId| {
-                    self.list_steps(later, name)
-                        .0
-                        .begins_with_access(&source[body].participants)
-                };
-                if index == 0 && bodies[1..].iter().any(has_access) {
-                    cases.push(accesses.join(OuterAccesses::new(true, false)));
+                if index == 0 {
+                    let earlier = self.find_overtaking_accesses(name, body, &bodies[1..]);
+                    cases.extend(earlier.map(|earlier| accesses.join(earlier)));
                 }
                 accesses_by_part.insert((body, name), cases);
             }
         }
         accesses_by_part
+    }
+
+    /// Returns the first steps of `name` in `later_blocks` as accesses before `first_block`, if they have any.
+    fn find_overtaking_accesses(
+        &self,
+        name: NameId,
+        first_block: BodyId,
+        later_blocks: &[BodyId],
+    ) -> Option<OuterAccesses> {
+        let has_access = |exempt_receivers: &[NameId]| {
+            (later_blocks.iter())
+                .any(|&later| (self.list_steps(later, name).0).begins_with_access(exempt_receivers))
+        };
+        has_access(&[]).then(|| {
+            // With a third participant, the label or binding may come from another name than the receiver.
+            let participants = &self.source[first_block].participants;
+            OuterAccesses::new(participants.len() > 2 || has_access(participants), false)
+                .with_earlier_send(true)
+        })
     }
 
     /// Returns the accesses around each call or `par` of `source` whose kind `is_selected`.

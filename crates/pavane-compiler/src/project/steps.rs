@@ -70,7 +70,7 @@ impl OuterAccesses {
         }
     }
 
-    const fn with_earlier_send(self, has_earlier_send: bool) -> Self {
+    pub const fn with_earlier_send(self, has_earlier_send: bool) -> Self {
         Self {
             has_earlier_send: has_earlier_send && !self.has_earlier,
             ..self

@@ -563,6 +563,27 @@ fn a_later_block_that_overtakes_a_binding_is_an_earlier_access() {
 }
 
 #[test]
+fn a_send_of_a_later_block_is_exempt_only_if_its_receiver_sends_the_binding() {
+    let header = format!("{REQUEST_HEADER} let d: B = a.(member); yield a;");
+    let binding = "let c: C = b.(member); a.(1) -> c._: u32;";
+    for (first, receiver, after) in [
+        (format!("{binding} d.{{ log(); }}"), "d", "a.{ write(); }"),
+        (format!("{binding} a.{{ debit(); }} a.(1) -> d._: u32;"), "d", ""),
+        // The first block has two participants, but a name that it binds sends the binding.
+        (
+            "let e: B = a.(member); let c: C = e.(member); a.(self.read()) -> c._: u32; b.{ log(); }".to_owned(),
+            "b",
+            "",
+        ),
+    ] {
+        let body = format!("par {{ YIELD {first} }} and {{ a.(2) -> {receiver}._: u32; }} {after}");
+        assert_refused(&header, &body.replace("YIELD", ""));
+        let body = body.replace("YIELD", "yield a;");
+        list_states(&header, &body.replace("a.{ write", "yield a; a.{ write"));
+    }
+}
+
+#[test]
 fn the_entry_of_a_scope_with_a_cleanup_is_an_earlier_access() {
     let block = "let c: C = b.(member); a.(1) -> c._: u32; a.{ reserve(); } wait a.(is_done);";
     let callee =

@@ -2,15 +2,15 @@
 //! need no earlier message.
 
 use super::naming::{PartEmitter, emit_payload};
-use crate::program::{ActionKind, LoopId, MessageId, NameId};
+use crate::program::{ActionId, ActionKind, LoopId, MessageId, NameId};
 use crate::project::{Fact, Local};
 use proc_macro2::TokenStream;
 use std::collections::BTreeSet;
 
 impl PartEmitter<'_> {
-    /// Returns the innermost loop that can repeat `state`.
-    fn find_repeating_loop(&self, state: usize) -> Option<LoopId> {
-        let node = self.graph.action_nodes[&self.part.get_state(state).get_action()?];
+    /// Returns the innermost loop that can repeat `action`.
+    fn find_repeating_loop(&self, action: ActionId) -> Option<LoopId> {
+        let node = self.graph.action_nodes[&action];
         let mut loops = std::iter::successors(self.graph.nodes[node].innermost_loop, |id| {
             self.graph.loops[id].parent
         });
@@ -93,14 +93,31 @@ impl PartEmitter<'_> {
             && participants.into_iter().any(can_run_ahead)
     }
 
-    /// Returns whether one of `calls` may follow the loop that repeats `state`, or one that it waits for.
+    /// Returns whether one of `calls` may follow a loop that repeats `state`, or one that it waits for.
     /// With `is_iterating`, the former loop is the one that runs.
     fn has_later_calls(&self, state: usize, calls: &[usize], is_iterating: bool) -> bool {
-        let action = self.part.get_state(state).get_action();
+        let mut actions = self.part.get_state(state).list_actions();
+        let is_repeated = |&action: &ActionId| self.find_repeating_loop(action).is_some();
+        // An exit has no loop of its own, so it would count the calls of the running loop as later ones.
+        if is_iterating && actions.iter().any(is_repeated) {
+            actions.retain(is_repeated);
+        }
+        let has_calls = |action| self.has_calls_after(action, calls, is_iterating);
+        actions.is_empty() && has_calls(None) || actions.into_iter().map(Some).any(has_calls)
+    }
+
+    /// Like [`Self::has_later_calls`], for one `action` of a state, or for the start of the part.
+    fn has_calls_after(
+        &self,
+        action: Option<ActionId>,
+        calls: &[usize],
+        is_iterating: bool,
+    ) -> bool {
         let node = action.map_or(0, |action| self.graph.action_nodes[&action]);
         let loops = self.graph.list_loops(node);
         let start = loops.first().map_or(node, |id| self.graph.loops[id].start);
-        let own_loop = self.find_repeating_loop(state).filter(|_| {
+        let own_loop = action.and_then(|action| self.find_repeating_loop(action));
+        let own_loop = own_loop.filter(|_| {
             is_iterating
                 && (calls.contains(&node)
                     || !action
@@ -160,11 +177,11 @@ impl PartEmitter<'_> {
         let (mut loop_states, mut calling_arms, mut arms) = (Vec::new(), Vec::new(), Vec::new());
         let calls = self.list_shared_calls();
         for &state in &self.part.states {
-            let (path, repeating_loop) = (
-                self.emit_variant_path(state),
-                self.find_repeating_loop(state),
-            );
-            loop_states.extend(repeating_loop.map(|_| path.clone()));
+            let path = self.emit_variant_path(state);
+            // Each receive of a state can be in another loop, or in none, and any of those loops may run.
+            let actions = self.part.get_state(state).list_actions().into_iter();
+            let loops = BTreeSet::from_iter(actions.filter_map(|id| self.find_repeating_loop(id)));
+            loop_states.extend((!loops.is_empty()).then(|| path.clone()));
             if !self.procedure.can_be_volatile() {
                 continue;
             }
@@ -174,8 +191,8 @@ impl PartEmitter<'_> {
                 .filter_map(|&local| match local {
                     Local::Fact(Fact::Name(name)) => {
                         let mut statement = self.emit_skipped_name(name)?;
-                        if repeating_loop
-                            .is_some_and(|id| self.receives_in_each_iteration(name, id))
+                        if !loops.is_empty()
+                            && (loops.iter()).all(|&id| self.receives_in_each_iteration(name, id))
                         {
                             statement = code!(if !_is_iterating { #statement });
                         }

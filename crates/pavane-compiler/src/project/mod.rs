@@ -147,6 +147,16 @@ impl State {
             Self::Blocked(action) => Some(*action),
         }
     }
+
+    /// Lists the actions that the state blocks at.
+    pub fn list_actions(&self) -> Vec<ActionId> {
+        match self {
+            Self::Receive(alternatives) => (alternatives.iter())
+                .map(|alternative| alternative.action)
+                .collect(),
+            _ => Vec::from_iter(self.get_action()),
+        }
+    }
 }
 
 /// Projects one of `procedures`, which were checked without errors. Returns `None` after reporting any.

@@ -150,6 +150,49 @@ choreography! {
         b.(()) -> a._: ();
     }
 
+    /// The first message that `b` can receive in the loop is the label of its exit.
+    on request receive_until_break() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        let c: Peer = b.(get_peer(context, 2));
+        loop {
+            if c.(self.value >= ITERATION_COUNT) { break; }
+            c.{ self.value += 1; }
+            c.(()) -> b._: ();
+            sleep c.(DELAY);
+        }
+        b.(()) -> a._: ();
+    }
+
+    /// That label is on the cycle of the outer loop, in each iteration of which `a` receives a message.
+    on request receive_until_inner_break() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        let c: Peer = b.(get_peer(context, 2));
+        while a.(self.value < 1) {
+            a.{ self.value += 1; }
+            loop {
+                if c.(self.value >= ITERATION_COUNT) { break; }
+                c.{ self.value += 1; }
+                c.(()) -> b._: ();
+                sleep c.(DELAY);
+            }
+            b.(()) -> a._: ();
+        }
+    }
+
+    /// The message of `a` waits for a frame that `b` starts after such a loop.
+    on request call_after_break() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        let c: Peer = b.(get_peer(context, 2));
+        loop {
+            if c.(self.value >= ITERATION_COUNT) { break; }
+            c.{ self.value += 1; }
+            c.(()) -> b._: ();
+            sleep c.(DELAY);
+        }
+        call report() at a with b;
+        b.(()) -> a._: ();
+    }
+
     on request bind_after_loop() at a: Peer {
         let b: Peer = a.(get_peer(context, 1));
         while b.(self.value < ITERATION_COUNT) { sleep b.(DELAY); b.{ self.value += 1; } }
@@ -229,6 +272,16 @@ fn a_loop_keeps_alive_a_name_that_acts_only_after_it() {
     let (responses, keepalive_count) = run_request(scan::Request {});
     assert_eq!(responses, [true]);
     assert!(keepalive_count <= 3 * 8, "{keepalive_count}");
+}
+
+#[test]
+fn a_loop_whose_exit_is_its_first_arm_sends_keepalives() {
+    let responses = [
+        run_request(receive_until_break::Request {}).0,
+        run_request(receive_until_inner_break::Request {}).0,
+        run_request(call_after_break::Request {}).0,
+    ];
+    assert_eq!(responses, [[true]; 3]);
 }
 
 #[test]

@@ -57,7 +57,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
         shortages::list_scenarios(),
         slow_holders::list_scenarios(),
         whole_store::list_scenarios(),
-        vec![fleet::create_scenario(), restores::create_lost_decision()],
+        vec![
+            fleet::create_scenario(),
+            restores::create_lost_decision("accepted-loss-of-a-decision"),
+        ],
     ];
     Vec::from_iter((groups.into_iter().flatten()).map(Scenario::allow_sampled_variants))
 }

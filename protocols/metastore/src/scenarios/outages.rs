@@ -120,7 +120,7 @@ fn list_share_scenarios() -> Vec<Scenario> {
             },
         );
     vec![
-        super::restores::create_retained_decision(),
+        super::restores::create_retained_decision("accepted-loss-after-a-decision"),
         forbid_refusal::<renew_lease::Request>(renewals, RefusalKind::Overloaded),
         full_shares,
         add_waiting(

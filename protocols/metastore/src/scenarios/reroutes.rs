@@ -34,7 +34,6 @@ pub fn list_scenarios() -> Vec<Scenario> {
         require_end(create_running_move("freeze-with-timeout"))
             .set_parameter("reroute_limit", 0)
             .add_request("gateway", transaction())
-            .allow_refusals("commit")
             .limit_timeouts_in("copy_shard", 1),
         create_split_commit(),
         create_store("large-transaction-after-move", 1)

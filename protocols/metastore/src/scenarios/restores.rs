@@ -19,7 +19,7 @@ fn get_version(node: &NodeView) -> Option<u64> {
     Some(shard.get_newest(&find_key(0))?.1)
 }
 
-/// Only the search without losses decides deadlocks.
+/// Of the two restores, only the search without losses decides deadlocks.
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_restore("restore-with-unproven-entry")
@@ -27,7 +27,21 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_timeouts(0)
             .limit_abandonments(0),
         create_restore("restore-with-unproven-entry-and-losses").set_engine(Engine::Decoupled),
+        allow_timeout(create_lost_decision(
+            "accepted-loss-of-a-decision-with-timeout",
+        )),
+        allow_timeout(create_retained_decision(
+            "accepted-loss-after-a-decision-with-timeout",
+        )),
     ]
+}
+
+/// Exchanges the losses and abandonments of `scenario` for one timeout.
+fn allow_timeout(scenario: Scenario) -> Scenario {
+    scenario
+        .limit_timeouts(1)
+        .allow_losses(0)
+        .limit_abandonments(0)
 }
 
 fn create_restore(name: &str) -> Scenario {
@@ -65,8 +79,8 @@ fn mark_acceptance(restart_count: u32, recovery: Recovery) -> Vec<Recovery> {
 }
 
 /// The sequencer loses the only cut, which decides a transaction that only one shard has applied.
-pub fn create_lost_decision() -> Scenario {
-    create_nodes("accepted-loss-of-a-decision", 1)
+pub fn create_lost_decision(name: &str) -> Scenario {
+    create_nodes(name, 1)
         .set_parameter("trusts_disks", false)
         .add_setup(Setup::exclude("apply_decisions"))
         .add_setup(Setup::request("gateway", create_commit(1, &[], &[0, 1])))
@@ -75,9 +89,7 @@ pub fn create_lost_decision() -> Scenario {
         .allow_restarts("sequencer", 1, &[Disk::Empty])
         .map_recoveries("shard", mark_acceptance)
         .map_recoveries("sequencer", mark_acceptance)
-        .allow_losses(0)
         .limit_timeouts(0)
-        .limit_abandonments(0)
         .limit_starts("reconcile_ownership", 1)
         .limit_starts("resolve_parts", 1)
         .limit_starts("expire_part", 1)
@@ -105,10 +117,10 @@ pub fn create_lost_decision() -> Scenario {
 }
 
 /// The sequencer keeps the cut of a transaction, and lacks a later one of the only shard that has applied it.
-pub fn create_retained_decision() -> Scenario {
+pub fn create_retained_decision(name: &str) -> Scenario {
     let mut put = create_commit(2, &[], &[0]);
     put.writes[0].key = format!("{{{}}}", find_key(0)).into();
-    create_nodes("accepted-loss-after-a-decision", 1)
+    create_nodes(name, 1)
         .set_parameter("trusts_disks", false)
         .add_setup(Setup::exclude("apply_decisions"))
         .add_setup(Setup::request("gateway", create_commit(1, &[], &[0, 1])))
@@ -120,9 +132,7 @@ pub fn create_retained_decision() -> Scenario {
         .limit_starts("reconcile_ownership", 1)
         .limit_starts("resolve_parts", 1)
         .limit_starts("pull", 1)
-        .allow_losses(0)
         .limit_timeouts(0)
-        .limit_abandonments(0)
         .add_global_invariant(
             "a transaction has one version",
             |node| {

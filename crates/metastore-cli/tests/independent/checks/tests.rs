@@ -131,13 +131,30 @@ fn stale_read_is_rejected_although_its_position_was_never_read() {
     }
 }
 
-#[test]
-fn early_expiries_and_uses_of_an_expired_token_are_rejected() {
-    let acquisition = Commit {
+fn create_acquisition() -> Commit {
+    Commit {
         conditions: vec![(LEASE_KEY, None)],
         writes: vec![(LEASE_KEY, Some(format_lease_terms("holder", 100)))],
         ..create_commit(1)
+    }
+}
+
+/// No position after the last log read excuses it, so the final read must reach the end of the log.
+#[test]
+fn free_lease_without_an_expiry_in_the_log_is_rejected() {
+    let grant = Operation::Commit(create_acquisition(), Outcome::Granted { token: 1 });
+    let free_lease = Operation::Read {
+        key_set: 0,
+        items: vec![(LEASE_KEY, None)],
     };
+    let log = vec![create_acquisition().create_log_entry(1, 1)];
+    let failed_checks = list_failed_checks(vec![(0, grant), (100, free_lease)], log);
+    assert_eq!(failed_checks, LOG_ORDER);
+}
+
+#[test]
+fn early_expiries_and_uses_of_an_expired_token_are_rejected() {
+    let acquisition = create_acquisition();
     let expiry = Commit {
         client_id: "!expiry".into(),
         writes: vec![(LEASE_KEY, None)],

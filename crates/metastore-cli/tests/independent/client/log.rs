@@ -96,21 +96,26 @@ impl Client<'_> {
         });
     }
 
-    pub fn read_retained_log(&mut self) {
-        let Range { mut start, end } = self.get_log_bounds();
+    /// Like [`Self::get_log_bounds`], and requires that only unrecorded commits have displaced an entry.
+    fn verify_log_bounds(&mut self) -> Range<u64> {
+        let Range { start, end } = self.get_log_bounds();
         assert!(
             start == 1 || self.run.settings.has_unrecorded_commits(),
             "the log starts at position {start}, although it is shorter than `retained_bytes`"
         );
+        start..end
+    }
+
+    pub fn read_retained_log(&mut self) {
+        let Range { mut start, end } = self.verify_log_bounds();
         while start < end {
             let positions = start..end.min(start + PAGE_LENGTH);
             start = self.run.retry_until_success("read_log", |_| {
                 match self.read_log_page(0, positions.clone(), MAX_ATTEMPT_TIMEOUT) {
                     Ok(page) => page.positions.last().map(|position| position + 1),
                     // The rest of the page may still be retained.
-                    Err(Failure::Expired) => {
-                        Some(self.get_log_bounds().start).filter(|first| *first > positions.start)
-                    }
+                    Err(Failure::Expired) => Some(self.verify_log_bounds().start)
+                        .filter(|first| *first > positions.start),
                     Err(_) => None,
                 }
             });

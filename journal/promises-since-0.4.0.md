@@ -36,7 +36,26 @@ Those that hold are in the manual again, and [the known issues](../KNOWN_ISSUES.
 | Old frames resume if their points and types are equal | The edit of a comment needs a declaration |
 | Budgets in every report; a volatile NaN; leaks | As the known issues say |
 
-The rows on versions, the sequencer and a silent shard were taken from the manual. One run showed a silent shard after 2.5 s.
+The rows on versions and the sequencer were taken from the manual.
+
+A silent shard shows as in 0.4.0, which also probed only once in 500 ms for each 8 shards (`idle_gateway_reports_a_silent_shard_after_two_probes`). The later promise of 1 s for a shard that requests need
+does not hold: it takes 2.05 s in the simulation, and took 2.5 s in one run. `gateway_reports_a_silent_shard_that_a_request_needs_within_one_second` is expected to fail.
+
+## Tests of the promises that do not hold
+
+Those in the last column pass, since they require the present behaviour.
+
+| Promise | Expected to fail | Shows it |
+|---|---|---|
+| Versions never change | `surviving_gateway_acknowledges_no_replaced_version` | `replaced_commit_gets_a_new_version_although_a_majority_of_the_copies_has_it` |
+| No need for the sequencer | `a_conflict_is_answered_without_the_sequencer`, `lease_is_renewed_without_the_sequencer_after_a_failover`, `an_assignment_succeeds_without_both_the_sequencer_and_another_shard` | |
+| Backups | | `backup_fails_while_a_majority_has_lost_its_data` includes a stopped cluster; `backup_has_no_private_key_and_restores_on_other_machines_beside_the_original` |
+| Clients after a restore | | `client_of_the_replaced_cluster_is_refused`. No test lets a client's certificate expire |
+| No manual step | | `a_frame_of_0_4_0_resumes_only_after_a_declaration`, `a_declared_pair_resumes_a_frame_and_can_be_rolled_back` |
+| No duplicate in user code | `a_durable_message_runs_once_despite_a_crash_before_its_sync` | |
+| A `scope` before each step | | `a_scope_does_not_interrupt_a_step_at_the_return_of_a_local_call`, `a_scope_does_not_interrupt_a_step_at_the_end_of_a_par` |
+| Keepalives | `a_loop_keeps_alive_a_chain_of_20_names` | |
+| Budgets; a NaN; leaks | | `a_pass_is_one_line_with_the_properties_that_were_checked`, `a_volatile_value_without_an_encoding_leaves_the_search_incomplete`, `an_interruption_may_leave_the_names_of_its_region_and_callees` |
 
 ## Undecided
 

@@ -1,7 +1,7 @@
 //! The part of the global log that replicated shards serve from their disks.
 
 use metastore::{
-    CommitResponse, LogEntry, Write, commit, describe_system, move_shard, nodes, read_log,
+    CommitResponse, LogEntry, Write, commit, describe_system, move_shard, nodes, read, read_log,
 };
 use pavane::{Call, Refusal, RefusalKind};
 use pavane_core::{Member, Membership, Message, ParameterValue};
@@ -384,4 +384,56 @@ fn the_log_of_a_shard_stays_within_the_size_limit_after_that_shard_has_left() {
     };
     assert_eq!(move_and_commit(&mut cluster, 1, 500), 1);
     assert_eq!(move_and_commit(&mut cluster, 0, 0), 1);
+}
+
+/// Returns the longest latency of the reads of a large value, while a log reader has four pages in flight.
+fn measure_read_latency(is_reader_lagging: bool) -> Duration {
+    /// The number of commits that fill a page.
+    const PAGE_LENGTH: u64 = 16;
+
+    // The rate that other readers leave on a saturated leader.
+    let reply_rate = ("reply_bytes_per_second", ParameterValue::Integer(64 << 20));
+    let mut cluster = Cluster::start(&[reply_rate]);
+    let value = "x".repeat(256 << 10);
+    for request_id in 1..=4 * PAGE_LENGTH {
+        let request = create_put(request_id, &value);
+        let token = cluster.simulation.send_request(GATEWAY, &request);
+        cluster.wait_for_response::<commit::Request>(token).unwrap();
+    }
+    let start_position = 1 + if is_reader_lagging {
+        0
+    } else {
+        4 * PAGE_LENGTH
+    };
+    let page_tokens = Vec::from_iter((0..4).map(|page_index| {
+        let request = read_log::Request {
+            from: start_position + page_index * PAGE_LENGTH,
+            limit: PAGE_LENGTH as _,
+        };
+        cluster.simulation.send_request(GATEWAY, &request)
+    }));
+    let mut max_latency = Duration::ZERO;
+    for token in page_tokens {
+        while !cluster.simulation.responses.contains_key(&token) {
+            let (keys, start_time) = (vec!["key".into()], cluster.simulation.now);
+            let token = (cluster.simulation).send_request(GATEWAY, &read::Request { keys });
+            cluster.wait_for_response::<read::Request>(token).unwrap();
+            max_latency = max_latency.max(cluster.simulation.now - start_time);
+        }
+        let page = cluster.wait_for_response::<read_log::Request>(token);
+        assert_eq!(page.unwrap().entries.is_empty(), !is_reader_lagging);
+    }
+    max_latency
+}
+
+/// An open bug: only the leader loads and sends the pages of the archive, within the `reply_bytes_per_second` of all
+/// its readers. The simulation has no processor or disk time, so it shows a delay and no refusal.
+#[test]
+#[should_panic(expected = "the lagging reader has delayed a read")]
+fn a_lagging_log_reader_delays_no_read_of_another_client() {
+    let [control_latency, latency] = [false, true].map(measure_read_latency);
+    assert!(
+        latency <= 2 * control_latency,
+        "the lagging reader has delayed a read from {control_latency:?} to {latency:?}"
+    );
 }

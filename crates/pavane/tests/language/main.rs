@@ -27,6 +27,7 @@ mod elections;
 mod endless_loops;
 mod fairness;
 mod flow;
+mod former_promises;
 mod gathers;
 mod group_loops;
 mod host_calls;

@@ -176,3 +176,39 @@ fn leader_with_a_replaced_session_reports_the_rollback() {
 fn leader_with_a_replaced_session_and_every_commit_serves() {
     fail_over_to_earlier_session(false).commit_put(2);
 }
+
+/// Stops the sequencer, and renews a lease. If `has_failover`, the shard's leader is killed before the renewal.
+fn assert_renewal_needs_no_sequencer(has_failover: bool) {
+    let mut cluster = Cluster::start();
+    let metastore::LeaseResponse::Granted { token } = cluster.acquire_lease("holder") else {
+        panic!("the lease is not granted");
+    };
+    crate::SEQUENCER.for_each(|index| cluster.simulation.kill_node(index));
+    if has_failover {
+        let leader = cluster.find_leader(SHARD).unwrap();
+        cluster.simulation.kill_node(leader);
+    }
+    cluster.run_ticks(3000);
+    assert!(cluster.find_leader(SHARD).is_some());
+    let name = "volume".into();
+    let request = metastore::renew_lease::Request { name, token };
+    let response_token = cluster.simulation.send_request(GATEWAY, &request);
+    cluster.run_ticks(3000);
+    assert_eq!(
+        (cluster.simulation).take_response::<metastore::renew_lease::Request>(response_token),
+        Some(Ok(metastore::LeaseResponse::Granted { token })),
+        "the lease is not renewed"
+    );
+}
+
+#[test]
+fn lease_is_renewed_without_the_sequencer() {
+    assert_renewal_needs_no_sequencer(false);
+}
+
+/// An open bug: 0.4.0 promised this. A new leader now first compares its history with the sequencer.
+#[test]
+#[should_panic(expected = "the lease is not renewed")]
+fn lease_is_renewed_without_the_sequencer_after_a_failover() {
+    assert_renewal_needs_no_sequencer(true);
+}

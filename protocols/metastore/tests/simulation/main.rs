@@ -9,6 +9,7 @@ mod contact;
 mod contention;
 mod deposed_leaders;
 mod failover_latency;
+mod former_promises;
 mod history;
 mod hot_keys;
 mod large_commits;

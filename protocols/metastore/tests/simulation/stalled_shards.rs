@@ -217,3 +217,33 @@ fn gateway_of_many_shards_soon_reports_the_sequencer_or_a_shard_that_it_uses() {
         );
     }
 }
+
+/// The bound of 0.4.0: one `probe_interval` for each 8 shards, and two probes with a timeout of 1 s.
+#[test]
+fn idle_gateway_reports_a_silent_shard_after_two_probes() {
+    for shard_count in [4, 32] {
+        let mut cluster = Cluster::start_with_shards(0, &[], shard_count);
+        cluster.isolated_nodes = vec![0];
+        let sweep_period = SECOND / 2 * shard_count.div_ceil(8) as u32;
+        cluster.run_for(sweep_period + 2 * SECOND + SECOND / 10);
+        let problem = cluster.get_node(shard_count + 1).get_problem();
+        assert!(
+            problem.is_some_and(|text| text.starts_with("no answer")),
+            "shard_count is {shard_count}, problem is {problem:?}"
+        );
+    }
+}
+
+/// An open bug: docs/operations/monitor.md promises this, but two probes take 2 s.
+#[test]
+#[should_panic(expected = "the silent shard is not reported")]
+fn gateway_reports_a_silent_shard_that_a_request_needs_within_one_second() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.isolated_nodes = vec![0];
+    Simulation::send_request(&mut cluster, GATEWAY, &create_read(&[0]));
+    cluster.run_for(SECOND + SECOND / 10);
+    assert!(
+        cluster.get_node(GATEWAY).get_problem().is_some(),
+        "the silent shard is not reported"
+    );
+}

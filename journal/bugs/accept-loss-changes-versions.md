@@ -17,3 +17,7 @@
 Such a gateway can have the verdict and its witness when it is paused, and respond after `accept-loss` has replaced that version. Whatever it verifies first, the pause can fall between that verification and the write to the socket,
 and the response can as well be delayed on its way. It is then a correct acknowledgement from before the loss, which the operator has discarded with the others. Only its client can tell, and its watermark is `discarded`.
 The version cannot be kept either, since the decision was only on the lost disks. `surviving_gateway_acknowledges_no_replaced_version` is expected to fail.
+
+**Review,** by a model that wrote none of this. The first half is a proof: no check at a gateway or client can recall a response that is under way. The second half holds only for the present protocol, whose witness stores a watermark and no decision.
+The fix left to try is to acknowledge a commit only once one of its own shards has synced its slice, since `accept-loss` [keeps the version](accept-loss-splits-transaction.md) of what a shard has applied. The late response would then have the right version.
+It costs a sync and a confirmation to each gateway at every shard of a cut instead of one, and a commit would wait for its own shard a second time. The watermark would still be `discarded`, and a loss of that shard too would bring the bug back.

@@ -37,3 +37,7 @@ Once the log entry is trimmed, neither a key nor a client's floor names the writ
 `retries::a_recorded_conflict_outlasts_the_outcomes_of_another_shard` in the store's simulation, and `list_lost_conflicts` in the tests of stored
 data, which lost three conflicts on the data of 0.3.0 and 0.4.0 before the fix. The shard has one more durable field. On a shard that cannot tell, a transaction's conflict
 takes a second outcome, and a second round even if its home has found it.
+
+**Review,** by a model that wrote none of this. It is a proof for every rule that reads only the shards' data. It does not cover a cluster that never ran 0.2.0 or earlier, where only the second history is possible.
+The fix left to try is a declaration of that by the operator, which sets `lacks_legacy_outcomes`. It costs a parameter that cannot be verified, and a false one would answer `conflict` for a request that took effect.
+That is worse than `expired`, which claims nothing, so I advise against it. The test joins two votes, so it would not notice that fix, and no run of the real programs has shown this case.

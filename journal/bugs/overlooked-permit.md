@@ -21,3 +21,7 @@
 **Open,** for machines that get their first files again from elsewhere, such as an image (`overlooked_permit_creates_no_node_on_a_machine_that_returns_to_its_first_image`). An explicit `bootstrap` in the boot of `init` still creates the reimaged nodes, if no command there has reached them in between.
 Every machine then has the files and the messages of a first start, so [no rule can refuse it](../bootstrap-permits.md).
 A mark in the first `cluster.json` that makes `accept-loss` refuse would also refuse every machine that is reimaged with that file after a proper `bootstrap`, which the manual allows.
+
+**Review,** by a model that wrote none of this. It is a proof, as long as `accept-loss` takes the operator's word: the directory with the permits cannot tell this history from a first start, and a node cannot tell a lost directory from an overlooked one.
+The only complete fix is to replace `--no-permits-left` by a receipt from that directory. Once that directory is lost, a cluster with a reimaged majority would then need a backup, which turns a false declaration's empty store into a loss after a true one.
+A new cluster id at the acceptance is a partial fix that is left to try. Every client that states an id would refuse the empty store, but would need the new `cluster.json` after the acceptance.

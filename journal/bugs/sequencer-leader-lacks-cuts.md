@@ -45,3 +45,11 @@ The manual promises that a stopped shard group affects only the requests that to
 Every node that now runs has the state and the messages of a history without the put, in which that replica was only paused. There the store must serve B. So it serves B here too, and repeats the position.
 Requiring a second witness breaks step 1 with two groups, and with more it only needs one more silent group. Waiting for all groups lets one dead group stop the store at each failover.
 `new_leader_that_lacks_cuts_gives_no_answer_while_their_witness_is_silent` is expected to fail.
+
+**Review,** by a model that wrote none of this. It proves that two promises conflict, and not that no fix exists. It assumes that a process cannot observe its resumption, and that a gateway stores nothing.
+
+| Fix left to try | Cost |
+|---|---|
+| A new leader waits until it has heard from every shard group, or else from every replica of its own. Either set has the evidence after the rollback of one machine | It is complete, but the whole store stops if a group and a replica of the sequencer are both down at an election |
+| A node drops its voting status when the hypervisor's generation id changes | A rejoin after each resumption. It needs a platform that exposes that id, so it cannot be tested on one machine |
+| A gateway stores its highest watermark before it responds | A sync in each commit, and it only requires one more silent node |

@@ -11,6 +11,7 @@ Testing the deadline before the step limit would make every timeout above ten mi
 **What remains.** A run with more steps before its deadline, or whose states exceed `--memory`, is `incomplete`, like any search at a limit. That is no wrong verdict: no finite run tells such a wait from one
 that ends at the next count (`a_wait_beside_an_unbounded_counter_is_undecided_whether_or_not_it_ends`). `set_progress_deadline` shortens it. The tables of the transitions never free an id, so
 freeing the states of a continuation was not tried.
+Removing the factor of 100 was considered and not built: such a run would then reach `--memory`, and be `incomplete` without its trace.
 
 The store's case is one of memory. With a log that awaits all replicas, `handoff-with-failed-shard` is a violation after 293 s with `--threads 1 --memory 24G`, and had 13.5 GB resident near its end.
 Its retries run for 257 virtual seconds, since the deadline of 10 s applies only at the step limit. Each further thread can run such a continuation, so that mutation is not in the suite.

@@ -101,6 +101,9 @@ pub struct NodeStatus {
     /// The peers that it sends to, and that do not answer directly.
     #[serde(default)]
     pub broken_links: Vec<BrokenLink>,
+    /// While it replaces damaged records from its memory: the bytes that it has written to its log since its start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rewrite_progress: Option<u64>,
 }
 
 /// The nodes of one kind, as `GET /nodes/KIND` returns them.

@@ -144,6 +144,38 @@ async fn stop_finds_damage_to_the_only_copy_before_the_background_verification()
 }
 
 #[tokio::test]
+async fn restart_waits_for_a_rewrite_of_the_only_copy_that_outlasts_its_timeout() {
+    use std::io::BufRead;
+
+    let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }]";
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let (name, stall_path) = ("shard-0-0", cluster.get_directory().join("stall"));
+    cluster.run_pavane(&["kill", name]);
+    let mut command = cluster.create_pavane_command(&["start", name]);
+    command
+        .env("LD_PRELOAD", compile_library(&cluster, "hanging_sync"))
+        .env("HANGING_SYNC", &stall_path);
+    expect_success(command.output().unwrap());
+    for number in [80, 81] {
+        commit_value(&cluster.create_client(), number).await;
+    }
+    fs::create_dir(&stall_path).unwrap();
+    damage_value(&cluster, name, 81);
+
+    let mut command = cluster.create_pavane_command(&["restart", name]);
+    let mut restart = (command.stderr(std::process::Stdio::piped()).spawn()).unwrap();
+    let mut stderr = std::io::BufReader::new(restart.stderr.take().unwrap());
+    let mut line = String::new();
+    stderr.read_line(&mut line).unwrap();
+    fs::rename(&stall_path, stall_path.with_extension("ended")).unwrap();
+    assert!(line.contains("replaces damaged records"), "{line}");
+    let errors = std::io::read_to_string(stderr).unwrap();
+    assert!(restart.wait().unwrap().success(), "{errors}");
+    let response = cluster.create_client().read_keys(vec!["key".into()]).await;
+    assert!(response.unwrap()[0].value.as_deref() == Some(&create_value(81)[..]));
+}
+
+#[tokio::test]
 async fn emptied_replica_rejoins_an_idle_group_whose_entry_has_no_intact_copy() {
     let (cluster, mut names) = damage_all_copies(3).await;
     let leader = cluster.wait_for_leader("shard-0");

@@ -5,6 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use pavane_runtime::client::{ClientConfig, query_status};
 use pavane_runtime::config::NodeEntry;
 use rustix::process::Signal;
 
@@ -16,6 +17,10 @@ use crate::output::{format_count, print_line};
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time that a node gets after draining, before it is killed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time in which a node that replaces damaged records must write `MIN_REWRITE_BYTES`, or is killed.
+const REWRITE_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_REWRITE_BYTES: u64 = 256 << 10;
+const REWRITE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Short, because the first process of a container may never reap orphans.
 const REAP_TIMEOUT: Duration = Duration::from_millis(100);
 /// A process that starts or exits holds its locks for a moment without being visible in `/proc`.
@@ -118,6 +123,40 @@ fn kill_all(running: &[RunningNode]) -> Result<()> {
     Ok(())
 }
 
+/// Returns the `rewrite_progress` of `node`, or `None` if it does not answer.
+fn query_rewrite_progress(cluster: &Cluster, node: &NodeEntry) -> Option<u64> {
+    let config = ClientConfig::for_cluster(&cluster.directory, &cluster.manifest).ok()?;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().build().ok()?;
+    let result = runtime.block_on(query_status(&config, &node.address));
+    // A name may take longer to resolve than the timeout.
+    runtime.shutdown_background();
+    result.ok()?.rewrite_progress
+}
+
+/// Waits while the stopping `node` replaces damaged records, since only its memory has their data. Returns
+/// whether `process` has exited.
+fn wait_for_rewrite(cluster: &Cluster, node: &NodeEntry, process: &Process) -> Result<bool> {
+    let Some(mut written_bytes) = query_rewrite_progress(cluster, node) else {
+        return Ok(process.wait_for_exit(Instant::now())?);
+    };
+    eprintln!(
+        "node `{}` replaces damaged records from its memory, and exits after that; do not kill it",
+        node.name
+    );
+    let mut deadline = Instant::now() + REWRITE_TIMEOUT;
+    while !process.wait_for_exit(Instant::now() + REWRITE_POLL_INTERVAL)? {
+        match query_rewrite_progress(cluster, node) {
+            Some(byte_count) if byte_count >= written_bytes + MIN_REWRITE_BYTES => {
+                (written_bytes, deadline) = (byte_count, Instant::now() + REWRITE_TIMEOUT);
+            }
+            _ if Instant::now() >= deadline => return Ok(false),
+            _ => {}
+        }
+    }
+    Ok(true)
+}
+
 /// Lets those of `nodes` that run drain and exit, and returns their number.
 pub fn stop_nodes<'a>(
     cluster: &Cluster,
@@ -129,11 +168,13 @@ pub fn stop_nodes<'a>(
     let start_time = Instant::now();
     for (node, process) in &running {
         let timeout = cluster.manifest.get_settings(&node.kind).drain_timeout + EXIT_TIMEOUT;
-        if !process.wait_for_exit(start_time + timeout)? {
+        if !process.wait_for_exit(start_time + timeout)?
+            && !wait_for_rewrite(cluster, node, process)?
+        {
             eprintln!(
                 "warning: node `{}` has not exited {} s after SIGTERM, so it is killed",
                 node.name,
-                timeout.as_secs()
+                start_time.elapsed().as_secs()
             );
         }
     }

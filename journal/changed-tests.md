@@ -77,3 +77,4 @@ Another model that wrote none of the changes compared the names of all tests and
 | Three blocks of tests moved into helpers | No assertion changed |
 | `relay_does_not_buffer_for_a_paused_destination` raises `backlog_bytes` | Its assertions are unchanged. The destination sheds posts beyond 16 MiB while a sync runs, as documented. With each `fdatasync` delayed by up to 1.5 s, 20 of 20 runs failed before, and none afterwards |
 | Two tests of wire versions accept connections until one begins with `Hello` | Their assertions are unchanged. The node also connects to that address to deliver a permit, and about 1 run in 30 under load took that connection for the peer's |
+| `channel_and_codec_work_without_tokio` repeats an interrupted `epoll_wait` | Its assertions are unchanged. One run failed with EINTR, in a process whose other tests start and stop nodes |

@@ -140,7 +140,10 @@ pub async fn channel_and_codec_work_without_tokio() {
             channel.keep_input(&mut buffer, consumed_bytes);
             channel.flush_output().unwrap();
             if state != ReadState::Pending {
-                poll.poll(&mut events, Some(TEST_TIMEOUT)).unwrap();
+                // The SIGCHLD of another test's node can interrupt the wait.
+                while let Err(error) = poll.poll(&mut events, Some(TEST_TIMEOUT)) {
+                    assert_eq!(error.kind(), std::io::ErrorKind::Interrupted);
+                }
                 assert!(state == ReadState::Drained && !events.is_empty());
             }
         }

@@ -8,6 +8,9 @@
 
 **Fix.** A node's `placement` file has the wire version of its last start. `rollback` refuses an earlier release once a durable node has the current one. A node that refuses its data records nothing, so that way back remains.
 
+**A gap in that fix,** found by a model that wrote none of the code, sweeping kills over the first start after an upgrade. A start writes its progress record in the recovery, and `placement` only once it listens. If its port was in use, `rollback` succeeded, and 0.6.0 reported lost data on intact logs.
+`rollback` now also reads the version of the progress record. Writing `placement` before the recovery would have closed the way back from a node that refuses its data.
+
 **Test.** `rollback_installs_no_earlier_release_once_a_replica_has_opened_its_data` in `builds.rs`.
 
 **Cost.** An optional field.

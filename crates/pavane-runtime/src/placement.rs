@@ -249,7 +249,11 @@ impl ClusterDirectory {
         cluster_id: ClusterId,
     ) -> Result<bool, ConfigError> {
         let record = PlacementRecord::load(self, name, cluster_id)?;
-        Ok(record.is_some_and(|record| record.wire_version == WireVersions::SUPPORTED.max))
+        // A start writes its progress record in the recovery, and its placement only once it listens.
+        Ok(
+            record.is_some_and(|record| record.wire_version == WireVersions::SUPPORTED.max)
+                || self.has_current_progress_record(name, cluster_id)?,
+        )
     }
 
     /// Adds what the nodes in this directory have recorded to `manifest`. A node whose record

@@ -53,6 +53,7 @@ pub struct Directory {
 
 impl Directory {
     /// Locks the directory at `path` for the node `identity`, and creates it if it is missing.
+    /// Completes an interrupted [`Self::set_aside_files`] or one of its variants.
     pub fn lock(path: &Path, identity: Identity) -> Result<Self> {
         let path = std::path::absolute(path).add_context("resolve", path)?;
         create_directory(&path)?;
@@ -62,10 +63,12 @@ impl Directory {
             result => result.map_err(io::Error::from).add_context("lock", &path)?,
         }
         restrict_access(&path);
-        Ok(Self {
+        let directory = Self {
             locked: Arc::new(LockedDirectory { path, handle }),
             identity,
-        })
+        };
+        directory.complete_interrupted_moves()?;
+        Ok(directory)
     }
 
     /// Verifies the owner of the directory and starts reading its records.
@@ -161,6 +164,27 @@ impl Directory {
         Ok(paths.into_values().collect())
     }
 
+    /// Returns the directory that collects the files of a move to `prefix-N`.
+    fn get_staging_path(&self, prefix: &str) -> PathBuf {
+        self.locked.path.join(format!("{prefix}.partial"))
+    }
+
+    /// A move begins with the rename of its first file. A recovery would take the other files for a corrupt log.
+    fn complete_interrupted_moves(&self) -> Result<()> {
+        for prefix in ["corrupt", "outdated", "diverged"] {
+            let path = self.get_staging_path(prefix);
+            let mut entries = match fs::read_dir(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                result => result.add_context("list", &path)?,
+            };
+            match entries.next().transpose().add_context("list", &path)? {
+                Some(_) => _ = self.move_files(prefix)?,
+                None => fs::remove_dir(&path).add_context("remove", &path)?,
+            }
+        }
+        Ok(())
+    }
+
     fn move_files(&self, prefix: &str) -> Result<PathBuf> {
         self.verify_unused()?;
         let mut number = 1;
@@ -171,8 +195,8 @@ impl Directory {
             }
             number += 1;
         };
-        create_directory(&destination)?;
-        // A crash in between leaves segments without a manifest, which is corruption again.
+        let staging_path = self.get_staging_path(prefix);
+        create_directory(&staging_path)?;
         let mut paths =
             Vec::from([MANIFEST_NAME, COPY_NAME].map(|name| self.locked.path.join(name)));
         paths.extend(
@@ -186,9 +210,11 @@ impl Directory {
                 continue;
             }
             let name = path.file_name().expect("a directory entry has a name");
-            fs::rename(path, destination.join(name)).add_context("rename", path)?;
+            fs::rename(path, staging_path.join(name)).add_context("rename", path)?;
         }
-        sync_directory(&destination)?;
+        sync_directory(&staging_path)?;
+        self.locked.sync_entries()?;
+        fs::rename(&staging_path, &destination).add_context("rename", &staging_path)?;
         self.locked.sync_entries()?;
         Ok(destination)
     }

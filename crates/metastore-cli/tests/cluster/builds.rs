@@ -314,6 +314,11 @@ fn rollback_installs_no_earlier_release_once_a_replica_has_opened_its_data() {
     machines.run_pavane(OPERATOR, "start shard-0-0");
     machines.run_pavane(OPERATOR, "down");
     machines.expect_refusal(OPERATOR, "rollback", "has already opened its data");
-    fs::remove_dir_all(machines.get_path("operator/nodes")).unwrap();
+    // A start that ends between its recovery and its first connection has not written this file.
+    fs::remove_file(machines.get_path("operator/nodes/shard-0-0/placement")).unwrap();
+    machines.expect_refusal(OPERATOR, "rollback", "has already opened its data");
+    for path in ["operator/nodes", "operator/markers/shard-0-0.progress"] {
+        fs::remove_dir_all(machines.get_path(path)).unwrap();
+    }
     machines.run_pavane(OPERATOR, "rollback");
 }

@@ -647,7 +647,6 @@ async fn absent_disk_keeps_its_log_until_the_group_serves_and_can_then_be_select
     {
         fs::rename(entry.path(), path.join(entry.file_name())).unwrap();
     }
-    fs::remove_dir(path.join("diverged-1")).unwrap();
     (followers.iter()).for_each(|name| fs::remove_dir_all(get_node_path(&cluster, name)).unwrap());
     cluster.run_pavane(&["accept-loss"]);
     cluster.run_pavane(&["up"]);

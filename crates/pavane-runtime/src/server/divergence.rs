@@ -5,6 +5,7 @@
 //! If the group serves without them, the replica votes again, and reports them until their files are deleted. A group
 //! that refuses may have detected their loss, so the log then stays in place.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -43,7 +44,12 @@ impl DivergenceState {
 
     /// Adds the report of a log that was set aside to the node's other `problem`.
     pub fn extend_problem(&self, problem: Option<String>) -> Option<String> {
-        let Some(path) = self.paths.iter().find(|path| path.exists()) else {
+        // The remedy leaves an empty directory.
+        let has_files = |path: &&PathBuf| match path.read_dir() {
+            Ok(mut entries) => entries.next().is_some(),
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        };
+        let Some(path) = self.paths.iter().find(has_files) else {
             return problem;
         };
         let prefix = problem.map_or("it votes again, but".to_owned(), |text| text + ". Also,");

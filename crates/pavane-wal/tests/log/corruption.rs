@@ -155,6 +155,36 @@ fn corrupt_files_are_set_aside_and_the_log_restarts_empty() {
 }
 
 #[test]
+fn interrupted_move_of_the_files_is_completed_by_the_next_lock() {
+    for prefix in ["corrupt", "outdated", "diverged"] {
+        let (directory, records) = create_three_segments();
+        let path = directory.path();
+        let staging_path = path.join(format!("{prefix}.partial"));
+        // A move that has renamed no file has not begun.
+        fs::create_dir(&staging_path).unwrap();
+        assert_eq!(count_records(path).unwrap(), records.len());
+        assert!(!staging_path.exists());
+
+        // The rename of the second segment fails.
+        let locked = lock_directory(path).unwrap();
+        let obstacle = staging_path.join("000000000001.wal");
+        fs::create_dir_all(&obstacle).unwrap();
+        let result = match prefix {
+            "corrupt" => locked.set_aside_files(),
+            "outdated" => locked.set_aside_outdated_files(),
+            _ => locked.set_aside_diverged_files(),
+        };
+        assert!(result.is_err());
+        drop(locked);
+        fs::remove_dir(obstacle).unwrap();
+
+        assert_eq!(count_records(path).unwrap(), 0);
+        let destination = path.join(format!("{prefix}-1"));
+        assert_eq!(count_records(&destination).unwrap(), records.len());
+    }
+}
+
+#[test]
 fn reader_reports_a_bit_flip_after_recovery() {
     let (directory, _) = create_three_segments();
     let (writer, _) = open_log(directory.path()).unwrap();

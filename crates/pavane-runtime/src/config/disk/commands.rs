@@ -340,6 +340,16 @@ impl ClusterDirectory {
         })
     }
 
+    /// Returns whether the latest progress record of the node called `name` has the current version.
+    pub(crate) fn has_current_progress_record(
+        &self,
+        name: &str,
+        cluster_id: ClusterId,
+    ) -> Result<bool, ConfigError> {
+        let progress = Progress::load(self.get_record_directory(name), cluster_id)?;
+        Ok((progress.get_record()).is_some_and(|record| record.has_current_version()))
+    }
+
     /// Deletes the progress records of other clusters than `cluster_id`.
     pub(in crate::config) fn remove_foreign_records(
         &self,

@@ -73,6 +73,11 @@ impl ProgressRecord {
         }
     }
 
+    /// Returns whether release 0.6.0 and the earlier ones would ignore this record.
+    pub fn has_current_version(&self) -> bool {
+        self.version == RECORD_VERSION
+    }
+
     /// Returns `None` if the file is missing, empty or damaged.
     fn load(path: &Path) -> Result<Option<Self>, ConfigError> {
         let Some(bytes) = access_file(path, fs::read)?.filter(|bytes| !bytes.is_empty()) else {

@@ -15,6 +15,8 @@ A group also keeps the window of a released shard, or of a cancelled copy, for t
 The next import at first reused the window of a shard that had left, so a group that gained, released and gained a shard dropped its own outcomes early. Each import now adds a window.
 It starts from none if the queue has only outcomes of one shard that has left, which keeps the bound of `a_group_without_commits_keeps_imported_outcomes_within_its_limits`.
 The first version also did so if that shard had brought the outcomes of others, which a model that wrote none of the code showed (`an_idle_target_keeps_the_outcomes_that_an_earlier_shard_has_brought`).
+The second version read the count of foreign shards for that, which the limit of one window for each shard reduces to 0 after some imports. Another such model showed it on processes. The mark of an only shard is now cleared before that limit applies,
+at no cost (`an_idle_target_keeps_those_outcomes_after_repeated_imports`, and the scenario `outcomes-after-repeated-imports` with its mutation).
 `a_target_keeps_its_outcomes_although_a_shard_has_just_passed_through_it` failed before. The scenario `outcomes-of-two-source-shards` has a mutation for the source's windows.
 
 ## Tests and cost

@@ -57,12 +57,7 @@ impl Participant {
         if !is_new {
             return surplus;
         }
-        // A known outcome is not imported again, so that of another shard of its source may be needed later.
-        let has_left = |shard| {
-            shard != interval
-                && !self.owned_shards.contains_interval(shard)
-                && surplus.foreign_count == 0
-        };
+        let has_left = |shard| shard != interval && !self.owned_shards.contains_interval(shard);
         if self.count_imported_shards() == 0
             && (range.is_empty() || only_shard.is_some_and(has_left))
         {
@@ -88,7 +83,8 @@ impl Participant {
             foreign_count: (surplus.foreign_count)
                 .min((total_count as u32).saturating_sub(max_held_count)),
             end_index: self.store.get_outcome_range().end,
-            ..surplus
+            // A known outcome is not imported again, so that of another shard of its source may be needed later.
+            only_shard: surplus.only_shard.filter(|_| surplus.foreign_count == 0),
         };
     }
 

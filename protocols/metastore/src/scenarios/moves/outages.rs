@@ -18,6 +18,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_imported_version(),
         create_scan_of_hidden_keys(),
         create_source_with_two_shards(),
+        create_repeated_imports(),
         create_cancellation_before_rollback(),
     ]
 }
@@ -117,19 +118,19 @@ fn create_scan_of_hidden_keys() -> Scenario {
         })
 }
 
+/// Writes a key of the shard `request_id % shard_count`.
+fn create_shard_put(request_id: u64, shard_count: usize) -> commit::Request {
+    let mut request = create_commit(request_id, &[], &[0]);
+    let mut keys = (b'a'..=b'z').map(|letter| Key::from(vec![letter]));
+    request.writes[0].key = (keys
+        .find(|key| compute_shard_index(key, shard_count) == request_id as usize % shard_count))
+    .expect("a letter hashes to each shard");
+    request
+}
+
 /// Each of the four shards has a full `outcome_window`, and the oldest outcomes are those of the target.
 fn create_source_with_two_shards() -> Scenario {
-    let create_put = |request_id: u64| {
-        let (mut request, shard_index) = (
-            create_commit(request_id, &[], &[0]),
-            request_id as usize % 4,
-        );
-        let mut keys = (b'a'..=b'z').map(|letter| Key::from(vec![letter]));
-        request.writes[0].key = (keys
-            .find(|key| compute_shard_index(key, 2 * SHARD_COUNT) == shard_index))
-        .expect("a letter hashes to each shard");
-        request
-    };
+    let create_put = |request_id| create_shard_put(request_id, 2 * SHARD_COUNT);
     let store = create_store("outcomes-of-two-source-shards", 1)
         .set_parameter("shards_per_group", 2)
         .set_parameter("outcome_window", 2);
@@ -141,6 +142,40 @@ fn create_source_with_two_shards() -> Scenario {
         .add_setup(Setup::request("gateway", list_shards::Request {}))
         .add_request("gateway", create_put(3))
         .add_request("gateway", create_put(2))
+        .add_monitor("no retry is refused", forbid_refusal::<commit::Request>)
+}
+
+/// Shard 1 takes the outcomes of shard 0 to the idle group 4, and enters that four times before shard 0 does.
+fn create_repeated_imports() -> Scenario {
+    let create_put = |request_id| create_shard_put(request_id, 5);
+    let add_puts = |store, request_ids: &[u64]| {
+        request_ids
+            .iter()
+            .fold(store, |store: Scenario, &request_id| {
+                store.add_setup(Setup::request("gateway", create_put(request_id)))
+            })
+    };
+    let add_moves = |store, moves: &[(u32, u32)]| {
+        moves
+            .iter()
+            .fold(store, |store: Scenario, &(shard, group)| {
+                let request = move_shard::Request {
+                    shard,
+                    ..create_move(group)
+                };
+                store
+                    .add_setup(Setup::request("gateway", request))
+                    .add_setup(Setup::request("gateway", list_shards::Request {}))
+            })
+    };
+    let store = create_store("outcomes-after-repeated-imports", 1)
+        .add_groups(crate::nodes::shard(), 5 - SHARD_COUNT, 1)
+        .set_parameter("outcome_window", 2);
+    let store = add_moves(add_puts(store, &[5, 10]), &[(1, 0), (1, 2)]);
+    let store = add_puts(store, &[1, 6, 2, 7]);
+    let store = add_moves(store, &[(1, 4), (1, 1)].repeat(4));
+    add_puts(add_moves(store, &[(0, 4)]), &[4, 9])
+        .add_request("gateway", create_put(5))
         .add_monitor("no retry is refused", forbid_refusal::<commit::Request>)
 }
 

@@ -132,6 +132,16 @@ fn a_target_keeps_its_outcomes_although_several_shards_have_passed_through_it() 
 /// The outcomes of shard 0 first reach group 4 with shard 1, and so stay at the start of its queue.
 #[test]
 fn an_idle_target_keeps_the_outcomes_that_an_earlier_shard_has_brought() {
+    verify_outcomes_at_idle_target(1);
+}
+
+/// Each import raises the count of held shards, until the count of foreign ones is limited to 0.
+#[test]
+fn an_idle_target_keeps_those_outcomes_after_repeated_imports() {
+    verify_outcomes_at_idle_target(4);
+}
+
+fn verify_outcomes_at_idle_target(import_count: usize) {
     let mut cluster = Cluster::start_with_shards(0, &[("outcome_window", 8)], 5);
     let commit_requests = |cluster: &mut Cluster, shard_index: usize| {
         let mut keys = (0..).map(|number| format!("key{number}"));
@@ -147,9 +157,10 @@ fn an_idle_target_keeps_the_outcomes_that_an_earlier_shard_has_brought() {
     run_move(&mut cluster, 1, 2);
     commit_requests(&mut cluster, 1);
     commit_requests(&mut cluster, 2);
-    for (shard, group) in [(1, 4), (1, 1), (0, 4)] {
+    for (shard, group) in [(1, 4), (1, 1)].repeat(import_count) {
         run_move(&mut cluster, shard, group);
     }
+    run_move(&mut cluster, 0, 4);
     commit_requests(&mut cluster, 4);
     assert_eq!(commit_requests(&mut cluster, 0), outcomes);
 }

@@ -200,6 +200,18 @@ fn new_volume_of_one_node_holds_no_cluster() {
 }
 
 #[test]
+fn lower_first_port_applies_to_a_node_that_release_0_6_0_has_moved() {
+    let mut previous = create_with_spare_machine();
+    move_node(&mut previous, "shard-0-2", "d").unwrap();
+    let index = previous.find_node("shard-0-2").unwrap();
+    previous.nodes[index].address = "d:7000".to_owned();
+    (previous.nodes.iter_mut()).for_each(|node| node.first_port = None);
+    let machines = [A, B, C, "name = 'd', first_port = 6999"];
+    let updated = resolve_machines(&machines, Some(&previous)).unwrap();
+    assert_eq!(updated.nodes[index].address, "d:6999");
+}
+
+#[test]
 fn current_topology_changes_no_address_after_the_node_with_the_first_port_has_left() {
     let outdated = create_with_spare_machine();
     let machines = [A, B, "name = 'c', first_port = 8000", D];

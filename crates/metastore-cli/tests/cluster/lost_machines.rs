@@ -275,6 +275,32 @@ fn commit_until_announced(machines: &Machines) {
     });
 }
 
+#[test]
+fn dead_replica_is_not_moved_beside_one_that_has_learned_of_its_rollback() {
+    let machines = Machines::start("");
+    machines.add_spare_machines();
+    let path = "m2/nodes/shard-0-1";
+    machines.stop_machines(&["m2"]);
+    machines.copy_directory(path, "old");
+    machines.start_machines(&["m2"]);
+    commit_until_announced(&machines);
+    machines.run_pavane("m1", "kill shard-0-0");
+    machines.run_pavane("m2", "kill shard-0-1");
+    machines.delete_directory(path);
+    machines.copy_directory("old", path);
+    roll_back_record(&machines.get_path("m2"), "shard-0-1");
+    wait_until(|| machines.get_fields("is_leader")["shard-0-2"] == false);
+    machines.start_machine("m2");
+    machines.wait_for_lost_data("shard-0-1");
+    machines.expect_refusal(
+        OPERATOR,
+        "move shard-0-0 --to m4 --no-start",
+        "only 1 of the 3 replicas in the group of `shard-0-0` run with stored data that is current",
+    );
+    machines.start_machines(&["m1"]);
+    machines.verify_keys();
+}
+
 fn recover_from_newer_replica(accepting_names: &[&str]) {
     let machines = Machines::start("");
     let format_path = |index: usize| format!("{}/nodes/shard-0-{index}", NAMES[index]);

@@ -37,7 +37,7 @@ impl Machines {
         self.run_pavane(name, &format!("up --machine {name}"));
     }
 
-    fn wait_for_lost_data(&self, node_name: &str) {
+    pub(crate) fn wait_for_lost_data(&self, node_name: &str) {
         wait_until(|| {
             assert_ne!(self.get_fields("state")[node_name], "serving");
             let problem = self.get_fields("problem")[node_name].to_string();

@@ -222,6 +222,23 @@ pub fn describe_exclusion(replica: &NodeReport) -> Option<String> {
     ))
 }
 
+/// Verifies that an answering full replica has the entries that each witness among `replicas` has dropped. The error ends with `hint`.
+pub fn verify_dropped_entries(replicas: &[NodeReport], hint: &str) -> Result<()> {
+    let (witnesses, full_replicas): (Vec<_>, Vec<_>) =
+        (replicas.iter()).partition(|replica| replica.gauges.contains_key("log_witness_entries"));
+    let last_indices =
+        (full_replicas.iter()).filter_map(|replica| replica.gauges.get("log_last_index"));
+    let next_index = last_indices.max().map_or(1, |index| index + 1);
+    for witness in witnesses {
+        ensure!(
+            witness.gauges.get("log_first_index") <= Some(&next_index),
+            "no running full replica has the entries that witness `{}` has dropped; start a full replica with its current directory{hint}",
+            witness.name
+        );
+    }
+    Ok(())
+}
+
 fn list_remaining_voters(
     replicas: &[NodeReport],
     is_stopping: impl Fn(&NodeReport) -> bool,
@@ -272,15 +289,36 @@ mod tests {
     use super::super::status::NodeState;
     use super::*;
 
-    #[test]
-    fn request_without_a_response_grants_no_lock() {
+    fn create_cluster(directory: &tempfile::TempDir) -> Cluster {
         let text = "[[group]]\nkind = 'shard'\nreplicas = 3";
         let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
-        let directory = tempfile::tempdir().unwrap();
-        let mut cluster = Cluster {
+        Cluster {
             directory: ClusterDirectory::new(directory.path()),
             manifest: Manifest::resolve_topology(&topology, None).unwrap(),
-        };
+        }
+    }
+
+    #[test]
+    fn entries_that_a_witness_has_dropped_need_a_running_full_replica() {
+        let directory = tempfile::tempdir().unwrap();
+        let survey = ClusterStatus::run(&mut create_cluster(&directory));
+        let mut replicas = survey.unwrap().reports;
+        let witness_gauges = [
+            ("log_first_index", 8),
+            ("log_last_index", 9),
+            ("log_witness_entries", 2),
+        ];
+        (replicas[2].gauges).extend(witness_gauges.map(|(name, value)| (name.to_owned(), value)));
+        for (last_index, is_accepted) in [(6, false), (7, true)] {
+            (replicas[1].gauges).insert("log_last_index".to_owned(), last_index);
+            assert_eq!(verify_dropped_entries(&replicas, "").is_ok(), is_accepted);
+        }
+    }
+
+    #[test]
+    fn request_without_a_response_grants_no_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut cluster = create_cluster(&directory);
         let mut survey = ClusterStatus::run(&mut cluster).unwrap();
         let nodes = [&cluster.manifest.nodes[0]];
         let run_action = |survey: &ClusterStatus| {

@@ -12,7 +12,7 @@ use super::builds::Build;
 use super::certificates::is_on_this_machine;
 use super::majority::{
     MaintenanceLocks, describe_exclusion, get_majority, run_with_maintenance_locks,
-    verify_majorities,
+    verify_dropped_entries, verify_majorities,
 };
 use super::proofs::{ReplicaProofs, probe_replicas};
 use super::rebuilds::{wait_for_peers, wait_for_rebuilds};
@@ -282,6 +282,7 @@ fn verify_surviving_disks(
     };
     let disk_count = (replicas.iter().zip(responses))
         .filter(|(replica, _)| replica.has_answered() && describe_exclusion(replica).is_none())
+        .filter(|(replica, _)| !replica.reports_lost_log())
         .filter(|(replica, response)| {
             // Before the first election of its group, a replica has a current directory and an empty log.
             let is_empty = replica.gauges.get("log_last_index") == Some(&0);
@@ -296,6 +297,7 @@ fn verify_surviving_disks(
         replicas.len(),
         get_majority(replicas)
     );
+    verify_dropped_entries(replicas, hint)?;
     Ok(None)
 }
 

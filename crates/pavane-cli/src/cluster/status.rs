@@ -226,6 +226,11 @@ impl NodeReport {
             .is_some_and(|text| phrases.iter().any(|phrase| text.contains(phrase)))
     }
 
+    /// Whether it reports that its own log is lost. Only its peers may have the evidence of a rollback.
+    pub fn reports_lost_log(&self) -> bool {
+        (self.problem.as_ref()).is_some_and(|text| text.starts_with("its stored data is lost:"))
+    }
+
     /// Whether it has damage, and no attempt at a repair has failed yet.
     pub fn is_repairing(&self) -> bool {
         self.has_damage() && !(self.problem.as_ref()).is_some_and(|text| text.contains("damaged"))

@@ -1,0 +1,14 @@
+# `move` outdated the last complete log beside a replica that was rolled back
+
+**Found by** a model that wrote none of the code, recording clients' histories under overlapping faults.
+
+**How it showed.** One replica of three returned to a file system snapshot, learned of that from a peer, and reported `its stored data is lost`. Another was down. `move` of that one succeeded, and the group did not serve again.
+With a witness, the outdated directory had the only copy of acknowledged commits. If the snapshot also had the restart proof, the replica reported nothing, and the result was the same.
+
+**Cause.** Without a voting majority, `move` and `replace` count the surviving disks. They asked only the runtime, which knows the node's own markers, and not the log, which knows its peers' announcements.
+
+**Fix.** A replica with that report does not count. The commands also refuse if a witness has dropped entries beyond the log of every full replica that answers, which needs no report.
+
+**Tests.** `dead_replica_is_not_moved_beside_one_that_has_learned_of_its_rollback` in `lost_machines.rs`, and `entries_that_a_witness_has_dropped_need_a_running_full_replica` in `majority.rs`.
+
+**Cost.** In those states the dead replica must return, or the loss must be accepted, before a move.

@@ -44,7 +44,7 @@ Paths are below `protocols/`, except those of the store's tests.
 
 ## Second review
 
-Another model that wrote none of the changes read the edits of tests from 18d8f59c on, and two earlier ones.
+Another model that wrote none of the changes read the edits of tests from 18d8f59c to ed622316, and two earlier ones.
 
 | Edit | Was the old test wrong? | Verdict on the new one |
 |---|---|---|
@@ -55,6 +55,12 @@ Another model that wrote none of the changes read the edits of tests from 18d8f5
 | The two timeouts of `former_machines.rs`, formerly 20 s | They bound no promise | As strict. A process that starts still ends by `timeout` and fails the test, and the cluster must still serve. The expected failure has 3 s, so under load it may not notice a fix |
 | `allow_refusals("commit")` in `freeze-with-timeout`, the only new one since 0.6.0 | The scenario is new | Not justified, and deleted. The scenario passes without it, with the same 5,610 states |
 | The limits of 0 in the two `accepted-loss-*-a-decision` | The scenarios are new | Those of losses and abandonments were not needed, and are deleted: 3.0 and 6.0 million states. The `-with-timeout` variants are new: 2.5 and 4.8 million |
+| `relay_does_not_buffer_for_a_paused_destination` raises `backlog_bytes` | Yes, it required delivery of what a role may shed | As strict. The limits on the relay's memory and on the posts are unchanged |
+| `accept_peer` in `wire_versions.rs` skips other connections | Yes | The same assertions apply to the first `Hello`. A peer connection that ends before it is now skipped too, which those tests are not about |
+| `channel_and_codec_work_without_tokio` repeats an interrupted poll | Yes | As strict. Any other error, and a timeout, still fail it |
+| Three expected failures became ordinary tests: an event's schema, a macro's directory, a custom `Durable` | No | Stricter. The last requires that the assignment is refused by a panic, where the expected failure had required that it is stored |
+| `rollback_installs_no_earlier_release_once_a_replica_has_opened_its_data` also deletes the progress record | No, the fix changed the behaviour | It has one more refusal. Deleting `nodes/` alone no longer permits the rollback |
+| The selection of an absent disk leaves `diverged-1/`; the outcomes of an idle target have a variant | The first had done more than the remedy says | Stricter |
 
 **The [stale read](independent-check.md#a-false-violation-after-a-shortage) was the test's error.** The history is gone, so this rests on the code and on the author's account of the positions.
 The checker excuses unread positions only before a later page, so skipping the last page made a correct "free" unexplained. That schedule has three key sets, and its last three entries are always the expiries of their leases,

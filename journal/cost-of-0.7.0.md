@@ -11,6 +11,19 @@ bench/measure_cluster.py --brief --executables target/pavane/metastore/bin \
 
 In every run no commit failed, every answer was verified, and none was wrong. No fault was injected, so the further rounds of a failover are unmeasured.
 
+## With the fixes of conflicts and reads
+
+A conflict also takes three rounds, and a read just after its key's write waits for a sync. Each run measured both layouts in turn.
+
+| Layout | Commit | p50 in ms | p99 in ms | Cores that the host stole | p99 of a bare sync in ms |
+|---|---|---|---|---|---|
+| `fleet-packed` | 7c595ee2 | 16.5, 16.2, 16.8 | 74.6, 47.3, 52.9 | 0, 0, 0 | 7, 4, 4 |
+| | 982ab9e0 | 24.3, 23.9, 27.3 | 47.8, 54.5, 54.9 | 0.4, 0.2, 1.3 | 5, 4, 5 |
+| `fleet` | 7c595ee2 | 35.5, 54.9, 32.2 | 363.3, 294.7, 62.8 | 0.1, 0.6, 0 | 53, 40, 10 |
+| | 982ab9e0 | 58.4, 54.5, 91.9 | 574.5, 108.9, 514.0 | 0.5, 0.1, 0.8 | 55, 13, 49 |
+
+**The median p50 is 1.47 times that of 0.6.0 on `fleet-packed`, and 1.65 times on `fleet`,** where the disk was slow in four of six runs. These runs cannot tell the two fixes' cost from none. No run had an election.
+
 ## All four
 
 | Layout | Commit | p50 in ms | p99 in ms | Cores that the host stole | p99 of a bare sync in ms |

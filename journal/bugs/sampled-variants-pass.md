@@ -30,6 +30,19 @@ The log reads nonces and many durations, so every user's scenario with a log wou
 The first version kept independent durations for the first variant alone. A model that tested the change passed two draws that only the fifth variant reaches. Every variant now has them
 once the code needs them, and the one that first reads two runs again (`durations_that_only_a_later_variant_reads_are_independent`).
 
+That change left out a scenario that sets a count or accepts samples. A model that wrote none of the code, testing the checker, got `passed, complete` from `require_variants(15)` and from `allow_sampled_variants()` for a violation
+that the default search finds: the main search had read two durations, and only a clock that was set back needed them to differ. Variants 2 to 15 were coupled, and the first had removed that bound from the report.
+
+| A variant after the first is | Its durations are |
+|---|---|
+| Required by a count | Independent |
+| Optional, and all remaining ones fit into the budget at the cost of the previous one | Independent |
+| Optional otherwise | Coupled. The report has `independent timing values <= 1`, and the verdict is `passed, sampled` |
+| Coupled only for the reads of `allow_sampled_protocols` | Coupled, which is now a contract of the result |
+
+Independent durations in every optional variant were rejected: the same budget would cover fewer assignments of nonces. The tests are `repeated_draws` in `parity/start_times.rs`.
+A search with `require_variants(n)` whose code reads two durations in one step takes longer.
+
 **What remains.** Durations have three values and nonces 16 assignments, which the report prints.
 
 **Tests.** `parity/required_variants.rs`.

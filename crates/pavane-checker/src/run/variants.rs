@@ -25,7 +25,7 @@ const STATE_LIMIT: u64 = 1_000_000;
 const STATE_LIMIT_FACTOR: u64 = 100;
 /// The number of random schedules of a first variant that exceeds that budget.
 const SCHEDULE_COUNT: u64 = 8;
-/// The assumed relative cost of a step with independent timing values, which only the first variant has.
+/// The assumed relative cost of a step with independent timing values.
 const INDEPENDENT_TIMING_FACTOR: u64 = 8;
 
 /// Returns the number of permutations under which the search of `report` has merged states.
@@ -87,6 +87,8 @@ struct Variants<'a> {
     count: u16,
     /// Whether the search of [`SYMMETRIC_VARIANT_INDEX`] is complete.
     has_symmetric_search: bool,
+    /// Whether a counted variant has read two durations in one step without independent timing values.
+    has_coupled_variant: bool,
 }
 
 impl Variants<'_> {
@@ -105,14 +107,27 @@ impl Variants<'_> {
         }
     }
 
-    fn list_simplifications(&self) -> impl Iterator<Item = Bound> {
-        (self.bounds.list_bounds()).filter(|&bound| self.is_simplified(bound))
+    /// Like [`Self::is_simplified`], and includes the omissions that no further variant removes.
+    fn has_omissions(&self, bound: Bound) -> bool {
+        self.is_simplified(bound) || bound == Bound::CoupledSamples && self.has_coupled_variant
     }
 
     /// Lists the simplifications that a pass must not have by default.
     fn list_unaccepted_bounds(&self) -> Vec<Bound> {
-        let bounds = self.list_simplifications();
+        let bounds = (self.bounds.list_bounds()).filter(|&bound| self.is_simplified(bound));
         (bounds.filter(|&bound| self.bounds.is_required(bound))).collect()
+    }
+
+    /// Whether a variant after the first gets independent timing values. In a scenario that accepts samples, an
+    /// optional one gets them only if `fits_budget`, since they would otherwise displace assignments of nonces.
+    fn needs_independent_samples(&self, is_required: bool, fits_budget: bool) -> bool {
+        match self.scenario.required_variant_count {
+            None => self.bounds.is_required(Bound::CoupledSamples),
+            Some(_) => {
+                self.bounds.has_bound(Bound::CoupledSamples)
+                    && (is_required || fits_budget && !self.has_coupled_variant)
+            }
+        }
     }
 
     /// Returns the index of the next variant, if the scenario cannot pass without it.
@@ -138,7 +153,7 @@ impl Variants<'_> {
             match bound {
                 Bound::TimingSamples => Some((name, limit)),
                 Bound::Nonces => Some((name, limit.saturating_add(self.count))),
-                _ if self.is_simplified(bound) => Some((name, limit)),
+                _ if self.has_omissions(bound) => Some((name, limit)),
                 Bound::Entries if !self.scenario.unreplicated_kinds.is_empty() => {
                     Some(("steps per archived entry", 1))
                 }
@@ -185,6 +200,7 @@ impl Checker {
             permutation_count: count_permutations(machine, &report),
             count: 0,
             has_symmetric_search: false,
+            has_coupled_variant: false,
         };
         let is_approximate = variants.permutation_count > 1
             || [Bound::CoupledSamples, Bound::Entries, Bound::MemberNames]
@@ -200,11 +216,6 @@ impl Checker {
         let mut remaining_budget = TRANSITION_BUDGET;
         // Whether a variant after the first was the first to read two durations in one step.
         let mut has_late_samples = false;
-        let needs_independent_samples = |has_late_samples| {
-            has_late_samples
-                || scenario.required_variant_count.is_none()
-                    && bounds.is_required(Bound::CoupledSamples)
-        };
         loop {
             let is_small = estimated_cost <= remaining_budget;
             let required_index = variants.find_required_index(is_small);
@@ -227,7 +238,13 @@ impl Checker {
                 (_, false) => Some(TRANSITION_BUDGET),
             };
             let mut variant_index = required_index.unwrap_or(variants.count + 1);
-            if variant_index > 1 && needs_independent_samples(has_late_samples) {
+            let remaining_count = useful_count.saturating_sub(variants.count);
+            let fits_budget =
+                estimated_cost.saturating_mul(remaining_count.into()) <= remaining_budget;
+            if variant_index > 1
+                && (has_late_samples
+                    || variants.needs_independent_samples(is_required, fits_budget))
+            {
                 variant_index |= INDEPENDENT_SAMPLES_BIT;
             }
             let variant = Scenario {
@@ -264,9 +281,12 @@ impl Checker {
             bounds.merge_bounds(&variant_machine.applied_bounds);
             if !variant.has_independent_samples() {
                 has_late_samples = !had_samples && bounds.has_bound(Bound::CoupledSamples);
-                if needs_independent_samples(has_late_samples) {
+                if has_late_samples || variants.needs_independent_samples(is_required, fits_budget)
+                {
                     continue;
                 }
+                variants.has_coupled_variant |=
+                    (variant_machine.applied_bounds).has_bound(Bound::CoupledSamples);
             }
             if is_symmetric {
                 variants.has_symmetric_search = true;
@@ -278,7 +298,8 @@ impl Checker {
         }
         let report = &mut finding.report;
         report.sampled_values.extend(variants.list_sampled_values());
-        if report.result == Verdict::Passed && variants.list_simplifications().next().is_some() {
+        let has_omissions = (bounds.list_bounds()).any(|bound| variants.has_omissions(bound));
+        if report.result == Verdict::Passed && has_omissions {
             match scenario.required_variant_count {
                 Some(_) => report.has_omitted_variants = true,
                 None => report.contracts.push(format!(

@@ -20,6 +20,15 @@ each derivation with its regions and their loop indices. A path is a hash of its
 **After a failover.** A leader that had loaded the frame from the log lacked those indices, so its interruption still excused the earlier iterations. A scenario with the log passed with such a leak.
 A checked node now keeps the indices beside the frame, and logs them with it. A production node's frames and records are unchanged.
 
+**Members of a group.** A model that wrote none of the code, testing the checker with random protocols, found two gaps. Each test in `leaks::members` failed before.
+
+| How it showed | Cause | Change |
+|---|---|---|
+| The interruption of one member excused the leak of another, and the search passed | All members of a group have one address | The hash of a region with a shared address includes the member. The nodes of a replicated group count as one, since its frames move between them, so their unreplicated roles still excuse each other |
+| A name that a member had bound in an interrupted region was a leak, if the group included its binder | The instance of that name can have the id of its parent's, and the ids decided whether a member had bound it. Its path then entered the shared table | The node reports that fact with each derivation |
+
+Adding the hash of each ancestor to the excuses was rejected: the walk would still continue in the wrong instance, whose interruptions could hide a leak.
+
 **Tests.** `parity/leaks.rs`, and `parity/failover_leaks.rs`, whose first test failed before.
 
 **Cost.** States that differ in which iteration was interrupted are distinct, as are log entries that differ in the iteration of a region's latest entry.

@@ -157,7 +157,8 @@ impl FrameId {
     }
 
     /// Whether several members may have a frame with this address.
-    pub(crate) fn is_shared(self) -> bool {
+    #[doc(hidden)]
+    pub fn is_shared(self) -> bool {
         self.path & Self::SHARED_BIT != 0
     }
 

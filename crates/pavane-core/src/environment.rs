@@ -143,6 +143,9 @@ pub struct Derivation {
     pub parent: crate::FrameId,
     /// The derived address.
     pub child: crate::FrameId,
+    /// Whether a member of a group has bound `child`, which is then in an instance of its own. The id of that
+    /// instance can equal the parent's.
+    pub is_bound_by_member: bool,
     /// The regions that `parent` is in, if it has derived `child` itself.
     pub regions: Vec<RegionExecution>,
     /// The length of [`Observations::sites`] at that time, which identifies the action.

@@ -11,7 +11,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::{FrameId, Node, Observations, ProcedureInfo, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::channels::get_instance_id;
 use super::describe::get_site_id;
 use crate::machine::NodeTimers;
 
@@ -45,7 +44,7 @@ impl RegionHistory {
             self.interruptions.push((*frame, key));
         }
         for entry in &observations.derivations {
-            if get_instance_id(entry.parent) != get_instance_id(entry.child) {
+            if entry.is_bound_by_member {
                 let regions = entry.regions.iter().map(|region| {
                     create_region_key(region.procedure, region.index, &region.iteration)
                 });
@@ -75,12 +74,15 @@ pub(super) struct Origin {
 pub(super) struct Ancestry(RwLock<BTreeMap<u64, Origin>>);
 
 /// Lists the hashes of an execution of a region by `owner`. The lists of its interruption and of a derivation
-/// in it share one if the indices of either begin with those of the other.
+/// in it share one if the indices of either begin with those of the other. All members of a group have the same
+/// address, so `member_index` tells their executions apart.
 fn list_region_hashes(
     owner: FrameId,
+    member_index: usize,
     (id, iteration): &RegionKey,
     is_interruption: bool,
 ) -> impl Iterator<Item = u64> {
+    let owner = (owner, owner.is_shared().then_some(member_index));
     let hash = move |indices: &[u64], is_interruption_whole: bool| {
         xxh3_64(&encode(&(owner, id, indices, is_interruption_whole)))
     };
@@ -92,8 +94,8 @@ fn list_region_hashes(
 impl Ancestry {
     /// Adds the addresses that a step has derived within their instance.
     pub fn record_derivations(&self, observations: &Observations) {
-        let derivations = (observations.derivations.iter())
-            .filter(|entry| get_instance_id(entry.parent) == get_instance_id(entry.child));
+        let derivations =
+            (observations.derivations.iter()).filter(|entry| !entry.is_bound_by_member);
         self.import_origins(derivations.map(|entry| {
             let origin = Origin {
                 parent_path: entry.parent.path,
@@ -125,28 +127,37 @@ impl Ancestry {
     }
 
     /// Lists the elements of [`NodeTimers::interruptions`] and the keys of [`NodeTimers::bindings`], of which
-    /// each would explain that `frame` remains.
-    pub fn list_excuses(&self, mut frame: FrameId) -> Vec<u64> {
+    /// each would explain that `frame` remains at the member with `member_index`. Its ancestors with a shared
+    /// address are its callers, which are at that member too.
+    pub fn list_excuses(&self, mut frame: FrameId, member_index: usize) -> Vec<u64> {
         let table = self.0.read().expect("no holder of the lock panics");
         let mut hashes = Vec::new();
         while let Some(origin) = table.get(&frame.path) {
             frame.path = origin.parent_path;
             let regions = origin.regions.iter();
-            hashes.extend(regions.flat_map(|region| list_region_hashes(frame, region, false)));
+            hashes.extend(
+                regions.flat_map(|region| list_region_hashes(frame, member_index, region, false)),
+            );
         }
         hashes.push(xxh3_64(&encode(&frame)));
         hashes
     }
 
-    /// Adds the interruptions and the bindings of `history` to `timers`.
-    pub fn add_history(&self, history: &RegionHistory, timers: &mut NodeTimers) {
+    /// Adds the interruptions and the bindings of `history`, which is that of the member with `member_index`, to `timers`.
+    pub fn add_history(
+        &self,
+        history: &RegionHistory,
+        member_index: usize,
+        timers: &mut NodeTimers,
+    ) {
         for (owner, region) in &history.interruptions {
-            (timers.interruptions).extend(list_region_hashes(*owner, region, true));
+            (timers.interruptions).extend(list_region_hashes(*owner, member_index, region, true));
         }
         for (name, binder, regions) in &history.bindings {
-            let mut excuses = self.list_excuses(*binder);
+            let mut excuses = self.list_excuses(*binder, member_index);
             excuses.extend(
-                (regions.iter()).flat_map(|region| list_region_hashes(*binder, region, false)),
+                (regions.iter())
+                    .flat_map(|region| list_region_hashes(*binder, member_index, region, false)),
             );
             timers.bindings.push((xxh3_64(&encode(name)), excuses));
         }

@@ -217,9 +217,11 @@ impl SystemMachine {
     /// See [`Machine::list_timers`](crate::machine::Machine::list_timers).
     pub(super) fn inspect_timers(&self, index: usize, state: &[u8]) -> NodeTimers {
         let (mut result, mut action_offset) = (NodeTimers::default(), 0);
+        let member_index = self.plan.get_member_index(index);
         for (process_index, process) in list_processes(state).iter().enumerate() {
             let history = StateHeader::split_state(process).0.history;
-            self.ancestry.add_history(&history.regions, &mut result);
+            self.ancestry
+                .add_history(&history.regions, member_index, &mut result);
             if super::failures::has_failed(process) {
                 continue;
             } else if process_index == 1 {
@@ -238,7 +240,7 @@ impl SystemMachine {
                     {
                         result.interruptible_frames.push(InterruptibleFrame {
                             id: get_gather_key(status.id),
-                            interruptions: self.ancestry.list_excuses(status.id),
+                            interruptions: self.ancestry.list_excuses(status.id, member_index),
                             description: describe_frame(&status),
                         });
                     }

@@ -321,6 +321,15 @@ impl Plan {
         self.membership.list_groups()[group].nodes.clone()
     }
 
+    /// Returns `node`, or the first node of its group if its frames can move there by replication.
+    pub fn get_member_index(&self, node: usize) -> usize {
+        let group = &self.membership.list_groups()[self.membership.get_group_index(node)];
+        match group.kind.is_replicated() && self.membership.is_replication_enabled() {
+            true => group.nodes.start,
+            false => node,
+        }
+    }
+
     /// Lists the nodes of which one takes a message for `member`.
     pub fn list_member_nodes(&self, member: pavane_core::Member) -> Vec<usize> {
         match member.get_group_index() {

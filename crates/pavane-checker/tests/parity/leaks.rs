@@ -246,3 +246,107 @@ fn an_interruption_may_leave_the_names_that_a_group_member_has_bound() {
         assert_passes(describe_system(), scenario);
     }
 }
+
+/// Each member of a group has its own execution of a region.
+mod members {
+    use super::*;
+
+    choreography! {
+        protocol Members;
+
+        role Worker[ordered] {}
+        role Helper {}
+
+        node worker { Worker }
+        node helper { Helper }
+
+        procedure block_helper() at worker: Worker {
+            let helper: Helper = worker.(context.get_single_member::<Helper>());
+            worker.(()) -> helper._: ();
+            wait worker.(false);
+            worker.(()) -> helper._: ();
+        }
+
+        /// Worker 0 is interrupted. Worker 1 ends its region normally, and leaks its helper.
+        durable on request withhold_at_second_member() at initiator: Helper {
+            let workers: [Worker] = initiator.(context.list_members::<Worker>());
+            initiator.(()) -> workers._: ();
+            let is_first: bool = workers.(context.get_index::<Worker>(workers) == 0);
+            within workers.(TIMEOUT) {
+                let helper: Helper = workers.(context.get_single_member::<Helper>());
+                workers.(()) -> helper._: ();
+                wait workers.(!is_first);
+                workers.(None)? -> helper._: ();
+            }
+        }
+
+        durable on request interrupt_members() at initiator: Worker {
+            let workers: [Worker] = initiator.(context.list_members::<Worker>());
+            initiator.(()) -> workers._: ();
+            within workers.(TIMEOUT) {
+                let helper: Helper = workers.(context.get_single_member::<Helper>());
+                workers.(()) -> helper._: ();
+                wait workers.(false);
+                workers.(()) -> helper._: ();
+            }
+        }
+
+        durable on request interrupt_calls() at initiator: Worker {
+            let workers: [Worker] = initiator.(context.list_members::<Worker>());
+            initiator.(()) -> workers._: ();
+            within workers.(TIMEOUT) { call block_helper() at workers; }
+        }
+
+        durable on request interrupt_initiator() at initiator: Worker {
+            within initiator.(TIMEOUT) {
+                let workers: [Worker] = initiator.(context.list_members::<Worker>());
+                initiator.(()) -> workers._: ();
+                let helper: Helper = workers.(context.get_single_member::<Helper>());
+                workers.(()) -> helper._: ();
+                wait initiator.(false);
+                initiator.(()) -> workers._: ();
+                workers.(()) -> helper._: ();
+            }
+        }
+
+        durable on request interrupt_nested_groups() at initiator: Helper {
+            let workers: [Worker] = initiator.(context.list_members::<Worker>());
+            initiator.(()) -> workers._: ();
+            within workers.(TIMEOUT) {
+                let peers: [Worker] = workers.(context.list_members::<Worker>().select_members(|peer| context.get_index::<Worker>(peer) == 0));
+                workers.(()) -> peers._: ();
+                let helper: Helper = peers.(context.get_single_member::<Helper>());
+                peers.(()) -> helper._: ();
+                wait workers.(false);
+                workers.(()) -> peers._: ();
+                peers.(()) -> helper._: ();
+            }
+        }
+    }
+
+    fn create_scenario(target: &str, request: impl pavane::Call) -> Scenario {
+        Scenario::new("members")
+            .add_nodes(nodes::worker(), 2)
+            .add_nodes(nodes::helper(), 1)
+            .limit_timeouts(2)
+            .add_request(target, request)
+    }
+
+    #[test]
+    fn the_interruption_of_one_member_does_not_hide_the_leak_of_another() {
+        let scenario = create_scenario("helper", withhold_at_second_member::Request {});
+        assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
+    }
+
+    #[test]
+    fn an_interruption_may_leave_the_names_of_a_group_that_includes_its_binder() {
+        for scenario in [
+            create_scenario("worker", interrupt_members::Request {}),
+            create_scenario("worker", interrupt_calls::Request {}),
+            create_scenario("worker", interrupt_initiator::Request {}),
+            create_scenario("helper", interrupt_nested_groups::Request {}),
+        ] {
+            assert_passes(describe_system(), scenario);
+        }
+    }
+}

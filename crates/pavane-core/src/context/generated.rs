@@ -29,7 +29,7 @@ impl Context<'_> {
             bound_members.insert(member);
         }
         self.trace_activity(|_| ActivityKind::Child(Name { member, frame }));
-        self.record_derivation(self.frame, || frame);
+        self.record_derivation(self.frame, self.frame.is_shared(), || frame);
         Name { member, frame }
     }
 
@@ -38,7 +38,7 @@ impl Context<'_> {
         if let Some(bound_members) = self.get_bound_members() {
             (members.iter_by_id()).for_each(|member| _ = bound_members.insert(member));
         }
-        self.record_derivation(self.frame, || frame);
+        self.record_derivation(self.frame, self.frame.is_shared(), || frame);
         let group = GroupName { members, frame };
         if self.environment.is_tracing {
             for name in group.list_names() {
@@ -178,16 +178,22 @@ impl Context<'_> {
         if let Some(step) = &mut self.services.step_lineage {
             step.calls.add_call(caller, site, iteration);
         }
-        self.record_derivation(caller, || caller.derive_child(site, iteration));
+        self.record_derivation(caller, false, || caller.derive_child(site, iteration));
     }
 
     #[inline]
-    fn record_derivation(&mut self, parent: FrameId, derive_child: impl FnOnce() -> FrameId) {
+    fn record_derivation(
+        &mut self,
+        parent: FrameId,
+        is_bound_by_member: bool,
+        derive_child: impl FnOnce() -> FrameId,
+    ) {
         if self.environment.is_checked() && parent.is_durable() {
             let observations = &mut self.environment.observations;
             observations.derivations.push(Derivation {
                 parent,
                 child: derive_child(),
+                is_bound_by_member,
                 site_count: observations.sites.len(),
                 regions: Vec::new(),
             });

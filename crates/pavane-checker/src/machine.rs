@@ -476,6 +476,11 @@ pub trait Machine: Send + Sync {
         (0, 0)
     }
 
+    /// Returns whether `refusal` makes its client retry `late_request`, which no node has received.
+    fn is_refusal_of(&self, _refusal: &[u8], _late_request: &[u8]) -> bool {
+        false
+    }
+
     /// Returns the index of the client of a [`MessageKind::Request`], and its index in that client.
     fn identify_request(&self, _message: &[u8]) -> Option<(u32, u32)> {
         None

@@ -154,10 +154,11 @@ fn judge_run<'a>(
     let mut run = create_run();
     let mut result = omit_symmetry_samples(|| retry_after_completion(&mut run));
     // The wait may be one for the effect of a refused request.
+    // A goal may need a retry only if no node has received the request.
     if result
         .as_ref()
         .is_err_and(|violation| violation.kind.is_wait())
-        && !run.lacks_goal
+        && (!run.lacks_goal || retries::has_lost_request(&run))
         && run.retries.is_empty()
         && retries::has_refusal(&run)
     {

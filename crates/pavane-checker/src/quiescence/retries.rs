@@ -35,6 +35,18 @@ pub(super) fn has_refusal(run: &Run<'_>) -> bool {
     !list_refusals(run).is_empty()
 }
 
+/// Whether a client will retry a request that has not reached any node.
+pub(super) fn has_lost_request(run: &Run<'_>) -> bool {
+    let transitions = run.semantics.transitions;
+    let messages = (run.state.network.iter()).map(|&id| transitions.get_message(id));
+    let messages = messages.filter(|message| message.info.kind == MessageKind::LateRequest);
+    messages.clone().any(|refusal| {
+        (messages.clone()).any(|request| {
+            (transitions.get_machine()).is_refusal_of(&refusal.bytes, &request.bytes)
+        })
+    })
+}
+
 pub(super) fn has_open_request(run: &Run<'_>) -> bool {
     let transitions = run.semantics.transitions;
     let is_request = |&id| transitions.get_message(id).info.kind == MessageKind::Request;

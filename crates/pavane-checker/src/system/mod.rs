@@ -43,7 +43,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 pub(crate) use self::channels::adapt_scenario_to_trace;
 pub(crate) use self::drift::{DriftLimit, TimerChange};
 pub(crate) use self::durations::{DurationRanges, DurationTable};
-use self::encoding::{Envelope, ProcessKind, StateHeader, Transmission};
+use self::encoding::{ClientRequest, Envelope, ProcessKind, StateHeader, Transmission};
 use self::plan::Plan;
 pub(crate) use self::setup::{compute_setup_refusal_site, start_setup};
 pub(crate) use self::timing::{RANKED_PLACEMENT, advance_choices};
@@ -421,6 +421,19 @@ impl Machine for SystemMachine {
                 Some((describe::get_site_id(part.procedure, point.site), execution))
             });
         receive.unwrap_or_default()
+    }
+
+    fn is_refusal_of(&self, refusal: &[u8], late_request: &[u8]) -> bool {
+        match [refusal, late_request].map(Envelope::decode_message) {
+            [
+                Envelope::RefusedRequest(retry),
+                Envelope::LateRequest(mut request),
+            ] => {
+                request.request_index |= ClientRequest::RETRY_BIT;
+                retry == request
+            }
+            _ => false,
+        }
     }
 
     fn identify_request(&self, bytes: &[u8]) -> Option<(u32, u32)> {

@@ -10,7 +10,7 @@ choreography! {
     protocol Retries;
 
     role Front { is_open: bool, is_locked: bool }
-    role Back {}
+    role Back { durable attempt_count: Cell<u8>, durable is_stored: Cell<bool> }
 
     node front { Front }
     node back { Back }
@@ -30,6 +30,15 @@ choreography! {
         back.(None::<()>)? -> front._: ();
     }
 
+    /// Sets the value at its attempt number `effective_attempt`, and refuses the earlier ones.
+    durable on request store_value(effective_attempt: u8) at back: Back {
+        back.{ *self.attempt_count = (*self.attempt_count + 1).min(2); }
+        if back.(*self.attempt_count < effective_attempt) {
+            refuse back.(Refusal::new(RefusalKind::Unavailable, "the attempt is too early"));
+        }
+        back.{ *self.is_stored |= effective_attempt > 0; }
+    }
+
     /// An abandonment leaks the lock.
     on request call_under_lock() at front: Front {
         if front.(std::mem::replace(&mut self.is_locked, true)) {
@@ -47,6 +56,33 @@ fn create_scenario(request: impl pavane::Call) -> Scenario {
         .add_nodes(nodes::back(), 1)
         .add_request("front", request)
         .require_progress(&[])
+}
+
+fn create_goal_scenario(effective_attempt: u8) -> Scenario {
+    Scenario::new("goal")
+        .add_nodes(nodes::back(), 1)
+        .add_request("back", store_value::Request { effective_attempt })
+        .add_progress_goal(
+            "the value is stored",
+            |node| Some(*node.get_role::<Back>()?.is_stored),
+            |values| values == [true],
+        )
+}
+
+#[test]
+fn a_goal_may_need_the_retry_of_a_lost_request() {
+    let scenario = create_goal_scenario(1);
+    assert_passes(describe_system(), scenario.clone().allow_losses(1));
+    let scenario = scenario.allow_restarts("back", 1, &[Disk::Intact]);
+    assert_passes(describe_system(), scenario);
+}
+
+#[test]
+fn a_goal_fails_if_no_attempt_or_only_the_retry_of_a_refusal_reaches_it() {
+    for effective_attempt in [0, 2] {
+        let scenario = create_goal_scenario(effective_attempt).allow_losses(1);
+        assert_fails(describe_system(), scenario, ViolationKind::Progress);
+    }
 }
 
 #[test]

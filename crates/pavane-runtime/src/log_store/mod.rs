@@ -3,6 +3,7 @@
 mod background_reader;
 mod corrupt_files;
 mod deferral;
+mod file_systems;
 mod log_disk;
 mod read_ahead;
 mod recovery;
@@ -23,6 +24,7 @@ use crate::config::DiskHistory;
 use crate::network::Waker;
 pub(crate) use corrupt_files::CorruptFileCleaner;
 pub(crate) use deferral::Deferral;
+pub(crate) use file_systems::may_share_file_system;
 pub(crate) use recovery::recover_node;
 pub(crate) use salvage::SALVAGE_TOKEN;
 use writer_thread::{Append, Job, JobResult, WriterThread};

@@ -14,7 +14,9 @@ use crate::config::{
     ClusterDirectory, ConfigError, DiskHistory, Durability, Grant, Manifest, get_listen_address,
     is_loopback_host,
 };
-use crate::log_store::{CorruptFileCleaner, Deferral, Storage, recover_node};
+use crate::log_store::{
+    CorruptFileCleaner, Deferral, Storage, may_share_file_system, recover_node,
+};
 use crate::memory_limits::MemoryLimits;
 use crate::network::{Connections, Peers, Share};
 use crate::replica_group::ReplicaGroup;
@@ -213,14 +215,6 @@ impl Server {
             warning_count: (0, 0),
             input_buffer: Vec::new(),
         })
-    }
-}
-
-/// Compares sizes and not devices, since the subvolumes of one file system have different ones.
-fn may_share_file_system(first: &std::path::Path, second: &std::path::Path) -> bool {
-    match [first, second].map(rustix::fs::statvfs) {
-        [Ok(first), Ok(second)] => first.f_blocks == second.f_blocks,
-        _ => true,
     }
 }
 

@@ -19,4 +19,7 @@ Any remaining change of a running node's address is [refused](pending-host-chang
 an optional field that travels with the placement (`current_topology_changes_no_address_after_the_node_with_the_first_port_has_left`).
 A model that wrote none of the code then showed that `export` on several machines renumbered those ports differently in each directory, so that the cluster did not start. An entry of 0.6.0 lacks the field,
 so it also keeps its port if the machine's lowest one is less than the node count above `first_port`.
-That ignored a new, slightly lower `first_port` for nodes that 0.6.0 had only moved, as another such model showed. The exception now ends if the machine's lowest port is its recorded `first_port` (`lower_first_port_applies_to_a_node_that_release_0_6_0_has_moved`).
+
+**Open.** That ignores a new, slightly lower `first_port` for nodes that 0.6.0 has only moved, as another such model showed (`lower_first_port_applies_to_a_node_that_release_0_6_0_has_moved`, expected to fail).
+e6275f3e ended the exception if the machine's lowest port is its recorded `first_port`. A third model showed that an unrecorded edit gives the same entries once the nodes with the lower ports have left, so an upgrade with an unchanged topology renumbered ports.
+That is worse than an ignored edit, so I undid it.

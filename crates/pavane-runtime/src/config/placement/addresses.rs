@@ -126,11 +126,9 @@ pub(super) fn update_addresses(
     for (node, previous_node) in nodes.iter_mut().zip(&previous.nodes) {
         let machine = find_machine(machines, node);
         let first_port = machine.and_then(get_first_port);
-        let previous_machine = find_machine(&previous.machines, previous_node);
         // Release 0.6.0 recorded no `first_port` with an edit, and the nodes with the first ports may have left since.
         let may_have_legacy_edit = previous_node.first_port.is_none()
             && previous_node.generation > 0
-            && previous_machine.and_then(get_first_port) != lowest_ports[&previous_node.machine]
             && (lowest_ports[&previous_node.machine].zip(first_port))
                 .and_then(|(lowest_port, first_port)| lowest_port.checked_sub(first_port))
                 .is_some_and(|gap| usize::from(gap) < previous.nodes.len());
@@ -139,7 +137,7 @@ pub(super) fn update_addresses(
                 && (may_have_legacy_edit
                     || first_port == previous_node.first_port
                     || first_port == lowest_ports[&previous_node.machine]
-                    || previous_machine
+                    || find_machine(&previous.machines, previous_node)
                         .is_none_or(|machine| first_port == get_first_port(machine)));
         let port = get_port(&node.address).filter(|_| keeps_port);
         node.address = port.map_or_else(String::new, |port| format_address(machine, port));

@@ -4,7 +4,7 @@ A model that wrote none of the code tested the release build of 982ab9e0, as sep
 that includes other work. The data was on that disk. The scripts are not in the repository. All labels are model-labelled.
 
 **No answer was wrong.** Two bugs were found, and neither was fixed in the tested commit: [`move` can outdate the last complete log](#move-outdates-the-last-complete-log), and
-[repeated imports can drop recent outcomes](#repeated-imports-drop-recent-outcomes).
+[repeated imports can drop recent outcomes](#repeated-imports-drop-recent-outcomes). Later commits fix [the first](bugs/move-ignores-announced-rollback.md) and [the second](bugs/import-drops-recent-outcomes.md).
 
 ## Method
 

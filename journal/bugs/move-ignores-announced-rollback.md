@@ -7,7 +7,8 @@ With a witness, the outdated directory had the only copy of acknowledged commits
 
 **Cause.** Without a voting majority, `move` and `replace` count the surviving disks. They asked only the runtime, which knows the node's own markers, and not the log, which knows its peers' announcements.
 
-**Fix.** A replica with that report does not count. The commands also refuse if a witness has dropped entries beyond the log of every full replica that answers, which needs no report.
+**Fix.** A replica with that report does not count. The commands also refuse if a witness has dropped entries beyond the log of every other full replica that answers, which needs no report.
+I first made that comparison only without a voting majority, and tested only the function. A model that wrote none of the code repeated the case with the restart proof: both survivors vote there, so the command still succeeded. It now applies to every group without a leader, and to `init` with a new host.
 
 **Tests.** `dead_replica_is_not_moved_beside_one_that_has_learned_of_its_rollback` in `lost_machines.rs`, and `entries_that_a_witness_has_dropped_need_a_running_full_replica` in `majority.rs`.
 

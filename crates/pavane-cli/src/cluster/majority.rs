@@ -222,17 +222,22 @@ pub fn describe_exclusion(replica: &NodeReport) -> Option<String> {
     ))
 }
 
-/// Verifies that an answering full replica has the entries that each witness among `replicas` has dropped. The error ends with `hint`.
-pub fn verify_dropped_entries(replicas: &[NodeReport], hint: &str) -> Result<()> {
+/// Verifies that an answering full replica other than `name` has the entries that each witness among `replicas` has dropped.
+pub fn verify_dropped_entries(replicas: &[NodeReport], name: &str) -> Result<()> {
+    // Beside a leader, the logs grow between the reports.
+    if replicas.iter().any(NodeReport::has_leader) {
+        return Ok(());
+    }
     let (witnesses, full_replicas): (Vec<_>, Vec<_>) =
         (replicas.iter()).partition(|replica| replica.gauges.contains_key("log_witness_entries"));
-    let last_indices =
-        (full_replicas.iter()).filter_map(|replica| replica.gauges.get("log_last_index"));
+    let last_indices = (full_replicas.iter())
+        .filter(|replica| replica.name != name)
+        .filter_map(|replica| replica.gauges.get("log_last_index"));
     let next_index = last_indices.max().map_or(1, |index| index + 1);
     for witness in witnesses {
         ensure!(
             witness.gauges.get("log_first_index") <= Some(&next_index),
-            "no running full replica has the entries that witness `{}` has dropped; start a full replica with its current directory{hint}",
+            "without `{name}`, no running full replica has the entries that witness `{}` has dropped; start the full replicas with their current directories, or accept the loss",
             witness.name
         );
     }
@@ -311,8 +316,12 @@ mod tests {
         (replicas[2].gauges).extend(witness_gauges.map(|(name, value)| (name.to_owned(), value)));
         for (last_index, is_accepted) in [(6, false), (7, true)] {
             (replicas[1].gauges).insert("log_last_index".to_owned(), last_index);
-            assert_eq!(verify_dropped_entries(&replicas, "").is_ok(), is_accepted);
+            let result = verify_dropped_entries(&replicas, &replicas[0].name);
+            assert_eq!(result.is_ok(), is_accepted);
         }
+        assert!(verify_dropped_entries(&replicas, &replicas[1].name).is_err());
+        replicas[0].is_leader = Some(true);
+        assert!(verify_dropped_entries(&replicas, &replicas[1].name).is_ok());
     }
 
     #[test]

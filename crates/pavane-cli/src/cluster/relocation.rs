@@ -137,6 +137,7 @@ fn verify_new_addresses(
         let is_empty = |replica: &NodeReport| empty_names.contains(&replica.name);
         if let Some(replica) = replicas.iter().find(|replica| is_empty(replica)) {
             verify_intact_history(replicas, &replica.name)?;
+            verify_dropped_entries(replicas, &replica.name)?;
             ensure!(
                 can_copy_data(build, survey, replicas)
                     && verify_majorities(replicas, is_empty).is_ok(),
@@ -297,7 +298,6 @@ fn verify_surviving_disks(
         replicas.len(),
         get_majority(replicas)
     );
-    verify_dropped_entries(replicas, hint)?;
     Ok(None)
 }
 
@@ -396,6 +396,9 @@ impl MoveArguments {
                 {
                     goal = Goal::Answering;
                 }
+            }
+            if !acceptances.contains_key(name) {
+                verify_dropped_entries(replicas, name)?;
             }
         }
         Ok((goal, acceptances))

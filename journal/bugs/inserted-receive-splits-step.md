@@ -100,3 +100,7 @@ A further model, reviewing these changes on real nodes, found four more. Each te
 compiler on real nodes, gave an auditor an unrelated statement in the first block, and the auditor read the bank between a send and the write of the same step. A send of a later block could also overtake a write of the first one.
 The rule of calls now applies: the send is exempt only if the first block has one other participant, which receives it and sends the label or binding. `a_send_of_a_later_block_is_exempt_only_if_its_receiver_sends_the_binding` failed before.
 The generated code of every block in the repository is unchanged. A program of that shape is refused or gets another fingerprint; with three participants, so does one whose later block sends only to the binder.
+
+**A send to the binder.** A second such model found that the exempt send still overtook a write of the first block: the binder read the bank before that write in 20 of 20 deposits. The exemption is for a send that precedes
+the access in the source, so it now covers only the accesses after the `par`. For those of the first block, every send of a later one is an earlier access.
+`a_send_of_a_later_block_to_the_binder_does_not_overtake_an_access_of_the_first` failed before. The generated code of every block in the repository is unchanged. A program of that shape is refused or gets another fingerprint.

@@ -355,9 +355,11 @@ impl<'a> Verifier<'a> {
                 let siblings = OuterAccesses::new(index > 0, index + 1 < bodies.len());
                 let mut cases = vec![accesses.join(siblings)];
                 // So the later blocks overtake a first one that waits for a label or binding.
-                if index == 0 {
-                    let earlier = self.find_overtaking_accesses(name, body, &bodies[1..]);
-                    cases.extend(earlier.map(|earlier| accesses.join(earlier)));
+                if index == 0
+                    && let Some(earlier) = self.find_overtaking_accesses(name, body, &bodies[1..])
+                {
+                    // A send is exempt only for the accesses after the `par`, which it precedes in the source.
+                    cases.extend([accesses.join(earlier), earlier.count_earlier_send()]);
                 }
                 accesses_by_part.insert((body, name), cases);
             }

@@ -584,6 +584,22 @@ fn a_send_of_a_later_block_is_exempt_only_if_its_receiver_sends_the_binding() {
 }
 
 #[test]
+fn a_send_of_a_later_block_to_the_binder_does_not_overtake_an_access_of_the_first() {
+    for rest in [
+        "a.(1) -> c._: u32; a.{ write(); }",
+        "a.(self.read()) -> c._: u32;",
+    ] {
+        let create_body = |statement| {
+            format!(
+                "par {{ {statement} let c: C = b.(member); {rest} }} and {{ a.(2) -> b._: u32; }}"
+            )
+        };
+        assert_refused(REQUEST_HEADER, &create_body(""));
+        list_states(REQUEST_HEADER, &create_body("yield a;"));
+    }
+}
+
+#[test]
 fn the_entry_of_a_scope_with_a_cleanup_is_an_earlier_access() {
     let block = "let c: C = b.(member); a.(1) -> c._: u32; a.{ reserve(); } wait a.(is_done);";
     let callee =

@@ -24,10 +24,14 @@ A checked node now keeps the indices beside the frame, and logs them with it. A 
 
 | How it showed | Cause | Change |
 |---|---|---|
-| The interruption of one member excused the leak of another, and the search passed | All members of a group have one address | The hash of a region with a shared address includes the member. The nodes of a replicated group count as one, since its frames move between them, so their unreplicated roles still excuse each other |
+| The interruption of one member excused the leak of another, and the search passed | All members of a group have one address | The hash of a region with a shared address includes the member. That of a replicated role is its group, since its frames move between the nodes |
 | A name that a member had bound in an interrupted region was a leak, if the group included its binder | The instance of that name can have the id of its parent's, and the ids decided whether a member had bound it. Its path then entered the shared table | The node reports that fact with each derivation |
 
 Adding the hash of each ancestor to the excuses was rejected: the walk would still continue in the wrong instance, whose interruptions could hide a leak.
+
+**Unreplicated roles of a replicated group.** The first of these changes counted the nodes of a group as one member for every role, so an interruption on one replica hid the leak of an unreplicated role on another.
+A further model that wrote none of the code showed that false pass. Each interruption now records whether its role is replicated, and its hash has the group only then.
+A derivation lists the hashes of both its node and its group, because the shared table cannot record the member. The first test of `leaks::replicas` failed before.
 
 **Tests.** `parity/leaks.rs`, and `parity/failover_leaks.rs`, whose first test failed before.
 

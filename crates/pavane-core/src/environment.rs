@@ -134,6 +134,8 @@ pub struct RegionExecution {
     pub index: u32,
     /// The indices of the enclosing loops, outermost first, up to the first that the frame no longer has.
     pub iteration: Vec<u64>,
+    /// Whether the member of the frame is a replicated group, and not one node.
+    pub is_replicated: bool,
 }
 
 /// An element of [`Observations::derivations`].

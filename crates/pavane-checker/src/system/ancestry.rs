@@ -20,8 +20,8 @@ type RegionKey = (u64, Vec<u64>);
 /// What a node's state records about regions. The lists are sorted by their encodings.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct RegionHistory {
-    /// Each region that a durable frame has left involuntarily.
-    interruptions: Vec<(FrameId, RegionKey)>,
+    /// Each region that a durable frame has left involuntarily, and whether the role of that frame is replicated.
+    interruptions: Vec<(FrameId, RegionKey, bool)>,
     /// Each name that a member of a group has bound, with the binder and its regions. Such a name is in an
     /// instance of its own, so its path does not identify its parent.
     bindings: Vec<(FrameId, FrameId, Vec<RegionKey>)>,
@@ -41,7 +41,7 @@ impl RegionHistory {
             .filter(|entry| entry.0.is_durable())
         {
             let key = create_region_key(region.procedure, region.index, &region.iteration);
-            self.interruptions.push((*frame, key));
+            self.interruptions.push((*frame, key, region.is_replicated));
         }
         for entry in &observations.derivations {
             if entry.is_bound_by_member {
@@ -73,12 +73,19 @@ pub(super) struct Origin {
 #[derive(Default)]
 pub(super) struct Ancestry(RwLock<BTreeMap<u64, Origin>>);
 
+/// The member that a node's frame belongs to.
+#[derive(Clone, Copy, BorshSerialize)]
+pub(super) enum MemberIndex {
+    Node(usize),
+    Group(usize),
+}
+
 /// Lists the hashes of an execution of a region by `owner`. The lists of its interruption and of a derivation
 /// in it share one if the indices of either begin with those of the other. All members of a group have the same
 /// address, so `member_index` tells their executions apart.
 fn list_region_hashes(
     owner: FrameId,
-    member_index: usize,
+    member_index: MemberIndex,
     (id, iteration): &RegionKey,
     is_interruption: bool,
 ) -> impl Iterator<Item = u64> {
@@ -89,6 +96,19 @@ fn list_region_hashes(
     let prefixes =
         (0..=iteration.len()).map(move |length| hash(&iteration[..length], !is_interruption));
     prefixes.chain([hash(iteration, is_interruption)])
+}
+
+/// Lists the hashes of a derivation by `owner` in `regions`, as a frame of each of `member_indices`.
+fn list_derivation_hashes(
+    owner: FrameId,
+    member_indices: [MemberIndex; 2],
+    regions: &[RegionKey],
+) -> impl Iterator<Item = u64> {
+    let member_count = 1 + usize::from(owner.is_shared());
+    (member_indices.into_iter().take(member_count)).flat_map(move |member_index| {
+        (regions.iter())
+            .flat_map(move |region| list_region_hashes(owner, member_index, region, false))
+    })
 }
 
 impl Ancestry {
@@ -127,38 +147,37 @@ impl Ancestry {
     }
 
     /// Lists the elements of [`NodeTimers::interruptions`] and the keys of [`NodeTimers::bindings`], of which
-    /// each would explain that `frame` remains at the member with `member_index`. Its ancestors with a shared
-    /// address are its callers, which are at that member too.
-    pub fn list_excuses(&self, mut frame: FrameId, member_index: usize) -> Vec<u64> {
+    /// each would explain that `frame` remains at the node with `member_indices`. Its ancestors with a shared
+    /// address are its callers, which are at that node too.
+    pub fn list_excuses(&self, mut frame: FrameId, member_indices: [MemberIndex; 2]) -> Vec<u64> {
         let table = self.0.read().expect("no holder of the lock panics");
         let mut hashes = Vec::new();
         while let Some(origin) = table.get(&frame.path) {
             frame.path = origin.parent_path;
-            let regions = origin.regions.iter();
-            hashes.extend(
-                regions.flat_map(|region| list_region_hashes(frame, member_index, region, false)),
-            );
+            hashes.extend(list_derivation_hashes(
+                frame,
+                member_indices,
+                &origin.regions,
+            ));
         }
         hashes.push(xxh3_64(&encode(&frame)));
         hashes
     }
 
-    /// Adds the interruptions and the bindings of `history`, which is that of the member with `member_index`, to `timers`.
+    /// Adds the interruptions and the bindings of `history`, which is that of the node with `member_indices`, to `timers`.
     pub fn add_history(
         &self,
         history: &RegionHistory,
-        member_index: usize,
+        member_indices: [MemberIndex; 2],
         timers: &mut NodeTimers,
     ) {
-        for (owner, region) in &history.interruptions {
+        for (owner, region, is_replicated) in &history.interruptions {
+            let member_index = member_indices[usize::from(*is_replicated)];
             (timers.interruptions).extend(list_region_hashes(*owner, member_index, region, true));
         }
         for (name, binder, regions) in &history.bindings {
-            let mut excuses = self.list_excuses(*binder, member_index);
-            excuses.extend(
-                (regions.iter())
-                    .flat_map(|region| list_region_hashes(*binder, member_index, region, false)),
-            );
+            let mut excuses = self.list_excuses(*binder, member_indices);
+            excuses.extend(list_derivation_hashes(*binder, member_indices, regions));
             timers.bindings.push((xxh3_64(&encode(name)), excuses));
         }
     }

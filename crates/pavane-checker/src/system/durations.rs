@@ -217,11 +217,11 @@ impl SystemMachine {
     /// See [`Machine::list_timers`](crate::machine::Machine::list_timers).
     pub(super) fn inspect_timers(&self, index: usize, state: &[u8]) -> NodeTimers {
         let (mut result, mut action_offset) = (NodeTimers::default(), 0);
-        let member_index = self.plan.get_member_index(index);
+        let member_indices = self.plan.list_member_indices(index);
         for (process_index, process) in list_processes(state).iter().enumerate() {
             let history = StateHeader::split_state(process).0.history;
             self.ancestry
-                .add_history(&history.regions, member_index, &mut result);
+                .add_history(&history.regions, member_indices, &mut result);
             if super::failures::has_failed(process) {
                 continue;
             } else if process_index == 1 {
@@ -240,7 +240,7 @@ impl SystemMachine {
                     {
                         result.interruptible_frames.push(InterruptibleFrame {
                             id: get_gather_key(status.id),
-                            interruptions: self.ancestry.list_excuses(status.id, member_index),
+                            interruptions: self.ancestry.list_excuses(status.id, member_indices),
                             description: describe_frame(&status),
                         });
                     }

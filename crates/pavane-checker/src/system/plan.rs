@@ -7,6 +7,7 @@ use pavane_core::{
     Family, FrameStatus, Membership, NodeKind, PartId, PartInfo, RequestInfo, System, TriggerKind,
 };
 
+use super::ancestry::MemberIndex;
 use super::describe::get_site_id;
 use super::repetition::Repetition;
 use crate::machine::{Budget, BudgetMask, COUNTED_BUDGET_LIMIT, Layout, NodeLayout, ViewProperty};
@@ -321,13 +322,12 @@ impl Plan {
         self.membership.list_groups()[group].nodes.clone()
     }
 
-    /// Returns `node`, or the first node of its group if its frames can move there by replication.
-    pub fn get_member_index(&self, node: usize) -> usize {
-        let group = &self.membership.list_groups()[self.membership.get_group_index(node)];
-        match group.kind.is_replicated() && self.membership.is_replication_enabled() {
-            true => group.nodes.start,
-            false => node,
-        }
+    /// Returns the member of the unreplicated roles of `node`, and that of a replicated role, whose frames move within its group.
+    pub fn list_member_indices(&self, node: usize) -> [MemberIndex; 2] {
+        [
+            MemberIndex::Node(node),
+            MemberIndex::Group(self.membership.get_group_index(node)),
+        ]
     }
 
     /// Lists the nodes of which one takes a message for `member`.

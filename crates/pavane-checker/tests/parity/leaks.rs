@@ -350,3 +350,54 @@ mod members {
         }
     }
 }
+
+/// Each node of a replicated group is a member of its unreplicated roles.
+mod replicas {
+    use super::*;
+
+    choreography! {
+        protocol Replicas;
+
+        role Worker[ordered] {}
+        role Shard[] {}
+        role Helper {}
+
+        node worker { Worker, replicated Shard }
+        node helper { Helper }
+
+        /// Worker 0 is interrupted. If `has_leak`, worker 1 ends its region normally, and leaks its helper.
+        durable on request withhold(has_leak: bool) at initiator: Helper {
+            let workers: [Worker] = initiator.(context.list_members::<Worker>());
+            initiator.(has_leak) -> workers.has_leak: bool;
+            let is_first: bool = workers.(context.get_index::<Worker>(workers) == 0);
+            within workers.(TIMEOUT) {
+                let helper: Helper = workers.(context.get_single_member::<Helper>());
+                workers.(()) -> helper._: ();
+                wait workers.(has_leak && !is_first);
+                workers.(None)? -> helper._: ();
+            }
+        }
+    }
+
+    fn create_scenario(has_leak: bool) -> Scenario {
+        Scenario::new("replicas")
+            .add_nodes(nodes::worker(), 2)
+            .add_nodes(nodes::helper(), 1)
+            .limit_timeouts(2)
+            .add_request("helper", withhold::Request { has_leak })
+    }
+
+    #[test]
+    fn the_interruption_on_one_replica_does_not_hide_the_leak_of_another() {
+        assert_fails(
+            describe_system(),
+            create_scenario(true),
+            ViolationKind::LeakedFrame,
+        );
+    }
+
+    #[test]
+    fn an_interruption_may_leave_the_names_that_its_replica_has_bound() {
+        assert_passes(describe_system(), create_scenario(false));
+    }
+}

@@ -205,6 +205,7 @@ impl Context<'_> {
             procedure: self.part.procedure,
             index,
             iteration: iteration.to_vec(),
+            is_replicated: self.services.member.get_group_index().is_some(),
         }
     }
 

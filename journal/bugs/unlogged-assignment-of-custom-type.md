@@ -48,3 +48,17 @@ A replay of each step's changes would be exact. It was measured outside a node, 
 | 1,000,000 | 3.9 ms | 17 ms |
 
 Each step of the role would pay it, so a valid program with a million rows would fall to about 60 writes a second. A limit on the size would leave the loss to the largest values.
+
+## The clone of a type that wraps a `Table`
+
+**Found by** a model that wrote none of the code, testing that fix on real nodes.
+
+**How it showed.** A type returned the identity of its `Table`. Its method changed a clone and assigned it to `*self`, and the node panicked. No data was lost, but the program was valid.
+
+**Cause.** The clone of a library type had no token. In a field of its own it must have none, because that field's token is not renewed at each visit, and a stale clone would pass.
+
+**Fix.** The token of a custom field has `ValueIdentity::CUSTOM_TOKEN_BIT`, and the clone of a library type keeps only such a token. A stale clone is still refused. A field of a library type never has that bit, so it logs any clone whole.
+
+**Tests.** `assignment_of_a_current_clone_of_a_wrapped_table_is_stored` failed before. `assignment_of_another_clone_to_a_wrapped_table_is_refused` covers a stale clone and that of another field.
+
+**Cost.** None. Tokens are not stored.

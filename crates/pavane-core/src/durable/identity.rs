@@ -13,6 +13,11 @@ pub struct ValueIdentity {
     pub(crate) token: u64,
 }
 
+impl ValueIdentity {
+    /// Marks the token of a field of a custom type, which each visit of that field renews.
+    pub(crate) const CUSTOM_TOKEN_BIT: u64 = 1 << 63;
+}
+
 impl fmt::Debug for ValueIdentity {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("_")

@@ -2,7 +2,7 @@
 
 use super::verification::Verifier;
 use crate::durable::{discard_default_changes, is_custom_type, is_unbatched};
-use crate::{Durable, Field, RoleId, RoleSchema, RoleState};
+use crate::{Durable, Field, RoleId, RoleSchema, RoleState, ValueIdentity};
 use std::{any::Any, rc::Rc};
 
 pub(crate) struct RoleInstance {
@@ -98,13 +98,15 @@ impl RoleInstance {
                 self.durable_indices.push(self.tokens.len());
             }
             self.last_token += 1;
-            self.tokens.push(self.last_token);
+            let mut token = self.last_token;
             if let Field::Durable(field) = field {
                 if is_custom_type(field) {
                     discard_default_changes(field);
+                    token |= ValueIdentity::CUSTOM_TOKEN_BIT;
                 }
-                field.get_identity().token = self.last_token;
+                field.get_identity().token = token;
             }
+            self.tokens.push(token);
         });
     }
 
@@ -185,7 +187,7 @@ impl RoleInstance {
                     verify_identity(name, field, *token);
                     // The visit may take the pending changes, which makes each earlier clone stale.
                     self.last_token += 1;
-                    *token = self.last_token;
+                    *token = self.last_token | ValueIdentity::CUSTOM_TOKEN_BIT;
                     true
                 }
             };

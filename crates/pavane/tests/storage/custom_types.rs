@@ -393,6 +393,80 @@ fn assignment_of_the_changed_current_value_is_stored() {
     }
 }
 
+/// Its identity is that of a type of the library.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(crate = "pavane::borsh")]
+pub struct WrappedTable(Table<u8, u8>);
+
+impl DurableSchema for WrappedTable {
+    type Records = (u8,);
+}
+
+impl Durable for WrappedTable {
+    fn get_identity(&mut self) -> &mut ValueIdentity {
+        self.0.get_identity()
+    }
+
+    fn has_changes(&self) -> bool {
+        self.0.has_changes()
+    }
+
+    fn take_changes(&mut self, output: &mut Vec<u8>, offset: Option<u64>) {
+        self.0.take_changes(output, offset);
+    }
+
+    fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()> {
+        self.0.apply_changes(changes, offset)
+    }
+
+    fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
+        self.0.write_chunk(cursor, byte_limit, output)
+    }
+
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.0.apply_chunk(chunk)
+    }
+}
+
+define_build!(table_wrapper { use super::WrappedTable; } {
+    role Store { durable rows: WrappedTable, durable table: Table<u8, u8>, saved: WrappedTable }
+} |store, operation| match operation {
+    0..=2 => {
+        store.rows.0.insert(operation, 1);
+        let mut copy = store.rows.clone();
+        copy.0.insert(operation + 10, 1);
+        store.rows = copy;
+    }
+    3 => store.saved = store.rows.clone(),
+    4 => store.table = store.rows.0.clone(),
+    5 => store.rows = store.saved.clone(),
+    _ => store.rows.0 = store.table.clone(),
+});
+
+#[test]
+fn assignment_of_a_current_clone_of_a_wrapped_table_is_stored() {
+    let log = &mut Log::new();
+    table_wrapper::run(log, &[0, 1]).unwrap();
+    let fields = table_wrapper::run(log, &[2, 4]).unwrap();
+    let rows = "{0: 1, 1: 1, 2: 1, 10: 1, 11: 1, 12: 1}";
+    assert_eq!(fields.matches(rows).count(), 2, "{fields}");
+    assert_eq!(table_wrapper::run(log, &[]), Ok(fields));
+}
+
+#[test]
+fn assignment_of_another_clone_to_a_wrapped_table_is_refused() {
+    for operations in [[3, 0, 5], [0, 4, 6]] {
+        table_wrapper::run(&mut Log::new(), &operations[..2]).unwrap();
+        let result = std::panic::catch_unwind(|| table_wrapper::run(&mut Log::new(), &operations));
+        let payload = result.expect_err("the assignment is not refused");
+        let message = payload.downcast::<String>().unwrap();
+        assert!(
+            message.contains("`Store.rows` another value"),
+            "{operations:?}: {message}"
+        );
+    }
+}
+
 #[test]
 fn changes_of_several_steps_in_one_record_keep_their_order() {
     let mut cluster = plain::start_node(Log::new());

@@ -180,6 +180,7 @@ Start with [the execution model](execution-model.md), [knowledge of choice](know
 - [Suspected wrong answers of the store](leads-store.md)
 - [The independent check of release 0.6.0](release-check.md)
 - [Histories of release 0.7.0](histories-of-0.7.0.md)
+- [The reproductions and upgrades on 0.7.0](reproductions-on-0.7.0.md)
 - [What the fixes after 0.6.0 cost on the commit path](cost-of-0.7.0.md)
 - [Which promises of 0.4.0 still hold](promises-since-0.4.0.md)
 - [The nightly suite after the fixes of 0.7.0](nightly-after-the-fixes.md)

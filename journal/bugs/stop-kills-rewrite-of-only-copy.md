@@ -8,7 +8,7 @@
 **Cause.** A stopping node [rewrites its state](only-copy-is-not-rewritten.md) for as long as that takes. The commands sent SIGKILL 5 s after `drain_timeout`, so a large state or a slow disk was enough.
 
 **Fix.** The status has `rewrite_progress` while damaged records remain. At the timeout the commands ask for it, and wait for as long as it grows by 256 KiB each minute.
-They need that bound because a hung disk, or a replica without a leader, never completes the rewrite.
+A [slow write](slow-syncs-lose-only-copy.md) counts as that much. They need that bound because a hung disk, or a replica without a leader, never completes the rewrite.
 
 **Test.** `restart_waits_for_a_rewrite_of_the_only_copy_that_outlasts_its_timeout` in `crates/metastore-cli/tests/cluster/damaged_logs.rs` holds the syncs until the command's timeout has passed.
 

@@ -101,9 +101,15 @@ pub struct NodeStatus {
     /// The peers that it sends to, and that do not answer directly.
     #[serde(default)]
     pub broken_links: Vec<BrokenLink>,
-    /// While it replaces damaged records from its memory: the bytes that it has written to its log since its start.
+    /// While it replaces damaged records from its memory: the bytes that it has written to its log since its start,
+    /// and [`Self::MIN_REWRITE_PROGRESS`] for each slow write of a stop.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rewrite_progress: Option<u64>,
+}
+
+impl NodeStatus {
+    /// The growth of [`Self::rewrite_progress`] that renews the timeout of a stop.
+    pub const MIN_REWRITE_PROGRESS: u64 = 256 << 10;
 }
 
 /// The nodes of one kind, as `GET /nodes/KIND` returns them.

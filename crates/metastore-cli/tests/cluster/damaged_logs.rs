@@ -1,8 +1,11 @@
 //! Replicas whose logs are damaged, or cannot be read.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
 
 use metastore::{Write, read_log};
 use metastore_client::StoreClient;
@@ -10,10 +13,12 @@ use metastore_client::StoreClient;
 use crate::backups::{compile_library, get_backup_path};
 use crate::disk_evidence::change_boot_id;
 use crate::processes::assert_failure;
-use crate::support::{Cluster, expect_success, wait_until};
+use crate::support::{Cluster, SHARD_COUNT, expect_success, list_keys_by_shard, wait_until};
 
 const COMMIT_COUNT: u64 = 400;
 const VALUE_BYTES: usize = 256 << 10;
+/// Exceeds the 5 s for which a stop waits for a forced checkpoint to begin.
+const SLOW_WRITE_DURATION: Duration = Duration::from_secs(6);
 
 fn start_cluster() -> Cluster {
     let topology = "group = [{ kind = 'shard', replicas = 3 }, { kind = 'sequencer', replicas = 3 }, { kind = 'gateway' }]\n\
@@ -145,8 +150,6 @@ async fn stop_finds_damage_to_the_only_copy_before_the_background_verification()
 
 #[tokio::test]
 async fn restart_waits_for_a_rewrite_of_the_only_copy_that_outlasts_its_timeout() {
-    use std::io::BufRead;
-
     let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }]";
     let cluster = Cluster::start_topology(topology.parse().unwrap());
     let (name, stall_path) = ("shard-0-0", cluster.get_directory().join("stall"));
@@ -163,8 +166,8 @@ async fn restart_waits_for_a_rewrite_of_the_only_copy_that_outlasts_its_timeout(
     damage_value(&cluster, name, 81);
 
     let mut command = cluster.create_pavane_command(&["restart", name]);
-    let mut restart = (command.stderr(std::process::Stdio::piped()).spawn()).unwrap();
-    let mut stderr = std::io::BufReader::new(restart.stderr.take().unwrap());
+    let mut restart = (command.stderr(Stdio::piped()).spawn()).unwrap();
+    let mut stderr = BufReader::new(restart.stderr.take().unwrap());
     let mut line = String::new();
     stderr.read_line(&mut line).unwrap();
     fs::rename(&stall_path, stall_path.with_extension("ended")).unwrap();
@@ -173,6 +176,99 @@ async fn restart_waits_for_a_rewrite_of_the_only_copy_that_outlasts_its_timeout(
     assert!(restart.wait().unwrap().success(), "{errors}");
     let response = cluster.create_client().read_keys(vec!["key".into()]).await;
     assert!(response.unwrap()[0].value.as_deref() == Some(&create_value(81)[..]));
+}
+
+/// Starts `shard_count` shards of one replica, and stores value `index` under `keys[index]`. The shards' syncs hang
+/// while the returned path exists.
+async fn start_only_copies(shard_count: usize, keys: &[String]) -> (Cluster, PathBuf) {
+    let topology = format!(
+        "group = [{{ kind = 'shard', count = {shard_count}, replicas = 1 }}, {{ kind = 'sequencer', replicas = 1 }}, {{ kind = 'gateway' }}]"
+    );
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let stall_path = cluster.get_directory().join("stall");
+    cluster.apply_action(
+        "kill",
+        &cluster.list_nodes("name", |node| node["kind"] == "shard"),
+    );
+    let mut command = cluster.create_pavane_command(&["up"]);
+    command
+        .env("LD_PRELOAD", compile_library(&cluster, "hanging_sync"))
+        .env("HANGING_SYNC", &stall_path);
+    expect_success(command.output().unwrap());
+    let client = cluster.create_client();
+    for (key, number) in keys.iter().zip(0..) {
+        let (key, value) = (key.clone().into(), Some(create_value(number).into()));
+        (client.commit_writes(Vec::new(), vec![Write { key, value }]))
+            .await
+            .unwrap();
+    }
+    (cluster, stall_path)
+}
+
+/// Runs `down`, and stalls until it has reported `rewrite_count` rewrites. Then blocks the syncs `slow_write_count`
+/// times for `SLOW_WRITE_DURATION`, ends the stall, and verifies the values of [`start_only_copies`].
+async fn verify_stalled_stop(
+    cluster: &Cluster,
+    stall_path: &Path,
+    rewrite_count: usize,
+    slow_write_count: usize,
+    keys: &[String],
+) {
+    let mut command = cluster.create_pavane_command(&["down"]);
+    let mut down = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = (BufReader::new(down.stderr.take().unwrap()).lines()).map(Result::unwrap);
+    // A loaded machine may add a warning about a node of another kind.
+    let reports = Vec::from_iter(
+        (lines.by_ref().filter(|line| line.contains("`shard-"))).take(rewrite_count),
+    );
+    let waiting_path = stall_path.join("waiting");
+    for _ in 0..slow_write_count {
+        std::thread::sleep(SLOW_WRITE_DURATION);
+        // A write syncs the log and the progress record, and the preparation of segments adds syncs.
+        for _ in 0..4 {
+            _ = fs::remove_dir(&waiting_path);
+            wait_until(|| waiting_path.exists() || down.try_wait().unwrap().is_some());
+        }
+    }
+    fs::rename(stall_path, stall_path.with_extension("ended")).unwrap();
+    let errors = Vec::from_iter(lines);
+    assert!(down.wait().unwrap().success(), "{errors:?}");
+    let is_rewrite = |line: &&String| line.contains("replaces damaged records");
+    assert_eq!(
+        reports.iter().filter(is_rewrite).count(),
+        rewrite_count,
+        "{reports:?}"
+    );
+    let log = fs::read_to_string(cluster.get_directory().join("logs/shard-0-0.log")).unwrap();
+    assert!(!log.contains("stopped with damaged records"), "{log}");
+    cluster.run_pavane(&["up"]);
+    let client = cluster.create_client();
+    for (key, number) in keys.iter().zip(0..) {
+        let response = client.read_keys(vec![key.clone().into()]).await;
+        assert!(response.unwrap()[0].value.as_deref() == Some(&create_value(number)[..]));
+    }
+}
+
+#[tokio::test]
+async fn stop_completes_the_rewrite_of_the_only_copy_with_slow_syncs() {
+    // The checkpoint needs several records.
+    let keys = Vec::from_iter((0..16).map(|index| format!("key{index}")));
+    let (cluster, stall_path) = start_only_copies(1, &keys).await;
+    fs::create_dir(&stall_path).unwrap();
+    damage_value(&cluster, "shard-0-0", 15);
+    // The report follows SIGTERM by 10 s. So the first write exceeds the 10 s after which a leader steps down.
+    verify_stalled_stop(&cluster, &stall_path, 1, 3, &keys).await;
+}
+
+#[tokio::test]
+async fn down_waits_for_all_late_nodes_concurrently() {
+    let keys = list_keys_by_shard("key");
+    let (cluster, stall_path) = start_only_copies(SHARD_COUNT, &keys).await;
+    fs::create_dir(&stall_path).unwrap();
+    for index in 0..SHARD_COUNT {
+        damage_value(&cluster, &format!("shard-{index}-0"), index as u64);
+    }
+    verify_stalled_stop(&cluster, &stall_path, SHARD_COUNT, 0, &keys).await;
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::client::{ClientConfig, query_status};
+use pavane_runtime::client::{ClientConfig, NodeStatus, query_status};
 use pavane_runtime::config::NodeEntry;
 use rustix::process::Signal;
 
@@ -17,9 +17,8 @@ use crate::output::{format_count, print_line};
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time that a node gets after draining, before it is killed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The time in which a node that replaces damaged records must write `MIN_REWRITE_BYTES`, or is killed.
+/// The time in which the `rewrite_progress` of a node must grow by `MIN_REWRITE_PROGRESS`, or it is killed.
 const REWRITE_TIMEOUT: Duration = Duration::from_secs(60);
-const MIN_REWRITE_BYTES: u64 = 256 << 10;
 const REWRITE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Short, because the first process of a container may never reap orphans.
 const REAP_TIMEOUT: Duration = Duration::from_millis(100);
@@ -147,7 +146,7 @@ fn wait_for_rewrite(cluster: &Cluster, node: &NodeEntry, process: &Process) -> R
     let mut deadline = Instant::now() + REWRITE_TIMEOUT;
     while !process.wait_for_exit(Instant::now() + REWRITE_POLL_INTERVAL)? {
         match query_rewrite_progress(cluster, node) {
-            Some(byte_count) if byte_count >= written_bytes + MIN_REWRITE_BYTES => {
+            Some(byte_count) if byte_count >= written_bytes + NodeStatus::MIN_REWRITE_PROGRESS => {
                 (written_bytes, deadline) = (byte_count, Instant::now() + REWRITE_TIMEOUT);
             }
             _ if Instant::now() >= deadline => return Ok(false),
@@ -166,18 +165,28 @@ pub fn stop_nodes<'a>(
     signal_all(&running, Signal::TERM)?;
     signal_all(&running, Signal::CONT)?;
     let start_time = Instant::now();
-    for (node, process) in &running {
-        let timeout = cluster.manifest.get_settings(&node.kind).drain_timeout + EXIT_TIMEOUT;
-        if !process.wait_for_exit(start_time + timeout)?
-            && !wait_for_rewrite(cluster, node, process)?
-        {
+    let wait_for_late_node = |(node, process): &RunningNode| -> Result<()> {
+        if !wait_for_rewrite(cluster, node, process)? {
             eprintln!(
                 "warning: node `{}` has not exited {} s after SIGTERM, so it is killed",
                 node.name,
                 start_time.elapsed().as_secs()
             );
         }
-    }
+        Ok(())
+    };
+    // Each late node gets a thread, so that the timeouts of hung nodes overlap.
+    std::thread::scope(|scope| {
+        let mut threads = Vec::new();
+        for running_node @ (node, process) in &running {
+            let timeout = cluster.manifest.get_settings(&node.kind).drain_timeout + EXIT_TIMEOUT;
+            if !process.wait_for_exit(start_time + timeout)? {
+                threads.push(scope.spawn(|| wait_for_late_node(running_node)));
+            }
+        }
+        (threads.into_iter())
+            .try_for_each(|thread| thread.join().expect("waiting for a node does not panic"))
+    })?;
     kill_all(&running)?;
     Ok(running.len())
 }

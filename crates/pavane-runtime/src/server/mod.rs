@@ -19,6 +19,7 @@ mod pressure;
 mod router;
 mod service_record;
 mod shortage;
+mod slow_rewrite;
 mod startup;
 mod status;
 
@@ -131,6 +132,11 @@ pub(crate) struct Server {
     transferable_time: Option<Duration>,
     /// The start of the last turn in which a role wrote a forced checkpoint.
     forced_checkpoint_time: Duration,
+    /// Whether no replica has this node's data.
+    has_only_copy: bool,
+    /// The start of the last turn with [`Self::is_awaiting_slow_write`], and the number of such writes that have ended.
+    slow_write_time: Duration,
+    slow_write_count: u64,
     divergence: divergence::DivergenceState,
     /// `None` unless the group spans several machines.
     pressure_sampler: Option<pressure::PressureSampler>,
@@ -245,7 +251,12 @@ impl Server {
         {
             self.node.set_machine_pressure(pressure);
         }
+        // Also in the turn in which the write ends, so that the outputs that it releases precede the timeouts.
+        let defers_timers = self.is_awaiting_slow_write();
         self.poll_storage()?;
+        if defers_timers {
+            self.record_slow_write();
+        }
         self.update_congestion();
         self.outdate_export_source();
         self.update_shortage();
@@ -271,7 +282,7 @@ impl Server {
         self.connections.expire_connections();
         self.handle_failures();
         self.update_pacing();
-        self.run_node();
+        self.run_node(defers_timers);
         Ok(())
     }
 
@@ -304,10 +315,12 @@ impl Server {
     }
 
     /// Runs everything that is due, and passes the results to the log and the sockets.
-    fn run_node(&mut self) {
+    fn run_node(&mut self, defers_timers: bool) {
         for _ in 0..MAX_ROUND_COUNT {
             self.deliver_local_packets();
-            self.node.run_ready();
+            if !defers_timers {
+                self.node.run_ready();
+            }
             self.dispatch_outputs();
             self.run_router();
             if self.local_packets.is_empty() || self.has_outputs {
@@ -363,7 +376,7 @@ impl Server {
         let deadlines = [
             (!self.local_packets.is_empty() || self.has_outputs || self.clients.is_interrupting())
                 .then_some(Duration::ZERO),
-            self.node.get_next_deadline(),
+            (self.node.get_next_deadline()).filter(|_| !self.is_awaiting_slow_write()),
             self.router.get_next_deadline(),
             self.deployment.request_pause_deadline,
             self.clients.admission.get_next_deadline(),
@@ -412,8 +425,9 @@ impl Server {
             None => Duration::ZERO,
         };
         // The memory of this node may hold the only intact copy of its data.
+        let rewrite_time = self.forced_checkpoint_time.max(self.slow_write_time);
         let rewrite_deadline = match self.storage.has_damage(&self.node) {
-            true => stop_time.max(self.forced_checkpoint_time) + Settings::default().drain_timeout,
+            true => stop_time.max(rewrite_time) + Settings::default().drain_timeout,
             false => Duration::ZERO,
         };
         Some(

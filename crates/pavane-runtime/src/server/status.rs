@@ -113,8 +113,7 @@ impl Server {
                 .into_iter()
                 .map(|(name, value)| (name.to_owned(), value))
                 .collect(),
-            rewrite_progress: (self.storage.has_damage(&self.node))
-                .then_some(self.metrics.log_bytes),
+            rewrite_progress: self.get_rewrite_progress(),
             frame_count: self.node.count_frames(),
             has_durable_work: self.node.has_durable_work(),
             stuck_instances: self.list_stuck_instances(),

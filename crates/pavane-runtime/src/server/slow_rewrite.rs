@@ -1,0 +1,39 @@
+//! Lets a stopping node replace the damaged records of its only copy, although its disk is slow.
+//!
+//! During a slow write, the stop's deadline moves and the node fires no timer. Otherwise an only replica would step down
+//! before each commit, and never complete its checkpoint. The node's time advances, so its roles only see late timers.
+
+use std::time::Duration;
+
+use super::{STALL_DURATION, Server};
+use crate::admin::NodeStatus;
+
+/// Bounds one write, and all writes after the last forced checkpoint.
+const SLOW_WRITE_TIMEOUT: Duration = Duration::from_secs(300);
+
+impl Server {
+    /// Whether this node stops with damage to its only copy, and the write in progress has exceeded `STALL_DURATION`.
+    pub(super) fn is_awaiting_slow_write(&self) -> bool {
+        self.stop_time.is_some_and(|stop_time| {
+            self.has_only_copy
+                && self.storage.has_damage(&self.node)
+                && self.now < stop_time.max(self.forced_checkpoint_time) + SLOW_WRITE_TIMEOUT
+                && (self.storage.get_job_start()).is_some_and(|start| {
+                    (STALL_DURATION..SLOW_WRITE_TIMEOUT).contains(&start.elapsed())
+                })
+        })
+    }
+
+    /// Follows [`Self::poll_storage`] in each turn that has begun with [`Self::is_awaiting_slow_write`].
+    pub(super) fn record_slow_write(&mut self) {
+        self.slow_write_time = self.now;
+        self.slow_write_count += u64::from(self.storage.get_job_start().is_none());
+    }
+
+    /// Returns [`NodeStatus::rewrite_progress`].
+    pub(super) fn get_rewrite_progress(&self) -> Option<u64> {
+        (self.storage.has_damage(&self.node)).then_some(
+            self.metrics.log_bytes + self.slow_write_count * NodeStatus::MIN_REWRITE_PROGRESS,
+        )
+    }
+}

@@ -9,6 +9,7 @@ With a witness, the outdated directory had the only copy of acknowledged commits
 
 **Fix.** A replica with that report does not count. The commands also refuse if a witness has dropped entries beyond the log of every other full replica that answers, which needs no report.
 I first made that comparison only without a voting majority, and tested only the function. A model that wrote none of the code repeated the case with the restart proof: both survivors vote there, so the command still succeeded. It now applies to every group without a leader, and to `init` with a new host.
+That version read the witness's first index, which a compaction also advances. A further model showed that it refused the move of a dead leader beside a witness with the complete log. A witness now reports `log_dropped_index` only if it lacks a checkpoint.
 
 **Tests.** `dead_replica_is_not_moved_beside_one_that_has_learned_of_its_rollback` in `lost_machines.rs`, and `entries_that_a_witness_has_dropped_need_a_running_full_replica` in `majority.rs`.
 

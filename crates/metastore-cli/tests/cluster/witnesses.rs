@@ -25,6 +25,12 @@ fn witnesses_are_moved_and_replace_two_full_replicas_and_a_restore_changes_their
     cluster.apply_action("move", &witnesses[..1]);
     cluster.wait_for_leader("shard-0");
     assert_eq!(list_replicas(&cluster, true), witnesses);
+    // `move` compares this gauge with the logs of the full replicas.
+    let has_dropped = |node: &serde_json::Value| node["gauges"]["log_dropped_index"].is_u64();
+    wait_until(|| {
+        write_value(&cluster, "first");
+        cluster.list_nodes("name", has_dropped) == witnesses
+    });
     let status = cluster.run_pavane(&["status"]);
     assert_eq!(status.matches(" witness ").count(), 2, "{status}");
 

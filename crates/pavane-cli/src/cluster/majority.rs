@@ -233,10 +233,10 @@ pub fn verify_dropped_entries(replicas: &[NodeReport], name: &str) -> Result<()>
     let last_indices = (full_replicas.iter())
         .filter(|replica| replica.name != name)
         .filter_map(|replica| replica.gauges.get("log_last_index"));
-    let next_index = last_indices.max().map_or(1, |index| index + 1);
+    let last_index = last_indices.max().unwrap_or(&0);
     for witness in witnesses {
         ensure!(
-            witness.gauges.get("log_first_index") <= Some(&next_index),
+            witness.gauges.get("log_dropped_index") <= Some(last_index),
             "without `{name}`, no running full replica has the entries that witness `{}` has dropped; start the full replicas with their current directories, or accept the loss",
             witness.name
         );
@@ -314,6 +314,9 @@ mod tests {
             ("log_witness_entries", 2),
         ];
         (replicas[2].gauges).extend(witness_gauges.map(|(name, value)| (name.to_owned(), value)));
+        // This witness has compacted its log, and has a checkpoint.
+        assert!(verify_dropped_entries(&replicas, &replicas[0].name).is_ok());
+        (replicas[2].gauges).insert("log_dropped_index".to_owned(), 7);
         for (last_index, is_accepted) in [(6, false), (7, true)] {
             (replicas[1].gauges).insert("log_last_index".to_owned(), last_index);
             let result = verify_dropped_entries(&replicas, &replicas[0].name);

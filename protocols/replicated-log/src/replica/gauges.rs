@@ -22,6 +22,10 @@ impl Gauges for Replica {
                 self.get_last().index - self.get_base().index,
             ));
         }
+        // A witness that has only compacted its log can still supply all of it.
+        if *self.lacks_checkpoint {
+            gauges.push(("log_dropped_index", self.get_base().index));
+        }
         if let Some(rebuild) = &self.rebuild {
             gauges.push(("log_rebuild_index", rebuild.applied_index));
         }

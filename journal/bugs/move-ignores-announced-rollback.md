@@ -14,3 +14,11 @@ That version read the witness's first index, which a compaction also advances. A
 **Tests.** `dead_replica_is_not_moved_beside_one_that_has_learned_of_its_rollback` in `lost_machines.rs`, and `entries_that_a_witness_has_dropped_need_a_running_full_replica` in `majority.rs`.
 
 **Cost.** In those states the dead replica must return, or the loss must be accepted, before a move.
+
+## Open
+
+A model that wrote none of the code tested the last version on processes. 194 random rounds with three and five replicas lost no key, and the comparison refused none. It found two gaps, for which no fix has been tried.
+
+- The comparison is skipped beside a leader, even if that is the moved node. A follower resumed a snapshot with its restart proof, voted, and copied the log at 70 to 100 Mbit/s. In 3 of 11 runs, `move` of the leader succeeded before the copy had ended, and only the outdated directory had some acknowledged commits.
+  The command should then read the witnesses first and the full replicas afterwards, since without a rollback the later `log_last_index` is never below the earlier `log_dropped_index`. `leader_with_the_last_complete_log_is_not_moved` is expected to fail.
+- After `accept-loss`, the refusal still advises accepting the loss, and omits `--accept-loss`, with which the move succeeds. `refusal_for_dropped_entries_names_the_option_for_an_accepted_loss` is expected to fail.

@@ -327,6 +327,44 @@ mod tests {
         assert!(verify_dropped_entries(&replicas, &replicas[1].name).is_ok());
     }
 
+    /// Replica 0 does not answer, and replica 1 lacks entries that the witness has dropped.
+    fn create_reports_with_rollback() -> Vec<NodeReport> {
+        let directory = tempfile::tempdir().unwrap();
+        let survey = ClusterStatus::run(&mut create_cluster(&directory));
+        let mut replicas = survey.unwrap().reports;
+        for (index, name, value) in [
+            (1, "log_last_index", 6),
+            (2, "log_witness_entries", 0),
+            (2, "log_dropped_index", 7),
+        ] {
+            replicas[index].gauges.insert(name.to_owned(), value);
+        }
+        replicas
+    }
+
+    /// An open bug: journal/bugs/move-ignores-announced-rollback.md.
+    #[test]
+    #[should_panic(expected = "the move is accepted")]
+    fn leader_with_the_last_complete_log_is_not_moved() {
+        let mut replicas = create_reports_with_rollback();
+        replicas[0].is_leader = Some(true);
+        replicas[0].gauges.insert("log_last_index".to_owned(), 7);
+        let result = verify_dropped_entries(&replicas, &replicas[0].name);
+        assert!(result.is_err(), "the move is accepted");
+    }
+
+    /// An open bug.
+    #[test]
+    #[should_panic(expected = "the remedy is incomplete")]
+    fn refusal_for_dropped_entries_names_the_option_for_an_accepted_loss() {
+        let replicas = create_reports_with_rollback();
+        let error = verify_dropped_entries(&replicas, &replicas[0].name).unwrap_err();
+        assert!(
+            error.to_string().contains("--accept-loss"),
+            "the remedy is incomplete"
+        );
+    }
+
     #[test]
     fn request_without_a_response_grants_no_lock() {
         let directory = tempfile::tempdir().unwrap();

@@ -3,7 +3,8 @@
 use super::Context;
 use crate::activity::{ActivityKind, hash_address};
 use crate::environment::{Derivation, RegionExecution};
-use crate::host::{Effect, verify_decoded};
+use crate::executor::Effect;
+use crate::frames::verify_decoded;
 use crate::{
     Delivery, Frame, FrameId, GroupName, Header, Iteration, Member, MemberSet, Message, Name,
     PartId, PartInfo, Refusal, Senders,

@@ -10,7 +10,7 @@ pub(crate) use entries::EntryReads;
 
 use crate::codec::EventData;
 use crate::environment::Environment;
-use crate::host::Services;
+use crate::executor::Services;
 use crate::timing::Hint;
 use crate::{
     BootNonce, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Recovery,

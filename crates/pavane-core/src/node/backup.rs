@@ -31,7 +31,7 @@ impl Node {
     /// Makes [`Node::recover`] apply the records of a corrupt log that has lost the start of its last checkpoint. The roles
     /// then have only what those records have changed, so the node may export that, and must not serve.
     pub fn assume_genesis(&mut self) {
-        (self.hosts.iter_mut()).for_each(|host| host.storage.assume_genesis());
+        (self.hosts.iter_mut()).for_each(|host| host.log.storage.assume_genesis());
     }
 
     /// Passes `chunk` to [`BackupProcedure::Import`], and each resulting record with its offset to

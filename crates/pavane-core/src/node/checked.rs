@@ -39,7 +39,7 @@ impl Node {
         group: Member,
     ) -> impl Iterator<Item = (FrameId, &'static PartInfo)> {
         let hosts = self.list_hosts().take(self.count_active_hosts());
-        hosts.flat_map(move |host| host.list_awaiting_frames(group))
+        hosts.flat_map(move |host| host.frames.list_awaiting_frames(group))
     }
 
     /// Lists the starts of a sweep of the collector. Only a node with channels can run them.
@@ -54,13 +54,13 @@ impl Node {
     /// Lists the frames that are blocked in a loop, each with what a production node does after its step.
     pub fn list_loop_keepalives(&self) -> impl Iterator<Item = (FrameId, KeepaliveEffect)> {
         self.list_hosts()
-            .flat_map(|host| host.list_loop_keepalives())
+            .flat_map(|host| host.frames.list_loop_keepalives())
     }
 
     /// Returns the frames that a keepalive for `frame` keeps from being abandoned, and how it is passed on.
     pub fn trace_keepalive(&self, frame: FrameId) -> Option<(Vec<FrameId>, KeepaliveEffect)> {
         self.list_hosts()
-            .find_map(|host| host.trace_keepalive(frame))
+            .find_map(|host| host.frames.trace_keepalive(frame))
     }
 
     /// Returns the `retransmit_interval` that the node has on a cluster.

@@ -1,7 +1,7 @@
 //! Frees the write-ahead log without waiting for changes, when it is short of space or damaged.
 
 use super::Node;
-use crate::host::RoleExecutor;
+use crate::executor::RoleExecutor;
 use crate::{DiskSpace, StorageReport};
 
 /// A forced pass of a role on the write-ahead log frees at least this many bytes, and twice its own size.
@@ -35,12 +35,12 @@ impl Node {
         };
         let port_host = self.port.as_mut().map(|port| &mut port.host);
         for host in self.hosts.iter_mut().chain(port_host) {
-            host.storage.retention.min_record_bytes = disk.get_min_record_bytes();
+            host.log.storage.retention.min_record_bytes = disk.get_min_record_bytes();
         }
         let Some(port) = &mut self.port else {
             return;
         };
-        let retention = &mut port.host.storage.retention;
+        let retention = &mut port.host.log.storage.retention;
         let available_bytes = disk.get_available_bytes().unwrap_or(u64::MAX);
         let disk_bytes = disk.get_free_bytes().map(|free_bytes| {
             retention.reserve_unphased_bytes(DiskSpace {
@@ -78,12 +78,12 @@ impl Node {
 
     /// Returns the approximate size of the replicated role, or 0.
     pub fn estimate_state_bytes(&self) -> u64 {
-        (self.port.as_ref()).map_or(0, |port| port.host.storage.retention.get_cycle_bytes())
+        (self.port.as_ref()).map_or(0, |port| port.host.log.storage.retention.get_cycle_bytes())
     }
 
     /// Whether this replica has so little disk space that it keeps only what a rebuild needs.
     pub fn is_space_low(&self) -> bool {
-        (self.port.as_ref()).is_some_and(|port| port.host.storage.retention.is_space_low())
+        (self.port.as_ref()).is_some_and(|port| port.host.log.storage.retention.is_space_low())
     }
 
     /// Returns the offset before which the write-ahead log has damage that prevents a recovery, or 0.
@@ -99,7 +99,7 @@ impl Node {
     /// Whether a role writes a checkpoint that does not wait for changes.
     pub fn is_checkpoint_forced(&self) -> bool {
         self.list_hosts()
-            .any(|host| host.storage.is_checkpoint_forced())
+            .any(|host| host.log.storage.is_checkpoint_forced())
     }
 
     /// Whether the synced checkpoint follows the damage, and the group's log has no entry from before it. A recovery can
@@ -135,10 +135,10 @@ impl Node {
         let Some(port) = &mut self.port else {
             return;
         };
-        let retention = &mut port.host.storage.retention;
+        let retention = &mut port.host.log.storage.retention;
         (retention.group_space, retention.min_retained_index) =
             (report.space, self.compaction.rewrite_index);
-        if !port.is_running() || port.host.storage.is_checkpoint_forced() {
+        if !port.is_running() || port.host.log.storage.is_checkpoint_forced() {
             return;
         }
         if let Some(index) = self.find_required_index(report)
@@ -157,6 +157,7 @@ impl Node {
         let count_log_bytes = || self.count_log_bytes(self.get_retained_offset());
         (port
             .host
+            .log
             .storage
             .retention
             .is_compaction_due(count_log_bytes))
@@ -171,7 +172,7 @@ impl Node {
             .filter_map(RoleExecutor::get_payload_offset);
         let needed_offset = payload_offsets.fold(self.production.end_offset, u64::min);
         for index in 0..self.hosts.len() {
-            let storage = &self.hosts[index].storage;
+            let storage = &self.hosts[index].log.storage;
             let Some(offset) = storage
                 .get_checkpoint_position()
                 .filter(|_| self.hosts[index].is_running)

@@ -21,7 +21,14 @@ impl Node {
     /// volatile frames take no step. Call [`Node::run_ready`] afterwards.
     pub fn set_sealed_procedures(&mut self, procedures: &[&'static crate::ProcedureInfo]) {
         for host_index in 0..self.count_hosts() {
-            procedures.clone_into(&mut self.get_host(host_index).0.suspended.sealed_procedures);
+            procedures.clone_into(
+                &mut self
+                    .get_host(host_index)
+                    .0
+                    .durable
+                    .suspended
+                    .sealed_procedures,
+            );
         }
         if let Some(port) = &mut self.port
             && (port
@@ -97,7 +104,7 @@ impl Node {
     pub fn measure_disk_shortage(&mut self) -> ShortageLevel {
         self.update_free_bytes();
         (self.port.as_ref()).map_or(ShortageLevel::None, |port| {
-            port.host.storage.retention.get_shortage_level()
+            port.host.log.storage.retention.get_shortage_level()
         })
     }
 

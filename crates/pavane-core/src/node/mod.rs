@@ -8,8 +8,9 @@ mod production;
 
 pub use production::Write;
 
+use crate::durable_execution::read_receiving_role;
 use crate::environment::Environment;
-use crate::host::{RoleExecutor, StepContext, read_receiving_role};
+use crate::executor::{RoleExecutor, StepContext};
 use crate::{
     BackupProcedure, Delivery, FrameStatus, Member, Message, NodeConfig, NodeKind, Output, PartId,
     PartInfo, Recovery, Refusal, RefusalKind, Rejection, ReplicatedStateMachine, RequestInfo, Role,
@@ -132,7 +133,7 @@ impl Node {
         recovery: Recovery,
     ) -> io::Result<()> {
         let host = &mut self.hosts[host_index];
-        if !host.storage.is_whole() {
+        if !host.log.storage.is_whole() {
             let name = host.get_program().role.info.name;
             return Err(crate::codec::create_error(format!(
                 "the write-ahead log holds no whole checkpoint of role `{name}`"
@@ -346,7 +347,7 @@ impl Node {
         if host_index >= self.count_active_hosts() {
             let reason = "this node is transferring its leadership";
             let result = Err(Refusal::new(RefusalKind::Unavailable, reason));
-            let released = &mut self.get_host(host_index).0.released;
+            let released = &mut self.get_host(host_index).0.log.released;
             return released.push_back(Output::Response { token, result });
         }
         self.run_input(host_index, |host, step_context| {
@@ -368,14 +369,14 @@ impl Node {
     #[inline]
     fn take_released_output(&mut self) -> Option<Output> {
         for host in &mut self.hosts {
-            if host.released.is_empty() {
+            if host.log.released.is_empty() {
                 host.forward_outputs();
             }
-            if let Some(output) = host.released.pop_front() {
+            if let Some(output) = host.log.released.pop_front() {
                 return Some(output);
             }
         }
-        self.port.as_mut()?.host.released.pop_front()
+        self.port.as_mut()?.host.log.released.pop_front()
     }
 
     /// Returns the term in which this node runs its group's replicated role.

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::codec::{read_slice, write_slice};
-use crate::host::RoleExecutor;
+use crate::executor::RoleExecutor;
 use crate::storage::refuse_unknown_name;
 use crate::{
     BatchCounts, BatchSchedule, Disk, FrameStatus, Header, Member, Suspensions, encode_into,
@@ -120,7 +120,7 @@ impl Node {
     /// [`Node::handle_synced`]. Changes accumulate while the runtime does not call this.
     pub fn take_write(&mut self) -> Option<Write> {
         self.hosts.iter_mut().for_each(RoleExecutor::note_changes);
-        let has_write = |host: &RoleExecutor| host.has_changes || host.has_fragments();
+        let has_write = |host: &RoleExecutor| host.log.has_changes || host.has_fragments();
         if !self.hosts.iter().any(has_write) {
             return None;
         }
@@ -130,18 +130,18 @@ impl Node {
         for host in self
             .hosts
             .iter_mut()
-            .filter(|host| host.has_changes || host.is_running && !host.storage.is_empty())
+            .filter(|host| host.log.has_changes || host.is_running && !host.log.storage.is_empty())
         {
             // An idle role also needs passes, or its old records would keep the log for ever.
             let foreign_bytes = if has_write(host) { 0 } else { last_length };
-            host.storage.count_logged_bytes(foreign_bytes, settings);
+            host.log.storage.count_logged_bytes(foreign_bytes, settings);
             if has_write(host) || host.is_pass_due() {
                 encode_into(host.get_program().role.info.name, &mut bytes);
                 write_slice(&mut bytes, |bytes| {
                     host.write_local_record(bytes, offset, foreign_bytes)
                 });
             } else {
-                host.storage.count_padding(foreign_bytes, settings);
+                host.log.storage.count_padding(foreign_bytes, settings);
             }
         }
         self.production.end_offset += bytes.len() as u64;
@@ -169,7 +169,7 @@ impl Node {
             .for_each(|host| host.handle_synced(end_offset));
         self.update_free_bytes();
         if let Some(port) = &mut self.port {
-            port.host.storage.retention.sync_delay = self.environment.sync_delay;
+            port.host.log.storage.retention.sync_delay = self.environment.sync_delay;
         }
     }
 
@@ -186,7 +186,7 @@ impl Node {
     /// Returns the offset from which the synced records restore the node. Between the retained offset
     /// and this one, only spilled payloads are needed.
     pub fn get_checkpoint_offset(&self) -> u64 {
-        let storages = self.hosts.iter().map(|host| &host.storage);
+        let storages = self.hosts.iter().map(|host| &host.log.storage);
         (storages.filter(|storage| !storage.is_empty()))
             .map(|storage| storage.get_checkpoint_position().unwrap_or(0))
             .min()
@@ -199,7 +199,7 @@ impl Node {
     pub fn handle_leader_change(&mut self, group: Member, delivered_headers: &[Header]) {
         for host_index in 0..self.count_active_hosts() {
             self.run_input(host_index, |host, step_context| {
-                host.expire_timeouts_for(group, delivered_headers, step_context.environment.now)
+                host.handle_leader_change(group, delivered_headers, step_context.environment.now)
             });
         }
     }
@@ -257,8 +257,9 @@ impl Node {
     /// Returns the [`crate::Gauges`] of the running roles, and of a replicated role that is not being rebuilt.
     pub fn list_gauges(&self) -> std::collections::BTreeMap<&'static str, u64> {
         let (mut gauges, mut totals) = (Vec::new(), std::collections::BTreeMap::new());
-        let is_follower =
-            |host: &RoleExecutor| host.get_program().role.is_replicated && host.storage.is_whole();
+        let is_follower = |host: &RoleExecutor| {
+            host.get_program().role.is_replicated && host.log.storage.is_whole()
+        };
         for host in self
             .list_hosts()
             .filter(|host| host.is_running || is_follower(host))
@@ -295,7 +296,8 @@ impl Node {
     /// passed to `Context::set_problem`.
     pub fn get_problem(&self) -> Option<&str> {
         self.list_hosts().find_map(|host| {
-            host.storage
+            host.log
+                .storage
                 .get_schema_error()
                 .or(host.services.problem.as_deref())
         })

@@ -1,0 +1,274 @@
+//! The start of instances: on start, on requests, on conditions and on timers.
+
+use super::step::FrameStart;
+use super::{RoleExecutor, StepContext};
+use crate::{
+    Context, FrameId, HeaderExpression, Output, PartInfo, Refusal, RefusalKind, TriggerInfo,
+    TriggerKind, Wake,
+};
+use std::{any::Any, io, time::Duration};
+
+pub(crate) struct Trigger {
+    pub part: &'static PartInfo,
+    pub info: &'static TriggerInfo,
+    pub running_count: usize,
+    /// The earliest next start of a paced or periodic procedure.
+    next_start: Duration,
+}
+
+impl Trigger {
+    pub fn reset(&mut self) {
+        (self.running_count, self.next_start) = (0, Duration::ZERO);
+    }
+}
+
+pub(crate) fn create_triggers(parts: &[&'static PartInfo]) -> Vec<Trigger> {
+    let create = |part: &&'static PartInfo| {
+        Some(Trigger {
+            part,
+            info: part.trigger.as_ref()?,
+            running_count: 0,
+            next_start: Duration::ZERO,
+        })
+    };
+    parts.iter().filter_map(create).collect()
+}
+
+pub(crate) fn list_automatic_indices(triggers: &[Trigger]) -> Vec<usize> {
+    let is_automatic = |&index: &usize| {
+        !matches!(
+            triggers[index].info.kind,
+            TriggerKind::Start | TriggerKind::Request(_)
+        )
+    };
+    (0..triggers.len()).filter(is_automatic).collect()
+}
+
+impl RoleExecutor {
+    /// Lists the index and description of each `on request` trigger.
+    pub fn list_request_triggers(&self) -> impl Iterator<Item = (usize, crate::RequestInfo)> {
+        self.triggers
+            .iter()
+            .enumerate()
+            .filter_map(|(index, trigger)| match trigger.info.kind {
+                TriggerKind::Request(info) => Some((index, info)),
+                _ => None,
+            })
+    }
+
+    #[inline(always)]
+    pub(crate) fn evaluate_header<T>(
+        &mut self,
+        step_context: &mut StepContext,
+        index: usize,
+        expression: impl FnOnce(&dyn Any, &Context) -> T,
+    ) -> T {
+        let part = self.triggers[index].part;
+        let frame = FrameId {
+            origin: self.services.member,
+            nonce: 0,
+            counter: 0,
+            path: 0,
+        };
+        expression(
+            self.role.get_role(part),
+            &step_context.create_context(&mut self.services, part, frame),
+        )
+    }
+
+    #[inline(always)]
+    fn is_guard_true(&mut self, step_context: &mut StepContext, index: usize) -> bool {
+        self.evaluate_header(step_context, index, self.triggers[index].info.guard)
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_below_limit(&mut self, step_context: &mut StepContext, index: usize) -> bool {
+        let trigger = &self.triggers[index];
+        trigger.running_count + self.services.deferred.count_requests(trigger.part.id)
+            < self.evaluate_header(step_context, index, self.triggers[index].info.limit)
+    }
+
+    /// Returns the time from which the trigger at `index` starts an instance by itself, if any.
+    pub(crate) fn get_trigger_deadline(
+        &mut self,
+        step_context: &mut StepContext,
+        index: usize,
+    ) -> Option<Duration> {
+        self.get_earliest_start(index)
+            .filter(|_| self.is_trigger_enabled(step_context, index))
+    }
+
+    /// Like [`Self::get_trigger_deadline`], whatever the trigger's guard and limit.
+    #[inline]
+    pub(crate) fn get_earliest_start(&mut self, index: usize) -> Option<Duration> {
+        let trigger = &self.triggers[index];
+        match trigger.info.kind {
+            TriggerKind::Start | TriggerKind::Request(_) => None,
+            TriggerKind::Condition(_) | TriggerKind::Periodic(_) => Some(trigger.next_start),
+            TriggerKind::Timer(get_source) => {
+                get_source(self.role.get_role(trigger.part)).get_deadline()
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_trigger_enabled(
+        &mut self,
+        step_context: &mut StepContext,
+        index: usize,
+    ) -> bool {
+        let Trigger {
+            part,
+            info,
+            running_count,
+            ..
+        } = self.triggers[index];
+        !self.durable.suspended.is_sealed(part)
+            && !self.is_trigger_suspended(part)
+            && self.evaluate_header(step_context, index, |role, context| {
+                running_count < (info.limit)(role, context) && (info.guard)(role, context)
+            })
+    }
+
+    /// Lists the arguments of at most `limit` instances that the enabled trigger at `index` can start.
+    pub(crate) fn list_trigger_keys(&mut self, index: usize, limit: usize) -> Vec<Vec<u8>> {
+        let trigger = &self.triggers[index];
+        match trigger.info.kind {
+            TriggerKind::Timer(get_source) => {
+                get_source(self.role.get_role(trigger.part)).list_keys(limit)
+            }
+            _ => vec![Vec::new()],
+        }
+    }
+
+    /// Returns whether the role's start would run a sealed procedure.
+    pub fn has_sealed_start(&self) -> bool {
+        self.triggers.iter().any(|trigger| {
+            matches!(trigger.info.kind, TriggerKind::Start)
+                && self.durable.suspended.is_sealed(trigger.part)
+        })
+    }
+
+    pub(crate) fn start_triggers(&mut self, step_context: &mut StepContext) {
+        for index in 0..self.triggers.len() {
+            if let TriggerKind::Start = self.triggers[index].info.kind {
+                self.fire_trigger(step_context, index, &[]);
+            }
+        }
+        // A period may read a field that an `on start` procedure sets.
+        for index in 0..self.triggers.len() {
+            if let TriggerKind::Periodic(period) = self.triggers[index].info.kind {
+                self.delay_trigger(step_context, index, period);
+            }
+        }
+    }
+
+    fn delay_trigger(
+        &mut self,
+        step_context: &mut StepContext,
+        index: usize,
+        delay: HeaderExpression<Duration>,
+    ) {
+        let delay = self.evaluate_header(step_context, index, delay);
+        self.triggers[index].next_start = step_context.environment.get_deadline(delay);
+    }
+
+    /// Starts an instance with a key that `list_trigger_keys` returned.
+    pub(crate) fn fire_trigger(
+        &mut self,
+        step_context: &mut StepContext,
+        index: usize,
+        key: &[u8],
+    ) {
+        let trigger = &self.triggers[index];
+        match trigger.info.kind {
+            TriggerKind::Condition(delay) | TriggerKind::Periodic(delay) => {
+                self.delay_trigger(step_context, index, delay)
+            }
+            TriggerKind::Timer(get_source) => {
+                get_source(self.role.get_role(trigger.part)).disarm_key(key)
+            }
+            TriggerKind::Start | TriggerKind::Request(_) => {}
+        }
+        self.start_instance(step_context, index, key, None)
+            .expect("a trigger decodes the key of its own timer");
+    }
+
+    #[inline(always)]
+    fn start_instance(
+        &mut self,
+        step_context: &mut StepContext,
+        index: usize,
+        arguments: &[u8],
+        token: Option<u64>,
+    ) -> io::Result<()> {
+        let Trigger { part, info, .. } = self.triggers[index];
+        let frame = (info.create)(arguments)?;
+        let mut id = self.services.allocate_root(part, part.procedure.is_durable);
+        if part.procedure.is_durable && part.procedure.is_recurring {
+            id = id.add_trigger_tag(id.compute_trigger_tag());
+        }
+        let start = FrameStart {
+            frame,
+            id,
+            part,
+            token,
+            trigger_index: Some(index as u16),
+        };
+        if !part.procedure.is_durable {
+            return self.run_first_step(step_context, start, Wake::Continue);
+        }
+        let slot = self.insert_frame(start);
+        self.wake_frame(step_context, slot, Wake::Continue);
+        Ok(())
+    }
+
+    /// Starts the request procedure of the trigger at `index`, or refuses it.
+    pub fn handle_request(
+        &mut self,
+        step_context: &mut StepContext,
+        index: usize,
+        token: u64,
+        payload: &[u8],
+    ) {
+        let name = self.triggers[index].part.procedure.name;
+        let refusal = if !self.is_running && self.services.member.get_node_index().is_some() {
+            Refusal::new(
+                RefusalKind::Unavailable,
+                format!("the role of `{name}` is not started; the node's status says why"),
+            )
+        } else if !self.is_running {
+            Refusal::new(
+                RefusalKind::Unavailable,
+                format!("`{name}` is served by the leader, which is not this node"),
+            )
+        } else if !self.is_guard_true(step_context, index) {
+            Refusal::new(
+                RefusalKind::Unavailable,
+                format!("the `when` guard of `{name}` is false on this node"),
+            )
+        } else if self.is_overloaded()
+            || self.services.channels.count_unacknowledged() >= self.settings.frame_limit
+            || !self.is_below_limit(step_context, index)
+        {
+            Refusal::new(
+                RefusalKind::Overloaded,
+                format!("too many `{name}` requests are running on this node"),
+            )
+        } else {
+            self.add_backlog_bytes(step_context, payload);
+            let Err(error) = self.start_instance(step_context, index, payload, Some(token)) else {
+                return;
+            };
+            Refusal::new(
+                RefusalKind::Invalid,
+                format!("malformed parameters of `{name}`: {error}"),
+            )
+        };
+        // These refusals promise nothing about the state, so they need not wait for a sync.
+        self.log.released.push_back(Output::Response {
+            token,
+            result: Err(refusal),
+        });
+    }
+}

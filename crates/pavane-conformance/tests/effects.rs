@@ -12,7 +12,7 @@ use pavane::host::{HostCall, HostReply, HostRequest, call_host};
 use pavane::prelude::*;
 use pavane::{Call, NodeKind};
 use pavane_core::host_call::COMPLETION_REQUEST_NAME;
-use pavane_core::{Membership, Message, encode};
+use pavane_core::{Input, Membership, Message, encode};
 use pavane_simulation::{Simulation, TICK};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -398,7 +398,10 @@ fn one_failover_expires_the_same_timeouts() {
         }
         cluster.run_for(SECOND, |_| false);
         for index in 0..2 {
-            (cluster.0.get_node(index)).handle_leader_change(Member::from_group(2), &[]);
+            (cluster.0.get_node(index)).handle_input(Input::LeaderChange {
+                group: Member::from_group(2),
+                delivered_headers: &[],
+            });
         }
         cluster.run_for(SECOND, |_| false);
         let counts = [0, 1].map(|index| cluster.get_role::<Front>(index).timeout_count);
@@ -418,7 +421,10 @@ fn a_failover_expires_the_same_waits() {
         let (request, mut cluster) = (watch::Request { is_watching }, Cluster::start(&topology));
         cluster.0.send_request(0, &request);
         cluster.run_for(SECOND, |_| true);
-        (cluster.0.get_node(0)).handle_leader_change(Member::from_group(1), &[]);
+        (cluster.0.get_node(0)).handle_input(Input::LeaderChange {
+            group: Member::from_group(1),
+            delivered_headers: &[],
+        });
         cluster.run_for(SECOND, |_| true);
         let scenario = create_scenario(&topology)
             .run_unreplicated("counter")

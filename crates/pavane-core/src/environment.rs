@@ -121,7 +121,7 @@ pub struct Observations {
     /// Whether the step has called `Timer::create_timers`, whose reads do not count as its own.
     pub has_sampled_timers: bool,
     /// The procedure's part and the key of each `Timer` that has got the deadline of another one, by an
-    /// assignment or a swap, and the part of that one if a procedure has it. It is `None` without `Node::mark_timers`.
+    /// assignment or a swap, and the part of that one if a procedure has it. It is `None` without `CheckedNode::mark_timers`.
     pub moved_timers: Option<Vec<MovedTimer>>,
 }
 
@@ -170,7 +170,7 @@ pub(crate) struct Environment {
     pub group_index: usize,
     /// The start of the turn.
     pub now: Duration,
-    /// See [`crate::Node::set_clock`].
+    /// See [`crate::Setup::Clock`].
     pub clock: Option<Box<dyn Fn() -> Duration>>,
     pub pacing: Pacing,
     pub hints: Hints,

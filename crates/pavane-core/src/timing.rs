@@ -106,7 +106,7 @@ pub struct Fidelity {
     pub has_member_names: bool,
     /// Whether the state and the disk hold the duration of each timeout of a durable frame.
     pub has_durable_durations: bool,
-    /// Whether the state holds the groups that each frame awaits, for [`crate::Node::list_awaiting_frames`].
+    /// Whether the state holds the groups that each frame awaits, for [`crate::CheckedNode::list_awaiting_frames`].
     pub has_awaited_groups: bool,
     /// Whether the state and the disk hold the loop indices at which a durable frame has entered each region.
     pub has_region_entries: bool,

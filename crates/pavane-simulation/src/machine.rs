@@ -1,7 +1,7 @@
 //! One node and its disk.
 
 use bytes::Bytes;
-use pavane_core::{Disk, Message, Node, Output, Recovery, Watermark, Write};
+use pavane_core::{Disk, Message, Node, Output, Recovery, Setup, Watermark, Write};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::{io, ops::Range, time::Duration};
@@ -136,10 +136,10 @@ impl Machine {
             .map(|&offset| offset..offset + 1)
             .collect();
         drop(damage);
-        node.set_disk(Box::new(self.disk.clone()));
+        node.configure(Setup::Disk(Box::new(self.disk.clone())));
         node.set_time(now);
         if let Some(rank) = self.rank {
-            node.set_rank(rank);
+            node.configure(Setup::Rank(rank));
         }
         node.start_after_recovery(boot_nonce, self.recovery)
             .unwrap();
@@ -166,11 +166,11 @@ impl Machine {
             node.handle_synced(offset + record.len() as u64);
             let mut records = self.disk.records.lock().unwrap();
             records.insert(offset, record);
-            self.checkpoint_offset = node.get_checkpoint_offset();
+            self.checkpoint_offset = node.get_status().get_checkpoint_offset();
             while records
                 .keys()
                 .nth(1)
-                .is_some_and(|&next_offset| next_offset <= node.get_retained_offset())
+                .is_some_and(|&next_offset| next_offset <= node.get_status().get_retained_offset())
             {
                 records.pop_first();
             }

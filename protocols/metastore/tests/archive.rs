@@ -4,7 +4,7 @@ use metastore::{
     CommitResponse, LogEntry, Write, commit, describe_system, move_shard, nodes, read, read_log,
 };
 use pavane::{Call, Refusal, RefusalKind};
-use pavane_core::{Member, Membership, Message, ParameterValue};
+use pavane_core::{Input, Member, Membership, Message, ParameterValue};
 use pavane_simulation::{Records, Simulation, TICK};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -145,12 +145,18 @@ impl Cluster {
         self.simulation.start_node(node_index);
         self.run_for(2 * SECOND);
         assert_eq!(
-            self.simulation.get_node(node_index).get_voting(),
+            self.simulation
+                .get_node(node_index)
+                .get_status()
+                .get_voting(),
             Some(true)
         );
         self.simulation
             .get_node(GATEWAY)
-            .handle_leader_change(Member::from_group(node_index / 3), &[]);
+            .handle_input(Input::LeaderChange {
+                group: Member::from_group(node_index / 3),
+                delivered_headers: &[],
+            });
     }
 
     fn read_page(&mut self, from: u64) -> Result<metastore::LogResponse, Refusal> {
@@ -316,7 +322,11 @@ fn the_gauge_of_the_first_position_includes_the_log_on_disk() {
     cluster.run_commits(300, |_| ());
     assert_eq!(cluster.verify_log(), 1);
     let leader = cluster.find_leader(2).unwrap();
-    let gauges = cluster.simulation.get_node(leader).list_gauges();
+    let gauges = cluster
+        .simulation
+        .get_node(leader)
+        .get_status()
+        .list_gauges();
     assert_eq!(gauges["global_log_first_position"], 1);
 }
 

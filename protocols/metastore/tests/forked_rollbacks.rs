@@ -78,7 +78,13 @@ impl Cluster {
     }
 
     fn is_serving_sequencer(&mut self, index: usize) -> bool {
-        SEQUENCER.contains(&index) && self.simulation.get_node(index).get_problem().is_none()
+        SEQUENCER.contains(&index)
+            && self
+                .simulation
+                .get_node(index)
+                .get_status()
+                .get_problem()
+                .is_none()
     }
 
     fn run_ticks(&mut self, tick_count: u32) {
@@ -187,6 +193,7 @@ impl Cluster {
         self.run_ticks(3000);
         self.simulation
             .get_node(GATEWAY)
+            .get_status()
             .get_problem()
             .unwrap_or_default()
             .to_owned()
@@ -346,7 +353,11 @@ fn assert_accepted_loss_is_served(clock_offset: Duration, has_shard_crash: bool)
         SHARD.for_each(|index| cluster.simulation.start_node(index));
     }
     cluster.run_ticks(5000);
-    let problem = cluster.simulation.get_node(GATEWAY).get_problem();
+    let problem = cluster
+        .simulation
+        .get_node(GATEWAY)
+        .get_status()
+        .get_problem();
     assert_eq!(problem, None);
     cluster.commit_put(4);
 }
@@ -417,7 +428,14 @@ fn assert_renewal_outlasts_rollback(has_expiry: bool, partition: Partition) {
         panic!("the free lease is not granted");
     };
     let leader = cluster.find_leader(SHARD).unwrap();
-    while has_expiry && cluster.simulation.get_node(leader).list_gauges()["keys"] > 0 {
+    while has_expiry
+        && cluster
+            .simulation
+            .get_node(leader)
+            .get_status()
+            .list_gauges()["keys"]
+            > 0
+    {
         assert!(
             cluster.simulation.now < 2 * TTL,
             "the lease does not expire"

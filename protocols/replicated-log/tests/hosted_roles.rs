@@ -1,7 +1,7 @@
 //! Which timeouts a change of a group's leader expires, and the backlog of a replicated role.
 
 use pavane::prelude::*;
-use pavane_core::{Membership, ParameterValue};
+use pavane_core::{Input, Membership, ParameterValue};
 use pavane_simulation::Simulation;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -102,7 +102,10 @@ fn list_expiring_stores<C: pavane::Call>(request: C) -> Vec<usize> {
         run_ticks(&mut simulation, 50);
         assert!(simulation.take_response::<C>(token).is_none());
         let store = Member::from_group(1 + index);
-        simulation.get_node(0).handle_leader_change(store, &[]);
+        simulation.get_node(0).handle_input(Input::LeaderChange {
+            group: store,
+            delivered_headers: &[],
+        });
         run_ticks(&mut simulation, 2);
         simulation.take_response::<C>(token).is_some()
     });

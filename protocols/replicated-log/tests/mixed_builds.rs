@@ -98,7 +98,7 @@ fn old_replica_leaves_the_leadership_to_a_build_that_has_the_stored_procedure() 
         simulation.kill_node(NEW_INDEX);
         run_until(simulation, |simulation| {
             (0..NEW_INDEX).any(|index| {
-                let problem = simulation.get_node(index).get_problem();
+                let problem = simulation.get_node(index).get_status().get_problem();
                 problem.is_some_and(|text| text.contains("`run_job`"))
             })
         });

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::RwLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{FrameId, Node, Observations, ProcedureInfo, encode};
+use pavane_core::{CheckedNode, FrameId, Observations, ProcedureInfo, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::describe::get_site_id;
@@ -33,7 +33,7 @@ fn create_region_key(procedure: &ProcedureInfo, index: u32, iteration: &[u64]) -
 
 impl RegionHistory {
     /// Adds what the step of `node` has done.
-    pub fn record_step(&mut self, node: &Node) {
+    pub fn record_step(&mut self, node: &CheckedNode) {
         let observations = node.get_observations();
         for (frame, region) in observations
             .interruptions

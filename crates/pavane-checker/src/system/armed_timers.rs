@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{Node, Observations, Timing, TimingReads, encode};
+use pavane_core::{CheckedNode, Observations, Timing, TimingReads, encode};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::SystemMachine;
@@ -31,7 +31,7 @@ fn select_rank(values: &[u64], rank: Option<u32>) -> u64 {
 
 impl ArmedDurations {
     /// Adds the timers that the step of `node` has armed or moved, and removes those that it has fired or cancelled.
-    pub fn record_step(&mut self, node: &mut Node) {
+    pub fn record_step(&mut self, node: &mut CheckedNode) {
         let unknown = [convert_to_nanoseconds(TimerInfo::UNKNOWN_DURATION)];
         let moved = list_moved_timers(node.get_observations()).map(|(key, origin)| {
             let values = origin.and_then(|origin| self.find_values(&encode(&origin)));
@@ -66,7 +66,12 @@ impl ArmedDurations {
     }
 
     /// Returns the duration of the timer `key` of `node` at `rank`.
-    pub fn get_duration(&self, node: &Node, key: &TimerKey<'_>, rank: Option<u32>) -> Duration {
+    pub fn get_duration(
+        &self,
+        node: &CheckedNode,
+        key: &TimerKey<'_>,
+        rank: Option<u32>,
+    ) -> Duration {
         match *key {
             TimerKey::Timeout(frame, slot) if frame.is_durable() => (node.list_armed_timeouts())
                 .find(|timeout| (timeout.0, timeout.1) == (frame, slot))

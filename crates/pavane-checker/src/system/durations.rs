@@ -6,8 +6,8 @@ use std::sync::RwLock;
 use std::time::Duration;
 
 use pavane_core::{
-    Action, ActionKind, FrameId, FrameStatus, Node, Observations, PartId, Timing, TimingReads,
-    TimingSample, TriggerKind, Wait, encode,
+    Action, ActionKind, CheckedNode, FrameId, FrameStatus, Observations, PartId, Timing,
+    TimingReads, TimingSample, TriggerKind, Wait, encode,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -119,7 +119,7 @@ pub(super) fn list_moved_timers(
 }
 
 /// Returns the longest period or interval of the procedure that `start` starts, without slow disks.
-fn measure_period(node: &mut Node, start: &Action) -> Duration {
+fn measure_period(node: &mut CheckedNode, start: &Action) -> Duration {
     let mut period = None;
     visit_timings(|timing| {
         node.set_timing(Timing {
@@ -171,7 +171,7 @@ impl SystemMachine {
         &self,
         index: usize,
         header: &StateHeader,
-        node: &mut Node,
+        node: &mut CheckedNode,
         action: &'a Action,
     ) -> Option<(TimerKind, TimerKey<'a>, [Duration; 2])> {
         let (part, slot) = (action.part.map(|part| part.id), action.get_timeout_slot());
@@ -458,7 +458,7 @@ struct StepTimers {
     moved: Vec<[u64; 2]>,
 }
 
-fn collect_armed_timers(node: &Node, process_index: usize) -> StepTimers {
+fn collect_armed_timers(node: &CheckedNode, process_index: usize) -> StepTimers {
     let (timeout, observations) = (
         node.get_reclamation_settings().abandon_timeout,
         node.get_observations(),
@@ -479,7 +479,7 @@ fn collect_armed_timers(node: &Node, process_index: usize) -> StepTimers {
 
 /// See [`NodeTimers::has_unbounded_wait`]. `node` has `actions` and `request_count` unanswered requests.
 fn has_unbounded_wait(
-    node: &Node,
+    node: &CheckedNode,
     actions: &[NodeAction],
     request_count: usize,
     must_end: impl Fn(&FrameStatus<'_>) -> bool,

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::exposure::find_event_codec;
 use pavane_core::host_call::HostCallEvent;
 use pavane_core::{
-    Codec, Fidelity, Member, Message, Mode, Node, NodeConfig, decode, encode, rename_members,
+    CheckedNode, Codec, Fidelity, Member, Message, Mode, NodeConfig, decode, encode, rename_members,
 };
 
 use super::SystemMachine;
@@ -34,7 +34,7 @@ impl ClientRequest {
     }
 }
 
-/// What the checker keeps in front of the state of a [`Node`].
+/// What the checker keeps in front of the state of a [`CheckedNode`].
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct StateHeader {
     /// Outside a variant, the boot nonce is this number plus one, which keeps the nodes symmetric.
@@ -77,7 +77,7 @@ impl StateHeader {
         )
     }
 
-    pub fn encode_state(&self, node: &mut Node) -> Vec<u8> {
+    pub fn encode_state(&self, node: &mut CheckedNode) -> Vec<u8> {
         let mut bytes = encode(self);
         node.encode_state(&mut bytes);
         bytes
@@ -153,7 +153,7 @@ impl Envelope {
 }
 
 /// A node, and its encoded state if that is known.
-type CachedNode = (Node, Option<Vec<u8>>);
+type CachedNode = (CheckedNode, Option<Vec<u8>>);
 
 thread_local! {
     /// The id of the last machine on this thread, and its nodes. A node cannot move between threads.
@@ -175,7 +175,7 @@ impl SystemMachine {
         result
     }
 
-    fn create_node(&self, node_index: usize) -> Node {
+    fn create_node(&self, node_index: usize) -> CheckedNode {
         let config = NodeConfig {
             membership: self.plan.membership.clone(),
             node_index,
@@ -186,7 +186,10 @@ impl SystemMachine {
             },
             volatile_fields: self.volatile_fields.clone(),
         };
-        let mut node = Node::new(&self.plan.get_group(node_index).0, config);
+        let mut node = CheckedNode::from(pavane_core::Node::new(
+            &self.plan.get_group(node_index).0,
+            config,
+        ));
         let is_variant = self.scenario.variant_index > 0;
         node.set_fidelity(Fidelity {
             has_independent_samples: self.scenario.has_independent_samples(),
@@ -204,7 +207,7 @@ impl SystemMachine {
     pub(super) fn visit_scratch_node<R>(
         &self,
         index: usize,
-        visit: impl FnOnce(&mut Node) -> R,
+        visit: impl FnOnce(&mut CheckedNode) -> R,
     ) -> R {
         self.visit_cached_node(index, |(node, loaded)| {
             *loaded = None;
@@ -217,7 +220,7 @@ impl SystemMachine {
         &self,
         index: usize,
         state: &[u8],
-        visit: impl FnOnce(StateHeader, &mut Node) -> R,
+        visit: impl FnOnce(StateHeader, &mut CheckedNode) -> R,
     ) -> R {
         self.visit_cached_node(index, |(node, loaded)| {
             let (header, body) = StateHeader::split_state(state);
@@ -234,7 +237,7 @@ impl SystemMachine {
         &self,
         index: usize,
         state: &[u8],
-        visit: impl FnOnce(StateHeader, &mut Node) -> R,
+        visit: impl FnOnce(StateHeader, &mut CheckedNode) -> R,
     ) -> R {
         self.visit_cached_node(index, |(node, loaded)| {
             let (header, body) = StateHeader::split_state(state);

@@ -3,7 +3,7 @@
 //! Such a node has no step and receives nothing. No other node can tell it from one that is cut off,
 //! and what the latter does by itself is an execution in which its messages are late.
 
-use pavane_core::Node;
+use pavane_core::CheckedNode;
 
 use super::SystemMachine;
 use super::encoding::StateHeader;
@@ -64,7 +64,7 @@ impl Plan {
 impl SystemMachine {
     /// Returns the header of `node` after its failure. All failed nodes have one state, unless a property sees it.
     /// The processes that it has replaced run on other machines, so they may fail too, or keep running.
-    pub(super) fn fail_node(&self, node: &mut Node, header: StateHeader) -> StateHeader {
+    pub(super) fn fail_node(&self, node: &mut CheckedNode, header: StateHeader) -> StateHeader {
         let (mut old_processes, mut history) = (header.old_processes, header.history);
         history.watching_frames.clear();
         history.expired_frames.clear();

@@ -1,7 +1,7 @@
 //! What the checker remembers of the earlier steps of frames, because a checked node does not.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{FrameId, Node, STATEMENT_SLOT, encode};
+use pavane_core::{CheckedNode, FrameId, STATEMENT_SLOT, encode};
 
 use super::ancestry::RegionHistory;
 use super::plan::Plan;
@@ -19,7 +19,7 @@ pub(super) struct FrameHistory {
 
 impl FrameHistory {
     /// Adds what the step of `node` has done, as far as `plan` needs it.
-    pub fn record_step(&mut self, plan: &Plan, node: &Node) {
+    pub fn record_step(&mut self, plan: &Plan, node: &CheckedNode) {
         let observations = node.get_observations();
         if plan.layout.tracks_interruptions {
             self.regions.record_step(node);

@@ -1,13 +1,13 @@
 //! What decides whether a reply only fills the accumulator of its gather.
 
-use pavane_core::{FrameId, Node, Timing};
+use pavane_core::{CheckedNode, FrameId, Timing};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::transitions::catch_panic;
 
 /// Hashes the frame `id` of `node`, with the result of the scopes around it: a reply interrupts a
 /// failed one. Returns `None` if that result depends on timing, and so on more than one evaluation.
-pub(super) fn hash_gathering_frame(node: &mut Node, id: FrameId) -> Option<u128> {
+pub(super) fn hash_gathering_frame(node: &mut CheckedNode, id: FrameId) -> Option<u128> {
     let timing = node.set_timing(Timing::default());
     let has_failed_scope = catch_panic(|| node.has_failed_scope(id));
     let reads = node.get_timing_reads();

@@ -1,7 +1,7 @@
 //! The simulated host application, which answers each call with each result that the scenario lists.
 
 use pavane_core::host_call::{COMPLETION_REQUEST_NAME, HostCallEvent};
-use pavane_core::{Node, encode};
+use pavane_core::{CheckedNode, encode};
 
 use super::SystemMachine;
 
@@ -10,7 +10,11 @@ const COMPLETION_TOKEN: u64 = u64::MAX;
 
 impl SystemMachine {
     /// Completes `call` at `node`, and describes the result. That is a choice of the step.
-    pub(super) fn complete_host_call(&self, node: &mut Node, call: &HostCallEvent) -> String {
+    pub(super) fn complete_host_call(
+        &self,
+        node: &mut CheckedNode,
+        call: &HostCallEvent,
+    ) -> String {
         let list_results = self.scenario.host_results.get(call.name.as_str());
         let mut results = list_results.map_or_else(Vec::new, |list_results| list_results(call));
         assert!(

@@ -25,12 +25,12 @@ impl SystemMachine {
     pub(super) fn verify_conditions_and_gauges(
         &self,
         index: usize,
-        node: &mut pavane_core::Node,
+        node: &mut pavane_core::CheckedNode,
     ) -> Option<Violation> {
         let violation =
             timing::find_timing_dependence(node, |reads| self.record_reads(index, reads));
         // A status request calls this in any state, so its panic would end the node.
-        node.list_gauges();
+        node.get_status().list_gauges();
         violation
     }
 

@@ -4,7 +4,7 @@
 //! A new leader sends it to every node that can address the group. It stays in flight until it
 //! has one of those effects, which then spend no budget.
 
-use pavane_core::{FrameId, Member, Message, Node, PartInfo, encode};
+use pavane_core::{CheckedNode, FrameId, Member, Message, PartInfo, encode};
 
 use super::SystemMachine;
 use super::encoding::{Envelope, StateHeader};
@@ -38,7 +38,12 @@ impl SystemMachine {
     }
 
     /// Returns the term in which node `index` runs its replicated role, with or without the log.
-    pub(super) fn find_term(&self, index: usize, header: &StateHeader, node: &Node) -> Option<u64> {
+    pub(super) fn find_term(
+        &self,
+        index: usize,
+        header: &StateHeader,
+        node: &CheckedNode,
+    ) -> Option<u64> {
         let membership = &self.plan.membership;
         let kind = membership.list_groups()[self.plan.layout.nodes[index].group].kind;
         match kind.is_replicated() && !membership.is_replication_enabled() {
@@ -71,7 +76,7 @@ impl SystemMachine {
     }
 
     /// Lists the durable messages that `node` repeats at a notice from `group`.
-    pub(super) fn list_retransmissions(&self, node: &Node, group: Member) -> Vec<Message> {
+    pub(super) fn list_retransmissions(&self, node: &CheckedNode, group: Member) -> Vec<Message> {
         let messages = node.list_unacknowledged_messages().filter(|message| {
             self.plan.has_leader_retransmissions && message.header.receiver == group
         });
@@ -82,7 +87,7 @@ impl SystemMachine {
     pub(super) fn list_expiring_frames(
         &self,
         header: &StateHeader,
-        node: &Node,
+        node: &CheckedNode,
         group: Member,
     ) -> Vec<FrameId> {
         let frames = node.list_awaiting_frames(group).filter(|(frame, part)| {

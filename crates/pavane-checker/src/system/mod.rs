@@ -230,7 +230,7 @@ impl SystemMachine {
         &self,
         index: usize,
         header: &StateHeader,
-        node: &'a pavane_core::Node,
+        node: &'a pavane_core::CheckedNode,
     ) -> NodeView<'a> {
         let (membership, group) = (&self.plan.membership, self.plan.layout.nodes[index].group);
         let kind = membership.list_groups()[group].kind;

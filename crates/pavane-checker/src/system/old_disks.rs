@@ -1,6 +1,6 @@
 //! The disks with which a node can restart, and what it knows about them.
 
-use pavane_core::{Node, Recovery, encode};
+use pavane_core::{CheckedNode, Recovery, encode};
 
 use super::SystemMachine;
 use super::encoding::{ProcessKind, StateHeader};
@@ -8,14 +8,14 @@ use super::outcomes::OutcomeIndex;
 use crate::machine::Outcome;
 use crate::scenario::Disk;
 
-pub(super) fn encode_disk(node: &mut Node) -> Vec<u8> {
+pub(super) fn encode_disk(node: &mut CheckedNode) -> Vec<u8> {
     let mut disk = Vec::new();
     node.encode_disk(&mut disk);
     disk
 }
 
 /// Discards the state of `node`, and returns a disk without data.
-pub(super) fn encode_blank_disk(node: &mut Node) -> Vec<u8> {
+pub(super) fn encode_blank_disk(node: &mut CheckedNode) -> Vec<u8> {
     node.decode_disk(None).expect("an empty disk decodes");
     encode_disk(node)
 }

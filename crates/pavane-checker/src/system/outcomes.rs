@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pavane_core::{ActionKind, HintValues, Node, Timing, encode};
+use pavane_core::{ActionKind, CheckedNode, HintValues, Timing, encode};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::SystemMachine;
@@ -55,7 +55,7 @@ impl SystemMachine {
         index: usize,
         state: &[u8],
         input: NodeInput<'_>,
-        run: impl Fn(&mut StepBuilder<'_>, &mut Node),
+        run: impl Fn(&mut StepBuilder<'_>, &mut CheckedNode),
     ) -> Vec<Outcome> {
         enumerate_recoveries(|recovery_index| {
             let (mut recoveries, mut possible_effects) = (Vec::new(), BTreeSet::new());

@@ -4,7 +4,7 @@ mod restarts;
 
 use pavane_core::exposure::hide_exposure;
 use pavane_core::{
-    Action, ActionKind, Delivery, FrameId, Member, Message, Node, Output,
+    Action, ActionKind, CheckedNode, Delivery, FrameId, Member, Message, Output,
     Readiness as CoreReadiness, Recovery, Refusal, RefusalKind, Rejection, Timing, encode,
 };
 
@@ -64,7 +64,7 @@ impl SystemMachine {
         &self,
         index: usize,
         header: &StateHeader,
-        node: &mut Node,
+        node: &mut CheckedNode,
     ) -> Vec<NodeAction> {
         if header.leadership == Leadership::Failed {
             return Vec::new();
@@ -213,7 +213,7 @@ impl SystemMachine {
     pub(super) fn deliver_replies(&self, index: usize, state: &[u8], replies: &[&[u8]]) -> Outcome {
         self.modify_node(index, state, |header, node| {
             node.set_choices(&[]);
-            let deliver_all = |step: &mut StepBuilder<'_>, node: &mut Node| {
+            let deliver_all = |step: &mut StepBuilder<'_>, node: &mut CheckedNode| {
                 for reply in replies {
                     step.deliver_envelope(node, Envelope::decode_message(reply));
                 }
@@ -227,8 +227,8 @@ impl SystemMachine {
         &self,
         index: usize,
         header: StateHeader,
-        node: &mut Node,
-        input: impl FnOnce(&mut StepBuilder<'_>, &mut Node),
+        node: &mut CheckedNode,
+        input: impl FnOnce(&mut StepBuilder<'_>, &mut CheckedNode),
     ) -> StepResult {
         let outcome = Outcome::default();
         let mut step = StepBuilder {
@@ -367,7 +367,7 @@ impl SystemMachine {
     }
 
     /// Corrects the node's classification where faults or a failover make it temporary or final.
-    fn classify_core_message(&self, node: &Node, message: &Message) -> Readiness {
+    fn classify_core_message(&self, node: &CheckedNode, message: &Message) -> Readiness {
         let header = &message.header;
         let (is_durable, is_replicated) = (
             header.frame.is_durable(),
@@ -396,7 +396,7 @@ impl SystemMachine {
         }
     }
 
-    pub(super) fn send_request(&self, node: &mut Node, request: &ClientRequest) {
+    pub(super) fn send_request(&self, node: &mut CheckedNode, request: &ClientRequest) {
         let name = self.get_request(request).name;
         let index = node
             .list_requests()
@@ -408,7 +408,7 @@ impl SystemMachine {
 }
 
 /// Lists where each frame is blocked. A reply that is only stored changes none of this.
-fn list_frame_positions(node: &Node) -> Vec<(FrameId, Option<u32>)> {
+fn list_frame_positions(node: &CheckedNode) -> Vec<(FrameId, Option<u32>)> {
     let frames = node.list_frames();
     frames
         .map(|status| (status.id, status.frame.map(|frame| frame.get_site())))
@@ -416,7 +416,7 @@ fn list_frame_positions(node: &Node) -> Vec<(FrameId, Option<u32>)> {
 }
 
 impl StepBuilder<'_> {
-    pub(super) fn run_input(&mut self, node: &mut Node, input: NodeInput<'_>) {
+    pub(super) fn run_input(&mut self, node: &mut CheckedNode, input: NodeInput<'_>) {
         match input {
             NodeInput::Action(action) => self.run_action(node, action),
             NodeInput::Message(bytes) => {
@@ -425,7 +425,7 @@ impl StepBuilder<'_> {
         }
     }
 
-    fn run_action(&mut self, node: &mut Node, action: usize) {
+    fn run_action(&mut self, node: &mut CheckedNode, action: usize) {
         let timing = node.set_timing(Timing::default());
         let actions = self.machine.list_actions(self.index, &self.header, node);
         node.set_timing(timing);
@@ -477,7 +477,7 @@ impl StepBuilder<'_> {
         }
     }
 
-    fn deliver_envelope(&mut self, node: &mut Node, envelope: Envelope) {
+    fn deliver_envelope(&mut self, node: &mut CheckedNode, envelope: Envelope) {
         match envelope {
             Envelope::Message {
                 message,
@@ -550,7 +550,7 @@ impl StepBuilder<'_> {
     /// Ends `request` with an unknown outcome as it arrives.
     fn disconnect_client(
         &mut self,
-        node: &mut Node,
+        node: &mut CheckedNode,
         request: &ClientRequest,
         disconnection: Disconnection,
     ) {
@@ -569,7 +569,7 @@ impl StepBuilder<'_> {
         self.end_request(request, Err(Refusal::new(RefusalKind::Unknown, cause)));
     }
 
-    pub(super) fn handle_outputs(&mut self, node: &mut Node) {
+    pub(super) fn handle_outputs(&mut self, node: &mut CheckedNode) {
         while let Some(output) = node.poll_output() {
             self.handle_output(output);
         }

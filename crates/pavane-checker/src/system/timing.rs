@@ -1,6 +1,6 @@
 //! Steps and conditions that read a value which depends on timing, such as `Context::draw_duration`.
 
-use pavane_core::{HintValues, Node, Timing, TimingReads, TimingSample};
+use pavane_core::{CheckedNode, HintValues, Timing, TimingReads, TimingSample};
 
 use super::SystemMachine;
 use super::outcomes::OutcomeIndex;
@@ -169,7 +169,7 @@ impl SystemMachine {
     pub(super) fn is_enabled_without_faults(
         &self,
         index: usize,
-        node: &mut Node,
+        node: &mut CheckedNode,
         action: &NodeAction,
     ) -> bool {
         let texts = describe_fault_free_actions(node, self.get_own_rank(index).into());
@@ -198,7 +198,7 @@ impl SystemMachine {
 /// Returns a violation if another timing enables a further action of `node`, whose actions were just
 /// listed. Timing may delay an action, since the search delays each one anyway.
 pub(super) fn find_timing_dependence(
-    node: &mut Node,
+    node: &mut CheckedNode,
     record_reads: impl Fn(TimingReads),
 ) -> Option<Violation> {
     if node.get_timing_reads() == TimingReads::default() {
@@ -226,7 +226,7 @@ pub(super) fn find_timing_dependence(
 }
 
 /// Describes the actions of `node` without faults, where `combination` selects only the rank.
-fn describe_fault_free_actions(node: &mut Node, combination: u64) -> Vec<String> {
+fn describe_fault_free_actions(node: &mut CheckedNode, combination: u64) -> Vec<String> {
     node.set_timing(Timing {
         combination,
         is_fault_free: true,
@@ -238,7 +238,7 @@ fn describe_fault_free_actions(node: &mut Node, combination: u64) -> Vec<String>
 
 /// Returns for each of `actions`, which `node` has just listed, whether a node without faults lacks it
 /// at some rank.
-pub(super) fn find_hinted_actions(node: &mut Node, actions: &[NodeAction]) -> Vec<bool> {
+pub(super) fn find_hinted_actions(node: &mut CheckedNode, actions: &[NodeAction]) -> Vec<bool> {
     let mut are_hinted = vec![false; actions.len()];
     for combination in 0..COMBINATION_LIMIT {
         let texts = describe_fault_free_actions(node, combination);

@@ -1,6 +1,8 @@
 //! What the continuation needs to know about a long run: what a node reclaims, and what repeats.
 
-use pavane_core::{Delivery, FrameId, FrameStatus, KeepaliveEffect, Message, Name, Node, encode};
+use pavane_core::{
+    CheckedNode, Delivery, FrameId, FrameStatus, KeepaliveEffect, Message, Name, encode,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::channels::get_instance_id;
@@ -80,7 +82,7 @@ impl SystemMachine {
     }
 
     /// Adds the frames of `node`, which is one process of a node, to `timers`.
-    pub(super) fn add_frame_timers(&self, node: &Node, timers: &mut FrameTimers) {
+    pub(super) fn add_frame_timers(&self, node: &CheckedNode, timers: &mut FrameTimers) {
         let frames = node.list_frames().filter(|status| status.frame.is_some());
         (timers.frame_keys).extend(frames.map(|status| compute_frame_key(status.id)));
         let loops = (node.list_loop_keepalives())

@@ -91,14 +91,14 @@ impl Cluster {
         let node = self.simulation.get_node(node_index);
         let (is_collector, frame_count) = (
             message.header.part == PartId::COLLECTOR,
-            node.count_frames(),
+            node.get_status().count_frames(),
         );
         node.handle_message(message)
             .expect("a node accepts the messages of its own build");
         if is_collector {
             self.counts.add(
                 Mechanism::Collection,
-                frame_count.saturating_sub(node.count_frames()),
+                frame_count.saturating_sub(node.get_status().count_frames()),
             );
         }
     }

@@ -143,7 +143,8 @@ impl Cluster {
                 .iter()
                 .filter(move |activity| activity.kind == kind)
         };
-        let gauges = (is_serving && !activities.is_empty()).then(|| node.list_gauges());
+        let gauges =
+            (is_serving && !activities.is_empty()).then(|| node.get_status().list_gauges());
         let peer = node.get_role::<Peer>().expect("the node hosts the role");
         if let Some(gauges) = gauges {
             assert_eq!(gauges[RECORD_GAUGE], peer.records.len() as u64);

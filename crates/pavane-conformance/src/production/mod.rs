@@ -13,7 +13,7 @@ use clients::Client;
 use mechanisms::Observer;
 use pavane::{NodeKind, System};
 use pavane_checker::prelude::Disk;
-use pavane_core::{Membership, Message, ParameterValue};
+use pavane_core::{Membership, Message, ParameterValue, Setup};
 use pavane_semantics::program::NODE_COUNT;
 use pavane_simulation::{Network, Records, Simulation, TICK};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
@@ -163,7 +163,7 @@ impl Cluster {
             let node = machine.node.as_mut().expect("the node runs");
             node.set_tracing(true);
             if let Some(rank) = machine.rank {
-                node.set_rank(rank);
+                node.configure(Setup::Rank(rank));
             }
         }
         let mut restart_ticks = Vec::from_iter((0..plan.restart_count).map(|_| {
@@ -270,7 +270,11 @@ impl Cluster {
                     format!("{} {:?} {:?}", status.part.name, status.id, status.frame)
                 }),
             );
-            leaks.extend(node.has_durable_work().then(|| "durable work".into()));
+            leaks.extend(
+                node.get_status()
+                    .has_durable_work()
+                    .then(|| "durable work".into()),
+            );
         }
         leaks
     }

@@ -42,7 +42,7 @@ pub(crate) struct Hints {
     pub notice: Option<String>,
     pub pressure: MachinePressure,
     pub shortage: Shortage,
-    /// See [`crate::Node::set_disk_limit`].
+    /// See [`crate::Setup::DiskLimit`].
     pub disk_limit_bytes: Option<u64>,
     /// The nodes of this group whose connection has failed since their last message.
     pub disconnected_peers: Vec<Member>,

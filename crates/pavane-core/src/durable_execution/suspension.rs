@@ -292,7 +292,7 @@ pub(crate) struct SuspendedFrames {
     pub shared: Rc<Suspensions>,
     /// The frames that were found to be suspended, or to be called by one that is.
     slots: BTreeSet<usize>,
-    /// See [`crate::Node::set_sealed_procedures`]. Their volatile frames pause like suspended ones.
+    /// See [`crate::Input::SealedProcedures`]. Their volatile frames pause like suspended ones.
     pub sealed_procedures: Vec<&'static ProcedureInfo>,
 }
 

@@ -307,7 +307,7 @@ impl RoleExecutor {
         }
     }
 
-    /// See [`Node::get_start_interval`](crate::Node::get_start_interval).
+    /// See [`CheckedNode::get_start_interval`](crate::CheckedNode::get_start_interval).
     pub fn get_start_interval(
         &mut self,
         step_context: &mut StepContext,

@@ -41,14 +41,14 @@ impl RoleExecutor {
         });
     }
 
-    /// See [`Node::list_armed_timeouts`](crate::Node::list_armed_timeouts).
+    /// See [`CheckedNode::list_armed_timeouts`](crate::CheckedNode::list_armed_timeouts).
     pub fn list_armed_timeouts(&self) -> impl Iterator<Item = (FrameId, u8, Duration)> {
         self.frames.slots.iter().flat_map(|(_, entry)| {
             (entry.timeouts.iter()).map(|timeout| (entry.id, timeout.slot, timeout.duration))
         })
     }
 
-    /// Appends to `timers` what [`Node::list_armed_timers`](crate::Node::list_armed_timers) returns for this role.
+    /// Appends to `timers` what [`CheckedNode::list_armed_timers`](crate::CheckedNode::list_armed_timers) returns for this role.
     pub fn list_armed_timers(&mut self, timers: &mut Vec<(PartId, Vec<u8>)>) {
         for trigger in self.triggers.iter().filter(|_| self.is_running) {
             if let TriggerKind::Timer(get_source) = trigger.info.kind {

@@ -3,7 +3,7 @@
 use super::RoleExecutor;
 use crate::{FrameId, Message, Output, encode_into};
 
-/// The result of [`Node::split_content`](crate::Node::split_content).
+/// The result of [`CheckedNode::split_content`](crate::CheckedNode::split_content).
 #[derive(Debug, Default)]
 pub struct NodeContent {
     /// The encoding of what belongs to no frame.

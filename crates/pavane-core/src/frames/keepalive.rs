@@ -209,7 +209,7 @@ impl Frames {
         }
     }
 
-    /// See [`Node::list_loop_keepalives`](crate::Node::list_loop_keepalives).
+    /// See [`CheckedNode::list_loop_keepalives`](crate::CheckedNode::list_loop_keepalives).
     pub fn list_loop_keepalives(&self) -> impl Iterator<Item = (FrameId, KeepaliveEffect)> {
         let entries = self.slots.iter();
         entries
@@ -220,7 +220,7 @@ impl Frames {
             })
     }
 
-    /// See [`Node::trace_keepalive`](crate::Node::trace_keepalive).
+    /// See [`CheckedNode::trace_keepalive`](crate::CheckedNode::trace_keepalive).
     pub fn trace_keepalive(&self, frame: FrameId) -> Option<(Vec<FrameId>, KeepaliveEffect)> {
         let slot = self.find_keepalive_slot(frame)?;
         let mut slots = self.list_kept_slots(slot);

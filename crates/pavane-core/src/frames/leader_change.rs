@@ -63,7 +63,7 @@ impl Frames {
         self.advance_leader_changes(now);
     }
 
-    /// See [`Node::list_awaiting_frames`](crate::Node::list_awaiting_frames).
+    /// See [`CheckedNode::list_awaiting_frames`](crate::CheckedNode::list_awaiting_frames).
     pub fn list_awaiting_frames(
         &self,
         group: Member,

@@ -11,9 +11,52 @@ use crate::{
     encode_into,
 };
 use borsh::BorshDeserialize;
+use std::ops::{Deref, DerefMut};
 use std::{io, time::Duration};
 
+/// A [`Node`] in [`crate::Mode::Checked`], whose steps the checker selects.
+pub struct CheckedNode(Node);
+
+impl Deref for CheckedNode {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        &self.0
+    }
+}
+
+impl DerefMut for CheckedNode {
+    fn deref_mut(&mut self) -> &mut Node {
+        &mut self.0
+    }
+}
+
+impl From<Node> for CheckedNode {
+    fn from(node: Node) -> Self {
+        Self(node)
+    }
+}
+
 impl Node {
+    /// Completes a step: syncs are immediate, and pending changes move out of the fields.
+    pub(super) fn settle_state(&mut self) {
+        for host_index in 0..self.count_hosts() {
+            let is_replicated = host_index == self.hosts.len();
+            let (host, mut step_context) = self.get_host(host_index);
+            host.observe_timers(&mut step_context);
+            let log = step_context.environment.entry_reads.simulated_log.as_mut();
+            host.settle_changes(is_replicated, log.map(|log| &mut log.payloads));
+            host.verify_notifications(&mut step_context);
+        }
+    }
+}
+
+impl CheckedNode {
+    /// Returns the node.
+    pub fn into_node(self) -> Node {
+        self.0
+    }
+
     /// Lists the steps that the node can take without an input, in an order that depends only on the state.
     pub fn list_actions(&mut self) -> Vec<Action> {
         let mut actions = Vec::new();
@@ -33,7 +76,7 @@ impl Node {
     }
 
     /// Lists the frames whose timeout in [`crate::STATEMENT_SLOT`] a new leader of `group` would expire,
-    /// as [`Node::handle_leader_change`] does. It needs [`Fidelity::has_awaited_groups`].
+    /// as [`crate::Input::LeaderChange`] does. It needs [`Fidelity::has_awaited_groups`].
     pub fn list_awaiting_frames(
         &self,
         group: Member,
@@ -65,13 +108,13 @@ impl Node {
 
     /// Returns the `retransmit_interval` that the node has on a cluster.
     pub fn get_retransmit_interval(&self) -> Duration {
-        let parameters = &self.environment.config.parameters;
+        let parameters = &self.0.environment.config.parameters;
         crate::settings::Settings::new(parameters, crate::Mode::Production).retransmit_interval
     }
 
     /// Returns the settings that the node has on a cluster.
     pub fn get_reclamation_settings(&self) -> ReclamationSettings {
-        let parameters = &self.environment.config.parameters;
+        let parameters = &self.0.environment.config.parameters;
         let settings = crate::settings::Settings::new(parameters, crate::Mode::Production);
         ReclamationSettings {
             abandon_timeout: settings.abandon_timeout,
@@ -96,8 +139,8 @@ impl Node {
     /// Lists the procedure's part and the key of each armed `Timer`, also if it cannot fire now.
     pub fn list_armed_timers(&mut self) -> Vec<(PartId, Vec<u8>)> {
         let mut timers = Vec::new();
-        let replicated = self.port.iter_mut().map(|port| &mut port.host);
-        for host in self.hosts.iter_mut().chain(replicated) {
+        let replicated = self.0.port.iter_mut().map(|port| &mut port.host);
+        for host in self.0.hosts.iter_mut().chain(replicated) {
             host.list_armed_timers(&mut timers);
         }
         timers
@@ -118,16 +161,16 @@ impl Node {
         host.is_some_and(|host| host.find_excess(&message.header).is_some())
     }
 
-    /// Sets the values that depend on timing, and resets [`Node::get_timing_reads`]. Returns the
+    /// Sets the values that depend on timing, and resets [`CheckedNode::get_timing_reads`]. Returns the
     /// previous values.
     pub fn set_timing(&mut self, timing: Timing) -> Timing {
-        self.environment.timing_reads.take();
-        std::mem::replace(&mut self.environment.timing, timing)
+        self.0.environment.timing_reads.take();
+        std::mem::replace(&mut self.0.environment.timing, timing)
     }
 
     /// Sets the optional behaviours, before the node starts or decodes a state.
     pub fn set_fidelity(&mut self, fidelity: Fidelity) {
-        let environment = &mut self.environment;
+        let environment = &mut self.0.environment;
         let kind = environment.config.membership.list_groups()[environment.group_index].kind;
         environment.fidelity = Fidelity {
             has_entries: fidelity.has_entries && kind.is_replicated(),
@@ -137,32 +180,32 @@ impl Node {
 
     /// Returns which values that depend on timing local code has read.
     pub fn get_timing_reads(&self) -> TimingReads {
-        self.environment.timing_reads.borrow().0
+        self.0.environment.timing_reads.borrow().0
     }
 
-    /// Returns the values that local code has read since [`Node::set_timing`].
+    /// Returns the values that local code has read since [`CheckedNode::set_timing`].
     pub fn get_hint_values(&self) -> HintValues {
         HintValues {
-            sample: self.environment.timing.sample,
-            values: self.environment.timing_reads.borrow().1.clone(),
+            sample: self.0.environment.timing.sample,
+            values: self.0.environment.timing_reads.borrow().1.clone(),
         }
     }
 
-    /// Like [`Node::list_actions`], with `hints` and the default of every other value.
+    /// Like [`CheckedNode::list_actions`], with `hints` and the default of every other value.
     pub fn list_actions_with(&mut self, hints: HintValues) -> Vec<Action> {
         self.set_timing(Timing {
             sample: hints.sample,
             ..Timing::default()
         });
-        self.environment.timing_reads.get_mut().1 = hints.values;
-        self.environment.has_fixed_reads = true;
+        self.0.environment.timing_reads.get_mut().1 = hints.values;
+        self.0.environment.has_fixed_reads = true;
         let actions = self.list_actions();
-        self.environment.has_fixed_reads = false;
+        self.0.environment.has_fixed_reads = false;
         self.set_timing(Timing::default());
         actions
     }
 
-    /// Runs one action that [`Node::list_actions`] returned for the current state.
+    /// Runs one action that [`CheckedNode::list_actions`] returned for the current state.
     pub fn run_action(&mut self, action: &Action) {
         self.run_input(action.host_index, |host, step_context| {
             host.run_action(step_context, action)
@@ -196,58 +239,36 @@ impl Node {
 
     /// Sets the options that the choices of the next input take, and clears the observations.
     pub fn set_choices(&mut self, choices: &[usize]) {
-        choices.clone_into(&mut self.environment.choices);
+        choices.clone_into(&mut self.0.environment.choices);
         self.take_observations();
     }
 
     /// Makes a choice among `option_count` options, at least one, as the next one of the current input.
     pub fn take_choice(&mut self, option_count: usize) -> usize {
-        self.environment.take_choice(option_count)
+        self.0.environment.take_choice(option_count)
     }
 
     /// Makes the next input fill [`Observations::moved_timers`].
     pub fn mark_timers(&mut self) {
-        self.environment.observations.moved_timers = Some(Vec::new());
+        self.0.environment.observations.moved_timers = Some(Vec::new());
         for host_index in 0..self.count_hosts() {
             self.get_host(host_index).0.mark_timers();
         }
     }
 
-    /// Sets whether the observations list the activities of frames.
-    pub fn set_tracing(&mut self, is_tracing: bool) {
-        self.environment.is_tracing = is_tracing;
-    }
-
     /// Returns what [`Node::take_observations`] would, and keeps it.
     pub fn get_observations(&self) -> &Observations {
-        &self.environment.observations
-    }
-
-    /// Returns what the inputs since the last call did.
-    pub fn take_observations(&mut self) -> Observations {
-        std::mem::take(&mut self.environment.observations)
-    }
-
-    /// Completes a step: syncs are immediate, and pending changes move out of the fields.
-    pub(super) fn settle_state(&mut self) {
-        for host_index in 0..self.count_hosts() {
-            let is_replicated = host_index == self.hosts.len();
-            let (host, mut step_context) = self.get_host(host_index);
-            host.observe_timers(&mut step_context);
-            let log = step_context.environment.entry_reads.simulated_log.as_mut();
-            host.settle_changes(is_replicated, log.map(|log| &mut log.payloads));
-            host.verify_notifications(&mut step_context);
-        }
+        &self.0.environment.observations
     }
 
     /// Appends the state. It omits deadlines, arrival order and the node's own index, except where a
     /// field or frame holds its member.
     pub fn encode_state(&mut self, output: &mut Vec<u8>) {
-        if self.environment.fidelity.has_entries {
-            let first_index = self.port.as_ref().map_or(1, |port| port.first_index);
-            encode_into(&(&self.environment.entry_reads, first_index), output);
+        if self.0.environment.fidelity.has_entries {
+            let first_index = self.0.port.as_ref().map_or(1, |port| port.first_index);
+            encode_into(&(&self.0.environment.entry_reads, first_index), output);
         }
-        if let Some(port) = &mut self.port {
+        if let Some(port) = &mut self.0.port {
             // Without a summary, a state has the hash that earlier traces have recorded.
             let has_summary = !port.get_summary().is_empty();
             encode_into(
@@ -261,22 +282,23 @@ impl Node {
             if has_summary {
                 encode_into(&port.host.services.summary, output);
             }
-            port.host.encode_state(&self.environment, output);
+            port.host.encode_state(&self.0.environment, output);
         }
-        self.hosts
+        self.0
+            .hosts
             .iter_mut()
-            .for_each(|host| host.encode_state(&self.environment, output));
+            .for_each(|host| host.encode_state(&self.0.environment, output));
     }
 
-    /// Replaces the state with the output of [`Node::encode_state`] on a node of the same kind.
+    /// Replaces the state with the output of [`CheckedNode::encode_state`] on a node of the same kind.
     pub fn decode_state(&mut self, mut input: &[u8]) -> io::Result<()> {
         // The entries and the port come first, because the conditions of the roles may read them.
         let mut first_index = 1;
-        if self.environment.fidelity.has_entries {
-            (self.environment.entry_reads, first_index) =
+        if self.0.environment.fidelity.has_entries {
+            (self.0.environment.entry_reads, first_index) =
                 BorshDeserialize::deserialize(&mut input)?;
         }
-        if let Some(port) = &mut self.port {
+        if let Some(port) = &mut self.0.port {
             port.first_index = first_index;
             let (applied_index, flags, problem) = <(_, u8, _)>::deserialize(&mut input)?;
             port.is_paused = flags & 1 != 0;
@@ -285,11 +307,11 @@ impl Node {
                 _ => Vec::deserialize(&mut input)?,
             };
             (port.applied_index, port.is_start_pending) = (applied_index, false);
-            let (host, mut step_context) = self.get_host(self.hosts.len());
+            let (host, mut step_context) = self.0.get_host(self.0.hosts.len());
             host.decode_state(&mut step_context, &mut input)?;
             (host.services.problem, host.services.summary) = (problem, summary);
         }
-        for host_index in 0..self.hosts.len() {
+        for host_index in 0..self.0.hosts.len() {
             let (host, mut step_context) = self.get_host(host_index);
             host.decode_state(&mut step_context, &mut input)?;
         }
@@ -299,7 +321,7 @@ impl Node {
     /// Returns the state in parts, without the ids of instances and the sequence numbers of messages.
     pub fn split_content(&mut self) -> NodeContent {
         let mut content = NodeContent::default();
-        if let Some(port) = &mut self.port {
+        if let Some(port) = &mut self.0.port {
             let (services, shared) = (&port.host.services, &mut content.shared);
             encode_into(
                 &(port.applied_index, port.first_index, port.is_paused),
@@ -308,7 +330,7 @@ impl Node {
             encode_into(&(&services.problem, &services.summary), shared);
             port.host.append_content(&mut content);
         }
-        for host in &mut self.hosts {
+        for host in &mut self.0.hosts {
             host.append_content(&mut content);
         }
         content
@@ -316,62 +338,35 @@ impl Node {
 
     /// Appends what survives a crash.
     pub fn encode_disk(&mut self, output: &mut Vec<u8>) {
-        self.hosts
+        self.0
+            .hosts
             .iter_mut()
             .for_each(|host| host.encode_disk(output));
-        if let Some(log) = &self.environment.entry_reads.simulated_log {
+        if let Some(log) = &self.0.environment.entry_reads.simulated_log {
             encode_into(log, output);
         }
     }
 
     /// Replaces the state with that of a crashed node, which [`Node::start`] restarts. `disk` is the
-    /// output of [`Node::encode_disk`], or `None` for an empty disk.
+    /// output of [`CheckedNode::encode_disk`], or `None` for an empty disk.
     pub fn decode_disk(&mut self, mut disk: Option<&[u8]>) -> io::Result<()> {
-        if let Some(port) = &mut self.port {
+        if let Some(port) = &mut self.0.port {
             (port.applied_index, port.is_start_pending, port.is_paused) = (0, false, false);
             port.first_index = 1;
             port.host.decode_disk(None)?;
         }
-        self.hosts
+        self.0
+            .hosts
             .iter_mut()
             .try_for_each(|host| host.decode_disk(disk.as_mut()))?;
-        self.environment.entry_reads = EntryReads::default();
-        if self.environment.fidelity.has_entries && self.port.is_none() {
+        self.0.environment.entry_reads = EntryReads::default();
+        if self.0.environment.fidelity.has_entries && self.0.port.is_none() {
             let log = disk
                 .as_mut()
                 .map(BorshDeserialize::deserialize)
                 .transpose()?;
-            self.environment.entry_reads.simulated_log = Some(log.unwrap_or_default());
+            self.0.environment.entry_reads.simulated_log = Some(log.unwrap_or_default());
         }
         Ok(())
-    }
-
-    /// Lists the state of each hosted and each included role.
-    pub fn list_roles(&self) -> Vec<&dyn std::any::Any> {
-        let mut roles = Vec::new();
-        for host in self.list_hosts() {
-            host.role.state.list_roles(&mut roles);
-        }
-        roles
-    }
-
-    /// Returns the sum of the permits of all roles in `pool`.
-    pub fn get_load(&self, pool: crate::CreditPool) -> crate::Load {
-        let mut sum = crate::Load::default();
-        for host in self.list_hosts() {
-            let load = host.services.credits.get_load(pool);
-            sum.count += load.count;
-            sum.byte_count += load.byte_count;
-        }
-        sum
-    }
-
-    /// Lists the name and `Debug` text of each field and frame, for traces and reports.
-    pub fn describe_state(&mut self) -> Vec<(String, String)> {
-        let mut lines = Vec::new();
-        for host_index in 0..self.count_hosts() {
-            self.get_host(host_index).0.describe_state(&mut lines);
-        }
-        lines
     }
 }

@@ -9,13 +9,13 @@ const MIN_FREED_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct CompactionState {
-    space: Option<DiskSpace>,
+    pub space: Option<DiskSpace>,
     /// The join of the reports of the other replicas.
-    peer_report: StorageReport,
+    pub peer_report: StorageReport,
     /// The end of the write-ahead log when damage was last found. All earlier records must be dropped.
-    rewrite_offset: u64,
+    pub rewrite_offset: u64,
     /// The second entry of the group's log after `rewrite_offset`. A log also keeps the entry before its first.
-    rewrite_index: u64,
+    pub rewrite_index: u64,
 }
 
 impl Node {
@@ -28,7 +28,8 @@ impl Node {
 
     pub(super) fn update_free_bytes(&mut self) {
         let quota_bytes = (self.environment.hints.disk_limit_bytes).map(|limit_bytes| {
-            limit_bytes.saturating_sub(self.count_log_bytes(self.get_retained_offset()))
+            limit_bytes
+                .saturating_sub(self.count_log_bytes(self.get_status().get_retained_offset()))
         });
         let Some(disk) = &self.environment.disk else {
             return;
@@ -59,79 +60,16 @@ impl Node {
         });
     }
 
-    /// Returns what the other replicas pass to [`Node::set_peer_report`].
-    pub fn get_storage_report(&self) -> StorageReport {
-        StorageReport {
-            space: self.compaction.space,
-            required_index: if self.has_damaged_records() {
-                self.compaction.rewrite_index
-            } else {
-                0
-            },
-        }
+    pub(super) fn has_damaged_records(&self) -> bool {
+        self.get_status().get_rewrite_offset() > 0
+            && self.get_status().get_retained_offset() < self.get_status().get_rewrite_offset()
     }
 
-    /// Sets the join of the recent results of [`Node::get_storage_report`] on the other replicas.
-    pub fn set_peer_report(&mut self, report: StorageReport) {
-        self.compaction.peer_report = report;
-    }
-
-    /// Returns the approximate size of the replicated role, or 0.
-    pub fn estimate_state_bytes(&self) -> u64 {
-        (self.port.as_ref()).map_or(0, |port| port.host.log.storage.retention.get_cycle_bytes())
-    }
-
-    /// Whether this replica has so little disk space that it keeps only what a rebuild needs.
-    pub fn is_space_low(&self) -> bool {
-        (self.port.as_ref()).is_some_and(|port| port.host.log.storage.retention.is_space_low())
-    }
-
-    /// Returns the offset before which the write-ahead log has damage that prevents a recovery, or 0.
-    /// The record at that offset must begin a file, so that all earlier ones can be deleted.
-    pub fn get_rewrite_offset(&self) -> u64 {
-        self.compaction.rewrite_offset
-    }
-
-    fn has_damaged_records(&self) -> bool {
-        self.get_rewrite_offset() > 0 && self.get_retained_offset() < self.get_rewrite_offset()
-    }
-
-    /// Whether a role writes a checkpoint that does not wait for changes.
-    pub fn is_checkpoint_forced(&self) -> bool {
-        self.list_hosts()
-            .any(|host| host.log.storage.is_checkpoint_forced())
-    }
-
-    /// Whether the synced checkpoint follows the damage, and the group's log has no entry from before it. A recovery can
-    /// then skip the damaged records, although a spilled payload of another role retains them.
-    pub fn can_skip_damaged_records(&self) -> bool {
-        self.get_checkpoint_offset() >= self.get_rewrite_offset()
-            && (self.port.as_ref())
-                .is_none_or(|port| port.first_index >= self.compaction.rewrite_index)
-    }
-
-    /// Announces that a block before `end_offset` of a write-ahead log without metadata files is damaged.
-    pub fn report_damage(&mut self, end_offset: u64) {
-        if end_offset.min(self.production.end_offset) > self.get_rewrite_offset() {
-            let applied_index = self.port.as_ref().map_or(0, |port| port.applied_index);
-            self.compaction.rewrite_index =
-                applied_index.max(self.get_log_progress().last_index) + 2;
-            self.compaction.rewrite_offset = self.production.end_offset;
-        }
-    }
-
-    /// Starts the checkpoints that a shortage of disk space or damage requires. Call it before [`Node::run_ready`].
-    pub fn poll_compaction(&mut self) {
-        let disk = self.environment.disk.as_ref();
-        self.report_damage(disk.map_or(0, |disk| disk.get_damage_end_offset()));
-        self.compact_replicated_role();
-        if self.is_space_low() || self.has_damaged_records() {
-            self.compact_local_roles();
-        }
-    }
-
-    fn compact_replicated_role(&mut self) {
-        let report = self.get_storage_report().join(self.compaction.peer_report);
+    pub(super) fn compact_replicated_role(&mut self) {
+        let report = self
+            .get_status()
+            .get_storage_report()
+            .join(self.compaction.peer_report);
         let Some(port) = &mut self.port else {
             return;
         };
@@ -154,7 +92,7 @@ impl Node {
         if port.get_checkpoint_index() < report.required_index {
             return Some(report.required_index);
         }
-        let count_log_bytes = || self.count_log_bytes(self.get_retained_offset());
+        let count_log_bytes = || self.count_log_bytes(self.get_status().get_retained_offset());
         (port
             .host
             .log
@@ -165,7 +103,7 @@ impl Node {
     }
 
     /// The last pass of a role keeps the records before the payloads that remain.
-    fn compact_local_roles(&mut self) {
+    pub(super) fn compact_local_roles(&mut self) {
         let payload_offsets = self
             .hosts
             .iter()
@@ -183,7 +121,7 @@ impl Node {
                 (self.count_log_bytes(offset)).saturating_sub(self.count_log_bytes(needed_offset));
             let position =
                 match freed_bytes >= MIN_FREED_BYTES.max(2 * storage.retention.get_cycle_bytes()) {
-                    true if self.is_space_low() => needed_offset,
+                    true if self.get_status().is_space_low() => needed_offset,
                     _ => 0,
                 };
             self.hosts[index].force_checkpoint(position.max(self.compaction.rewrite_offset));

@@ -1,19 +1,25 @@
 //! The node: the roles of one process, as a pure state machine.
 
-mod backup;
 mod checked;
 mod compaction;
-mod hints;
+mod input;
+mod inspection;
+mod maintenance;
 mod production;
+mod status;
 
+pub use checked::CheckedNode;
+pub use input::{Input, Setup};
+pub use maintenance::LogMaintenance;
 pub use production::Write;
+pub use status::NodeStatus;
 
 use crate::durable_execution::read_receiving_role;
 use crate::environment::Environment;
 use crate::executor::{RoleExecutor, StepContext};
 use crate::{
-    BackupProcedure, Delivery, FrameStatus, Member, Message, NodeConfig, NodeKind, Output, PartId,
-    PartInfo, Recovery, Refusal, RefusalKind, Rejection, ReplicatedStateMachine, RequestInfo, Role,
+    BackupProcedure, Delivery, Member, Message, NodeConfig, NodeKind, Output, PartId, PartInfo,
+    Recovery, Refusal, RefusalKind, Rejection, ReplicatedStateMachine, RequestInfo,
 };
 use std::{collections::HashMap, io, time::Duration};
 
@@ -147,11 +153,6 @@ impl Node {
             host.services.recovery = None;
             result
         })
-    }
-
-    /// Replaces the membership with one that has further nodes of `#[scalable]` kinds at its end.
-    pub fn set_membership(&mut self, membership: std::sync::Arc<crate::Membership>) {
-        self.environment.config.membership = membership;
     }
 
     fn count_hosts(&self) -> usize {
@@ -385,33 +386,18 @@ impl Node {
         port.get_term().filter(|_| port.start_refusal.is_none())
     }
 
+    /// Returns the node's offsets, counters and problems.
+    pub fn get_status(&self) -> NodeStatus<'_> {
+        NodeStatus { node: self }
+    }
+
+    /// Returns the operations on the node's write-ahead log that no step causes.
+    pub fn maintain_log(&mut self) -> LogMaintenance<'_> {
+        LogMaintenance { node: self }
+    }
+
     /// Returns the replicated role of this node.
     pub fn get_port(&self) -> Option<&ReplicatedStateMachine> {
         self.port.as_ref()
-    }
-
-    /// Returns the state of the role `R`, if this node hosts it. On a follower, a replicated role
-    /// holds the entries applied so far.
-    ///
-    /// # Panics
-    /// If the node has several copies of `R`.
-    pub fn get_role<R: Role>(&mut self) -> Option<&R> {
-        let hosts = self
-            .hosts
-            .iter_mut()
-            .chain(self.port.iter_mut().map(|port| &mut port.host));
-        let mut copies = hosts.filter_map(|host| host.role.state.find_role(R::INFO.id));
-        let role = copies.next()?;
-        assert!(
-            copies.next().is_none(),
-            "`get_role::<{}>()` is ambiguous, because the node has several copies of that role; get the role that includes one",
-            R::INFO.name
-        );
-        role.downcast_ref()
-    }
-
-    /// Lists the frames of all roles, in an order that depends only on the state.
-    pub fn list_frames(&self) -> impl Iterator<Item = FrameStatus<'_>> {
-        self.list_hosts().flat_map(RoleExecutor::list_frames)
     }
 }

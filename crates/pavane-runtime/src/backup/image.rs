@@ -150,9 +150,10 @@ pub(crate) fn import_image(
                         importer.insert(replay_log(directory, create_node())?)
                     }
                 };
-                node.import_entries(&chunk, |offset, record| {
-                    (writer.append(offset, &[record]).map(drop)).map_err(io::Error::other)
-                })?;
+                node.maintain_log()
+                    .import_entries(&chunk, |offset, record| {
+                        (writer.append(offset, &[record]).map(drop)).map_err(io::Error::other)
+                    })?;
             }
             ImageChunk::Trailer(_) => {}
             ImageChunk::Suspensions(json) => {

@@ -104,7 +104,10 @@ impl Storage {
 
     /// Starts writing the changes of `node`, unless a record is in progress, or `may_defer` and the disk is congested.
     pub fn submit_changes(&mut self, node: &mut Node, may_defer: bool) {
-        let progress = node.get_follower_progress().filter(|_| may_defer);
+        let progress = node
+            .get_status()
+            .get_follower_progress()
+            .filter(|_| may_defer);
         self.deferral.record_progress(progress, self.now);
         if self.deferral.is_record_due(self.now)
             && let Some(pending) = self.create_job(node)
@@ -139,23 +142,24 @@ impl Storage {
     }
 
     fn create_job(&mut self, node: &mut Node) -> Option<PendingJob> {
-        let is_voting = node.get_voting() == Some(true) && node.get_port().is_some();
-        let is_joining = node.get_voting() == Some(false) && !self.has_unreplicated_data;
+        let is_voting = node.get_status().get_voting() == Some(true) && node.get_port().is_some();
+        let is_joining =
+            node.get_status().get_voting() == Some(false) && !self.has_unreplicated_data;
         // Read before `take_write`, so that they depend on synced records only.
         let retained_offset =
-            (node.get_retained_offset()).min(self.pinned_offset.unwrap_or(u64::MAX));
-        let checkpoint_offset = node.get_checkpoint_offset();
-        let rewrite_offset = node.get_rewrite_offset();
+            (node.get_status().get_retained_offset()).min(self.pinned_offset.unwrap_or(u64::MAX));
+        let checkpoint_offset = node.get_status().get_checkpoint_offset();
+        let rewrite_offset = node.get_status().get_rewrite_offset();
         let ends_damage =
             self.damage_end_offset < rewrite_offset && retained_offset >= rewrite_offset;
         let intact_checkpoint_offset =
-            (self.has_damage(node) && !ends_damage && node.can_skip_damaged_records())
+            (self.has_damage(node) && !ends_damage && node.get_status().can_skip_damaged_records())
                 .then_some(checkpoint_offset);
         let deletes_files = ends_damage
-            || node.is_space_low()
+            || node.get_status().is_space_low()
                 && self.deleted_offset.replace(retained_offset) != Some(retained_offset);
         let append = node.take_write().map(|write| Append {
-            payload_ranges: node.list_payload_ranges(write.offset),
+            payload_ranges: node.maintain_log().list_payload_ranges(write.offset),
             begins_segment: write.offset == rewrite_offset,
             write,
             checkpoint_offset,
@@ -171,14 +175,14 @@ impl Storage {
                 intact_checkpoint_offset,
                 is_voting,
             },
-            last_index: node.get_log_progress().last_index,
+            last_index: node.get_status().get_log_progress().last_index,
             creation_time: Instant::now(),
         })
     }
 
     /// Whether the log has damage at which the next start would fail.
     pub fn has_damage(&self, node: &Node) -> bool {
-        self.intact_offset < node.get_rewrite_offset()
+        self.intact_offset < node.get_status().get_rewrite_offset()
     }
 
     /// Verifies the log of a stopping `node` once, for at most `timeout`, since only its memory can replace damaged records.
@@ -188,7 +192,8 @@ impl Storage {
             return false;
         }
         let had_damage = self.has_damage(node);
-        node.report_damage(scrubber::find_damage_end(self.reader.clone(), timeout));
+        node.maintain_log()
+            .report_damage(scrubber::find_damage_end(self.reader.clone(), timeout));
         !had_damage && self.has_damage(node)
     }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use pavane_core::Node;
+use pavane_core::{Node, Setup};
 use pavane_wal::{Directory, Options, Writer};
 
 use super::log_disk::LogDisk;
@@ -50,7 +50,7 @@ pub(crate) fn recover_node(
         })?;
         while let Some((offset, record)) = recovery.read_record()? {
             node.recover(offset, &record).map_err(create_error)?;
-            recovery.copy_missing_metadata(|| node.list_payload_ranges(offset))?;
+            recovery.copy_missing_metadata(|| node.maintain_log().list_payload_ranges(offset))?;
         }
         let damaged_ranges = recovery.take_damaged_ranges();
         let writer = recovery.finish()?;
@@ -61,7 +61,7 @@ pub(crate) fn recover_node(
             is_replica,
             damaged_ranges,
         )?;
-        node.set_disk(Box::new(disk));
+        node.configure(Setup::Disk(Box::new(disk)));
         let recovery = history.record_start(writer.get_end_offset())?;
         // A log decides itself whether its other replicas still have the data.
         let has_lost_data = recovery.has_lost_disk

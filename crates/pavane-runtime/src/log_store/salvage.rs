@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
-use pavane_core::{BackupProcedure, Disk, Node, decode, encode};
+use pavane_core::{BackupProcedure, Disk, Node, Setup, decode, encode};
 use pavane_wal::{Directory, Options};
 
 use crate::config::DiskHistory;
@@ -37,7 +37,7 @@ impl Disk for RecordCache {
 }
 
 fn read_gauge(node: &Node, name: &str) -> Option<u64> {
-    let mut gauges = node.list_stored_gauges().into_iter();
+    let mut gauges = node.get_status().list_stored_gauges().into_iter();
     Some(gauges.find(|gauge| gauge.0 == name)?.1)
 }
 
@@ -59,7 +59,7 @@ fn iter_replay_nodes(create_node: impl Fn() -> Node) -> impl Iterator<Item = (No
     [false, true].into_iter().map(move |assumes_genesis| {
         let mut node = create_node();
         if assumes_genesis {
-            node.assume_genesis();
+            node.maintain_log().assume_genesis();
         }
         (node, assumes_genesis)
     })
@@ -130,7 +130,7 @@ fn export_run(
         end_offset = offset + record.len() as u64;
         records.extend((end_offset > run.start).then_some((offset, record)));
     }
-    node.set_disk(Box::new(RecordCache(records)));
+    node.configure(Setup::Disk(Box::new(RecordCache(records))));
     node.start_after_recovery(0, Default::default()).ok()?;
     let mut previous_index = 0;
     let export_chunk = || {
@@ -139,7 +139,9 @@ fn export_run(
             (0_u64, first_index),
             Some(previous_index),
         ));
-        let response = node.call_backup_procedure(BackupProcedure::Export, &request, |_, _| Ok(()));
+        let response =
+            node.maintain_log()
+                .call_backup_procedure(BackupProcedure::Export, &request, |_, _| Ok(()));
         let (index, chunk): (u64, Vec<u8>) = decode(&response.ok()?).ok()?;
         previous_index = (index > previous_index).then_some(index)?;
         Some(chunk)
@@ -156,7 +158,9 @@ pub(crate) fn supply_salvaged_entries(
 ) {
     let paths = Directory::list_corrupt_directories(path).unwrap_or_default();
     if let Some(path) = paths.last()
-        && let Ok(request_index) = node.find_backup_request(BackupProcedure::Import)
+        && let Ok(request_index) = node
+            .get_status()
+            .find_backup_request(BackupProcedure::Import)
     {
         let runs = list_last_runs(path).into_iter();
         for chunk in runs

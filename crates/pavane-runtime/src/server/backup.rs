@@ -74,7 +74,7 @@ impl Server {
         let result = match reply {
             Ok(Reply::Result(result)) => Ok(result.into()),
             Ok(Reply::Procedure(procedure, payload)) => {
-                match self.node.find_backup_request(procedure) {
+                match self.node.get_status().find_backup_request(procedure) {
                     Ok(index) => return self.node.handle_request(token, index, &payload),
                     Err(error) => Err(error.to_string()),
                 }
@@ -195,11 +195,11 @@ impl Server {
             return Err("another backup holds it".to_owned());
         }
         let timeout = Duration::from_millis(timeout_ms).min(MAX_HOLD_TIMEOUT);
-        let start_offset =
-            (self.node.get_retained_offset()).max(self.storage.reader.get_offsets().start);
+        let start_offset = (self.node.get_status().get_retained_offset())
+            .max(self.storage.reader.get_offsets().start);
         self.backups.hold = Some((hold_id, self.now + timeout));
         (self.backups.pins).insert(hold_id, (start_offset, self.now + PIN_TIMEOUT));
-        Ok(start_offset..self.node.get_end_offset())
+        Ok(start_offset..self.node.get_status().get_end_offset())
     }
 
     /// Returns no record while the first is being synced.

@@ -73,10 +73,10 @@ impl Server {
             (None, true) => Some(DISABLED_PROBLEM),
             (Some(_), false) => {
                 // A moved replica gets its data from its group.
-                let is_waiting = self.node.get_voting() == Some(false)
+                let is_waiting = self.node.get_status().get_voting() == Some(false)
                     && self.entry.generation == 0
                     && !self.has_leader_entries();
-                (is_waiting || !self.node.is_started()).then_some(UNCREATED_PROBLEM)
+                (is_waiting || !self.node.get_status().is_started()).then_some(UNCREATED_PROBLEM)
             }
             (None, false) => None,
         }

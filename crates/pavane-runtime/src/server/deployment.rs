@@ -8,7 +8,7 @@ mod maintenance;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pavane_core::{Membership, NodeKind, ReplicatedStateMachine, System};
+use pavane_core::{Input, Membership, NodeKind, ReplicatedStateMachine, System};
 
 use super::Server;
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
@@ -263,7 +263,8 @@ impl Server {
             return Ok(());
         }
         tracing::info!(node = %self.entry.name, changed_node_count = changed_indices.len(), "the placement changed");
-        self.node.set_membership(membership.clone());
+        self.node
+            .handle_input(Input::Membership(membership.clone()));
         self.membership = membership;
         if let Some(names) = &mut self.node_names {
             *names = manifest
@@ -290,7 +291,7 @@ impl Server {
     pub(super) fn expire_request_pause(&mut self) {
         let deadline = &mut self.deployment.request_pause_deadline;
         if deadline.take_if(|deadline| *deadline <= self.now).is_some() {
-            self.node.set_sealed_procedures(&[]);
+            self.node.handle_input(Input::SealedProcedures(&[]));
             self.deployment.drain_record.erase_seal();
         }
     }
@@ -359,7 +360,7 @@ impl Server {
                     false => self.deployment.drain_record.store_seal(ttl)?,
                 }
                 self.deployment.request_pause_deadline = Some(self.now.saturating_add(ttl));
-                self.node.set_sealed_procedures(&origins);
+                self.node.handle_input(Input::SealedProcedures(&origins));
                 self.expire_request_pause();
             }
             ControlRequest::InstallCertificates(certificates) => {
@@ -370,8 +371,13 @@ impl Server {
             placement: self.deployment.placement.clone(),
             build: self.deployment.build.clone(),
             has_incomplete_log: self.storage.get_status().is_incomplete,
-            is_intact_voter: self.node.get_voting() == Some(true)
-                && self.node.list_gauges().get("log_damaged_entries") <= Some(&0),
+            is_intact_voter: self.node.get_status().get_voting() == Some(true)
+                && self
+                    .node
+                    .get_status()
+                    .list_gauges()
+                    .get("log_damaged_entries")
+                    <= Some(&0),
             acceptance_time_ms: self.storage.get_status().acceptance_time_ms,
             has_current_disk: self.storage.get_status().is_active,
             permit_request: self.storage.get_status().permit_request,

@@ -83,8 +83,8 @@ impl Server {
     /// Whether this replica must open again without its log.
     pub(super) fn is_log_replacement_due(&mut self) -> bool {
         self.stop_time.is_none()
-            && self.node.get_voting() == Some(false)
-            && (self.node.list_gauges()).contains_key("log_unproven_divergence")
+            && self.node.get_status().get_voting() == Some(false)
+            && (self.node.get_status().list_gauges()).contains_key("log_unproven_divergence")
             && self.divergence.poll_group(self.now)
     }
 

@@ -3,6 +3,7 @@
 //! Such a replica could win an election and start durable instances. It needs the vote of a sealed one, so each
 //! message of a sealed replica to its group follows a [`Packet::Seal`].
 
+use pavane_core::Input;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,7 +25,9 @@ impl Server {
     pub(super) fn follow_seal(&mut self, ttl: Duration) {
         if self.deployment.drain_record.follow_seal(ttl) {
             self.deployment.request_pause_deadline = Some(self.now.saturating_add(ttl));
-            (self.node).set_sealed_procedures(&self.deployment.system.list_durable_origins());
+            (self.node).handle_input(Input::SealedProcedures(
+                &self.deployment.system.list_durable_origins(),
+            ));
             self.expire_request_pause();
         }
     }

@@ -3,6 +3,7 @@
 //! Between two replicas, each part of a long message is a sign of life for both, since it can delay the
 //! heartbeats for longer than their timeouts.
 
+use pavane_core::Input;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -49,12 +50,14 @@ impl Server {
         let queued_bytes = self
             .peers
             .get_queued_bytes(&mut self.connections, node_index);
-        self.node
-            .set_congested(node_index, queued_bytes >= CONGESTED_BYTES);
+        self.node.handle_input(Input::Congestion {
+            node_index,
+            is_congested: queued_bytes >= CONGESTED_BYTES,
+        });
     }
 
     pub(super) fn update_congestion(&mut self) {
-        for node_index in self.node.list_congested_nodes().to_vec() {
+        for node_index in self.node.get_status().list_congested_nodes().to_vec() {
             self.measure_congestion(node_index);
         }
     }
@@ -86,7 +89,7 @@ impl Server {
             self.send_packet(node_index, Packet::PartialDelivery, Bytes::new());
         }
         if !self.may_have_faster_link(node_index) {
-            self.node.record_partial_input(node_index);
+            self.node.handle_input(Input::PartialInput(node_index));
         }
     }
 
@@ -102,6 +105,6 @@ impl Server {
     /// Handles a [`Packet::PartialDelivery`] of the peer `node_index`.
     pub(super) fn record_partial_delivery(&mut self, node_index: usize) {
         self.long_messages.slow_times.insert(node_index, self.now);
-        self.node.record_partial_delivery(node_index);
+        self.node.handle_input(Input::PartialDelivery(node_index));
     }
 }

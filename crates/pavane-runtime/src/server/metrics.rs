@@ -156,7 +156,7 @@ impl Exposition {
 impl Server {
     /// Returns the gauges that both the status and the metrics have.
     pub(super) fn list_gauges(&self) -> BTreeMap<&'static str, u64> {
-        let mut gauges = self.node.list_gauges();
+        let mut gauges = self.node.get_status().list_gauges();
         gauges.extend(
             self.shortage_monitor
                 .iter()
@@ -187,7 +187,7 @@ impl Server {
             (
                 "frames",
                 "Frames in all roles",
-                self.node.count_frames() as f64,
+                self.node.get_status().count_frames() as f64,
             ),
             (
                 "pending_requests",
@@ -228,7 +228,8 @@ impl Server {
                 "wal_retained_bytes",
                 "Bytes of the write-ahead log that compaction has not freed",
                 (metrics.initial_log_offset + metrics.log_bytes)
-                    .saturating_sub(self.node.get_retained_offset()) as f64,
+                    .saturating_sub(self.node.get_status().get_retained_offset())
+                    as f64,
             ),
             (
                 "wal_deferred_bytes",

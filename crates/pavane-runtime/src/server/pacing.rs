@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use pavane_core::{BatchCounts, BatchSchedule};
+use pavane_core::{BatchCounts, BatchSchedule, Input};
 
 use super::Server;
 use crate::network::Announcement;
@@ -27,17 +27,20 @@ impl Server {
             .pacer
             .update_interval(self.now, connections.is_leader);
         let interval = connections.pacer.get_interval();
-        self.node.set_batch_interval(interval);
+        self.node.handle_input(Input::BatchInterval(interval));
         connections
             .schedules
             .update_holds(self.start_time.elapsed(), |group_index, is_held| {
-                self.node.set_group_held(group_index, is_held)
+                self.node.handle_input(Input::GroupHold {
+                    group_index,
+                    is_held,
+                })
             });
     }
 
     /// Reports the rounds that have ended in this turn, and those that have begun.
     pub(super) fn record_rounds(&mut self) {
-        let counts = self.node.get_batch_counts();
+        let counts = self.node.get_status().get_batch_counts();
         let previous = std::mem::replace(&mut self.rounds.counts, counts);
         let start_times = &mut self.rounds.start_times;
         if !self.node.get_port().is_some_and(|port| port.is_running()) {
@@ -72,7 +75,11 @@ impl Server {
     /// that batch. The turn that takes it reads first, so waking earlier would gain nothing.
     pub(super) fn get_read_time(&self) -> Option<Duration> {
         let port = self.node.get_port().filter(|port| port.is_running())?;
-        let wake_time = self.node.get_batch_schedule().find_wake_time(self.now);
+        let wake_time = self
+            .node
+            .get_status()
+            .get_batch_schedule()
+            .find_wake_time(self.now);
         // During a round, a few turns overlap the next batch's steps with the replication.
         let pacer = &self.connections.pacer;
         let wait = match port.has_batch() {
@@ -84,7 +91,7 @@ impl Server {
 
     /// Returns the future batches. A late round does not end the peers' holds, since a loaded machine needs them most.
     pub(super) fn predict_schedule(&self) -> BatchSchedule {
-        let schedule = self.node.get_batch_schedule();
+        let schedule = self.node.get_status().get_batch_schedule();
         let period = schedule.period.max(self.connections.pacer.get_interval());
         let delay = self.now.checked_sub(schedule.next_time);
         let past_count =

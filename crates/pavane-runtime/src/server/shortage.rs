@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pavane_core::{Shortage, ShortageLevel, StorageReport};
+use pavane_core::{Input, Shortage, ShortageLevel, StorageReport};
 
 use super::Server;
 use crate::memory_limits::{MemoryLimits, measure_resident_bytes};
@@ -146,21 +146,23 @@ impl Server {
             monitor.own_shortage = Shortage {
                 memory: monitor.measure_memory(
                     resident_bytes,
-                    self.node.estimate_state_bytes(),
+                    self.node.get_status().estimate_state_bytes(),
                     self.now,
                 ),
-                disk: self.node.measure_disk_shortage(),
+                disk: self.node.maintain_log().measure_disk_shortage(),
             };
-            monitor.is_urgent =
-                monitor.own_shortage != Shortage::default() || self.node.is_space_low();
+            monitor.is_urgent = monitor.own_shortage != Shortage::default()
+                || self.node.get_status().is_space_low();
         }
         let shortage = monitor.own_shortage;
         monitor.reports.retain(|_, report| report.2 > self.now);
         let reports = monitor.reports.values().map(|report| report.0);
         self.node
-            .set_shortage(reports.fold(shortage, Shortage::join));
+            .handle_input(Input::Shortage(reports.fold(shortage, Shortage::join)));
         let reports = monitor.reports.values().map(|report| report.1);
-        (self.node).set_peer_report(reports.fold(StorageReport::default(), StorageReport::join));
+        (self.node).handle_input(Input::PeerReport(
+            reports.fold(StorageReport::default(), StorageReport::join),
+        ));
         let is_reported = is_due
             && (was_urgent
                 || monitor.is_urgent
@@ -176,7 +178,7 @@ impl Server {
             ));
         }
         if is_reported {
-            let storage = self.node.get_storage_report();
+            let storage = self.node.get_status().get_storage_report();
             for node_index in self.membership.list_groups()[self.group_index]
                 .nodes
                 .clone()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pavane_core::{Mode, Node, NodeConfig, NodeKind, System};
+use pavane_core::{Mode, Node, NodeConfig, NodeKind, Setup, System};
 
 use super::deployment::{Deployment, create_membership};
 use super::divergence::DivergenceState;
@@ -97,13 +97,13 @@ impl Server {
         let rank = manifest.rank_replicas()[node_index] as u32;
         let create_node = || {
             let mut node = Node::new(kind, config.clone());
-            node.set_rank(rank);
-            node.set_local_group_count(local_groups.len());
-            node.set_worker_pool(crate::workers::create_worker_pool());
+            node.configure(Setup::Rank(rank));
+            node.configure(Setup::LocalGroupCount(local_groups.len()));
+            node.configure(Setup::WorkerPool(crate::workers::create_worker_pool()));
             if settings.disk_limit_bytes < u64::MAX {
-                node.set_disk_limit(settings.disk_limit_bytes);
+                node.configure(Setup::DiskLimit(settings.disk_limit_bytes));
             }
-            node.set_suspensions(&suspension_file.suspensions);
+            node.configure(Setup::Suspensions(&suspension_file.suspensions));
             node
         };
         let replica_group = is_replica.then(|| ReplicaGroup::new(directory, &manifest, &entry));
@@ -174,7 +174,7 @@ impl Server {
             ),
             router: Router::new(settings.probe_timeout),
             clients: Clients::new(
-                node.list_client_requests(),
+                node.get_status().list_client_requests(),
                 &settings,
                 control.waker.clone(),
             ),

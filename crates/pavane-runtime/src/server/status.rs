@@ -41,8 +41,8 @@ impl Server {
             .map(|_| "the node is stopping")
             .or_else(|| self.get_permit_problem())
             .or((self.deployment.request_pause_deadline).map(|_| "the cluster is being drained"))
-            .or((!self.node.is_started()).then_some(LOST_DATA_PROBLEM))
-            .or(self.node.get_problem())
+            .or((!self.node.get_status().is_started()).then_some(LOST_DATA_PROBLEM))
+            .or(self.node.get_status().get_problem())
     }
 
     /// The roles of a replica report no stalled write, since it keeps appending in memory.
@@ -56,7 +56,7 @@ impl Server {
     }
 
     pub(super) fn is_serving(&self) -> bool {
-        self.describe_problem().is_none() && self.node.get_voting() != Some(false)
+        self.describe_problem().is_none() && self.node.get_status().get_voting() != Some(false)
     }
 
     fn list_nodes(&self, kind: &str) -> NodeList {
@@ -97,13 +97,14 @@ impl Server {
                 .get_port()
                 .map(|_| self.node.get_leadership().is_some()),
             term: self.node.get_leadership(),
-            is_voting: match self.node.is_started() {
-                true => self.node.get_voting(),
+            is_voting: match self.node.get_status().is_started() {
+                true => self.node.get_status().get_voting(),
                 false => self.node.get_port().map(|_| false),
             },
             problem: self.describe_problem(),
             procedures: self
                 .node
+                .get_status()
                 .list_client_requests()
                 .iter()
                 .map(|info| info.name.to_owned())
@@ -114,8 +115,8 @@ impl Server {
                 .map(|(name, value)| (name.to_owned(), value))
                 .collect(),
             rewrite_progress: self.get_rewrite_progress(),
-            frame_count: self.node.count_frames(),
-            has_durable_work: self.node.has_durable_work(),
+            frame_count: self.node.get_status().count_frames(),
+            has_durable_work: self.node.get_status().has_durable_work(),
             stuck_instances: self.list_stuck_instances(),
             suspended_instances: self.suspension_file.suspensions.list_instances(),
             broken_links: (self.peers.list_broken_links())
@@ -133,6 +134,7 @@ impl Server {
         let mut instances = BTreeMap::new();
         for status in self
             .node
+            .get_status()
             .list_blocked_frames(STUCK_SECONDS)
             .filter(|status| {
                 status.is_paused || matches!(status.wait, Wait::Message | Wait::Condition)

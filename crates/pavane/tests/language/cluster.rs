@@ -1,7 +1,7 @@
 //! Production nodes with a clock, disks and a network that a test controls.
 
 use pavane::__private::{
-    Membership, Message, Mode, Node, NodeConfig, Output, Parameters, Suspensions,
+    Membership, Message, Mode, Node, NodeConfig, Output, Parameters, Setup, Suspensions,
 };
 use pavane::bytes::Bytes;
 use pavane::{Call, NodeKind, Refusal, System};
@@ -65,7 +65,7 @@ impl Cluster {
             };
             let mut node = Node::new(&kind, config);
             if let Some(suspensions) = suspensions {
-                node.set_suspensions(suspensions);
+                node.configure(Setup::Suspensions(suspensions));
             }
             for (offset, record) in log {
                 node.recover(*offset, record)?;
@@ -137,7 +137,10 @@ impl Cluster {
 
     /// Returns the number of frames on each node.
     pub fn count_frames(&self) -> Vec<usize> {
-        self.nodes.iter().map(Node::count_frames).collect()
+        self.nodes
+            .iter()
+            .map(|node| node.get_status().count_frames())
+            .collect()
     }
 }
 

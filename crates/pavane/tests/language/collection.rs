@@ -210,7 +210,12 @@ fn a_message_to_an_ended_frame_is_reclaimed_after_a_restart_and_never_runs() {
     cluster.deliver_messages(|_| true);
     assert_eq!(cluster.count_frames(), [0; 4]);
     assert_eq!(*cluster.nodes[1].get_role::<Peer>().unwrap().stored, 0);
-    assert!(!cluster.nodes.iter().any(|node| node.has_durable_work()));
+    assert!(
+        !cluster
+            .nodes
+            .iter()
+            .any(|node| node.get_status().has_durable_work())
+    );
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::case::*;
 use crate::cluster::Cluster;
+use pavane::__private::Input;
 
 choreography! {
     protocol Orders;
@@ -36,12 +37,19 @@ choreography! {
 fn set_sealed(cluster: &mut Cluster, is_sealed: bool) {
     let origins = is_sealed.then(|| describe_system().list_durable_origins());
     for node in &mut cluster.nodes {
-        node.set_sealed_procedures(origins.as_deref().unwrap_or_default());
+        node.handle_input(Input::SealedProcedures(
+            origins.as_deref().unwrap_or_default(),
+        ));
     }
 }
 
 fn list_busy_nodes(cluster: &Cluster) -> Vec<bool> {
-    Vec::from_iter(cluster.nodes.iter().map(|node| node.has_durable_work()))
+    Vec::from_iter(
+        cluster
+            .nodes
+            .iter()
+            .map(|node| node.get_status().has_durable_work()),
+    )
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::case::*;
 use crate::cluster::Cluster;
+use pavane::__private::Input;
 
 choreography! {
     protocol Reservations;
@@ -31,7 +32,7 @@ fn measure_timeout(period: Duration, is_graceful: bool) -> Duration {
         }
         if uptime.as_millis().is_multiple_of(period.as_millis()) {
             if is_graceful {
-                cluster.nodes[0].handle_stop_request();
+                cluster.nodes[0].handle_input(Input::StopRequest);
                 cluster.advance_time(Duration::ZERO);
             }
             cluster = Cluster::recover(describe_system(), nodes::hotel(), cluster.logs).unwrap();

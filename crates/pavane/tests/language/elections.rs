@@ -2,6 +2,7 @@
 
 use crate::case::*;
 use crate::cluster::Cluster;
+use pavane::__private::Input;
 
 choreography! {
     protocol Banking;
@@ -38,7 +39,10 @@ fn is_expired(request: impl pavane::Call, lost_count: usize) -> bool {
     cluster.send_request(0, request);
     let messages = cluster.in_flight.drain(lost_count..);
     let headers = Vec::from_iter(messages.map(|message| message.header));
-    cluster.nodes[0].handle_leader_change(Member::from_group(0), &headers);
+    cluster.nodes[0].handle_input(Input::LeaderChange {
+        group: Member::from_group(0),
+        delivered_headers: &headers,
+    });
     cluster.advance_time(Duration::ZERO);
     !cluster.responses.is_empty()
 }

@@ -4,8 +4,8 @@
 //! mailboxes of the node as well.
 
 use pavane::__private::{
-    ActionKind, Call, Delivery, Member, Membership, Message, Mode, Node, NodeConfig, NodeKind,
-    Output, PartId, System, decode, encode,
+    ActionKind, Call, CheckedNode, Delivery, Member, Membership, Message, Mode, Node, NodeConfig,
+    NodeKind, Output, PartId, System, decode, encode,
 };
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -37,7 +37,7 @@ pub struct Explorer {
     node_count: usize,
     requests: Vec<(&'static str, Vec<u8>)>,
     faults: Faults,
-    nodes: Vec<Node>,
+    nodes: Vec<CheckedNode>,
 }
 
 impl Explorer {
@@ -168,14 +168,15 @@ impl Explorer {
                 },
                 volatile_fields: Vec::new(),
             };
-            self.nodes.push(Node::new(&self.kind, config));
+            self.nodes
+                .push(CheckedNode::from(Node::new(&self.kind, config)));
             self.nodes[node_index].start(0).unwrap();
             self.collect_outputs(&mut state, node_index);
         }
         state
     }
 
-    fn send_request(node: &mut Node, requests: &[(&str, Vec<u8>)], index: usize) {
+    fn send_request(node: &mut CheckedNode, requests: &[(&str, Vec<u8>)], index: usize) {
         let (name, payload) = &requests[index];
         let request_index = node
             .list_requests()
@@ -234,7 +235,7 @@ impl Explorer {
         &mut self,
         state: &State,
         node_index: usize,
-        input: impl Fn(&mut Node),
+        input: impl Fn(&mut CheckedNode),
     ) -> Vec<State> {
         let (mut successors, mut pending) = (Vec::new(), vec![Vec::new()]);
         while let Some(choices) = pending.pop() {

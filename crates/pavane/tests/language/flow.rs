@@ -158,7 +158,12 @@ fn a_blocked_receiver_pauses_its_sender_and_then_gets_every_message_once() {
     cluster.send_request(1, open_gate::Request {});
     cluster.run_for(DELAY * 110);
     assert_eq!(get_stored(&mut cluster, 1), 100);
-    assert!(!cluster.nodes.iter().any(|node| node.has_durable_work()));
+    assert!(
+        !cluster
+            .nodes
+            .iter()
+            .any(|node| node.get_status().has_durable_work())
+    );
 }
 
 #[test]
@@ -254,7 +259,7 @@ fn messages_to_a_member_that_returned_are_dropped_after_a_restart_too() {
     assert_eq!(get_last_record_bytes(&cluster, 2), record_bytes);
     assert!(get_stored(&mut cluster, 1) >= 200);
     assert_eq!(get_stored(&mut cluster, 2), 0);
-    assert!(!cluster.nodes[2].has_durable_work());
+    assert!(!cluster.nodes[2].get_status().has_durable_work());
 }
 
 #[test]
@@ -272,10 +277,15 @@ fn deferred_messages_do_not_retain_a_frame_that_nothing_else_reaches() {
     let count = MAILBOX_LIMIT * 3;
     cluster.send_request(0, send_burst::Request { count });
     cluster.run_for(DELAY);
-    assert!(cluster.nodes[0].has_durable_work());
+    assert!(cluster.nodes[0].get_status().has_durable_work());
     cluster.run_for(ABANDON_TIMEOUT * 2);
     assert_eq!(cluster.count_frames(), [0; 3]);
-    assert!(!cluster.nodes.iter().any(|node| node.has_durable_work()));
+    assert!(
+        !cluster
+            .nodes
+            .iter()
+            .any(|node| node.get_status().has_durable_work())
+    );
 }
 
 #[test]

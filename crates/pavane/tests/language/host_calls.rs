@@ -1,7 +1,7 @@
 //! The ids of host calls, and the moment at which a completion is confirmed.
 
 use crate::cluster::Cluster;
-use pavane::__private::{Membership, Mode, Node, NodeConfig, Output};
+use pavane::__private::{Membership, Mode, Node, NodeConfig, Output, Setup};
 use pavane::host::{HostCall, HostReply, HostRequest, PendingCall, call_host};
 use pavane::prelude::*;
 use pavane::{Call, NodeKind};
@@ -168,7 +168,7 @@ fn completion_for_a_suspended_caller_is_not_confirmed() {
         Cluster::start(describe_system(), nodes::server(), 1),
         Rc::default(),
     );
-    cluster.nodes[0].set_suspensions(&suspensions);
+    cluster.nodes[0].configure(Setup::Suspensions(&suspensions));
     send_request(&mut cluster.nodes[0], divide::Request {});
     let write = cluster.nodes[0].take_write().unwrap();
     cluster.nodes[0].handle_synced(write.offset + write.bytes.len() as u64);

@@ -1,7 +1,7 @@
 //! Roles, triggers, and protocols that use each other.
 
 use crate::case::*;
-use pavane::__private::{Call, Protocol};
+use pavane::__private::{Call, Protocol, Setup};
 
 mod counter {
     use crate::case::*;
@@ -184,7 +184,7 @@ fn a_keyed_timer_counts_from_input_that_was_read_after_the_clock() {
     use std::time::Duration;
     let mut cluster =
         crate::cluster::Cluster::start(case::describe_system(), case::nodes::clock(), 1);
-    cluster.nodes[0].set_clock(|| Duration::from_millis(60));
+    cluster.nodes[0].configure(Setup::Clock(Box::new(|| Duration::from_millis(60))));
     for elapsed_ms in [0, 159, 101] {
         cluster.advance_time(Duration::from_millis(elapsed_ms));
         cluster.send_request(0, case::renew::Request {});

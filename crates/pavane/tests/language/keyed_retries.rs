@@ -37,7 +37,9 @@ fn retries_of_a_keyed_call_do_not_grow_the_state_and_all_get_the_result() {
     let [first_length, last_length] = [1, 100].map(|retry_count| {
         cluster.run_for(DELAY * retry_count);
         let mut state = Vec::new();
-        cluster.nodes[0].encode_state(&mut state);
+        let mut node = pavane::__private::CheckedNode::from(cluster.nodes.remove(0));
+        node.encode_state(&mut state);
+        cluster.nodes.insert(0, node.into_node());
         state.len()
     });
     assert!(

@@ -2,7 +2,7 @@
 
 use crate::case::*;
 use crate::cluster::Cluster;
-use pavane::__private::Suspensions;
+use pavane::__private::{Setup, Suspensions};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
@@ -76,7 +76,7 @@ fn a_keyed_instance_does_not_return_into_a_failed_scope() {
 /// Returns whether the panic of `request` after its call suspends an instance.
 fn is_panic_attributed(request: impl pavane::Call) -> bool {
     let (mut cluster, suspensions) = (start_cluster(), Rc::new(Suspensions::default()));
-    cluster.nodes[0].set_suspensions(&suspensions);
+    cluster.nodes[0].configure(Setup::Suspensions(&suspensions));
     cluster.send_request(0, request);
     let finish = || cluster.send_request(0, finish_load::Request { is_owner: true });
     catch_unwind(AssertUnwindSafe(finish)).unwrap_err();

@@ -124,7 +124,10 @@ mod replicated {
         // The first requests time out, and leave their slots to the last.
         cluster.advance_time(DELAY / 2);
         cluster.responses.clear();
-        cluster.nodes[0].handle_leader_change(Member::from_group(0), &[]);
+        cluster.nodes[0].handle_input(pavane::__private::Input::LeaderChange {
+            group: Member::from_group(0),
+            delivered_headers: &[],
+        });
         (0..2).for_each(|_| cluster.send_request(0, ask::Request { id: 2 }));
         assert_eq!(cluster.responses, [], "one turn scanned all frames");
         finish_turns(&mut cluster);

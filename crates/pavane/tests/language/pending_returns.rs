@@ -2,7 +2,7 @@
 
 use crate::cluster::{ABANDON_TIMEOUT, Cluster};
 use narrow::{Server, close_scope, describe_system, finish_load, nodes, run_job};
-use pavane::__private::{Resolution, Suspensions};
+use pavane::__private::{Resolution, Setup, Suspensions};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
@@ -70,7 +70,7 @@ fn list_events(cluster: &mut Cluster) -> Vec<String> {
 fn finish_load_during_suspension() -> (Cluster, Rc<Suspensions>) {
     let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
     let suspensions = Rc::new(Suspensions::default());
-    cluster.nodes[0].set_suspensions(&suspensions);
+    cluster.nodes[0].configure(Setup::Suspensions(&suspensions));
     (1..=2).for_each(|id| cluster.send_request(0, run_job::Request { id }));
     catch_unwind(AssertUnwindSafe(|| cluster.run_for(ABANDON_TIMEOUT))).unwrap_err();
     suspensions.suspend_running_frame("a message").unwrap();

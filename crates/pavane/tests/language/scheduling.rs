@@ -2,6 +2,7 @@
 
 use crate::case::*;
 use crate::cluster::{ABANDON_TIMEOUT, Cluster};
+use pavane::__private::Setup;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -108,7 +109,9 @@ fn many_expired_timeouts_fire_over_several_turns() {
 #[test]
 fn a_sleep_and_a_timer_count_from_the_clock_and_not_from_the_start_of_the_turn() {
     let mut cluster = start_cluster();
-    cluster.nodes[0].set_clock(|| Duration::from_secs(CLOCK_SECONDS.load(Ordering::Relaxed)));
+    cluster.nodes[0].configure(Setup::Clock(Box::new(|| {
+        Duration::from_secs(CLOCK_SECONDS.load(Ordering::Relaxed))
+    })));
     cluster.send_request(0, pause_after_work::Request {});
     let expiry_counts = [5, 1].map(|seconds| {
         cluster.advance_time(Duration::from_secs(seconds));

@@ -2,7 +2,7 @@
 
 use crate::case::*;
 use crate::cluster::Cluster;
-use pavane::__private::Suspensions;
+use pavane::__private::{Setup, Suspensions};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
@@ -72,7 +72,7 @@ fn run_leader(cluster: &mut Cluster, second_count: usize) {
 
 /// Runs `cluster` until it panics, and returns the suspensions of its next process.
 fn suspend_instance(mut cluster: Cluster, suspensions: &Rc<Suspensions>) -> Rc<Suspensions> {
-    cluster.nodes[0].set_suspensions(suspensions);
+    cluster.nodes[0].configure(Setup::Suspensions(suspensions));
     catch_unwind(AssertUnwindSafe(|| run_leader(&mut cluster, 20))).unwrap_err();
     suspensions.suspend_running_frame("").unwrap();
     Rc::new(Suspensions::restore(suspensions.list_stored()).unwrap())
@@ -89,7 +89,7 @@ fn take_over(second_count: usize, suspensions: &Rc<Suspensions>) -> Cluster {
 
 fn change_leader(cluster: &mut Cluster, term: u64, suspensions: &Rc<Suspensions>) {
     cluster.send_request(0, step_down::Request {});
-    cluster.nodes[0].set_suspensions(suspensions);
+    cluster.nodes[0].configure(Setup::Suspensions(suspensions));
     cluster.send_request(0, lead::Request { term });
 }
 
@@ -171,7 +171,7 @@ fn suspension_at_a_first_message_ends_only_if_another_leader_has_run_its_step() 
         let mut cluster = send_count(3);
         match is_stale {
             true => cluster.send_request(0, set_divisor::Request {}),
-            false => cluster.nodes[0].set_suspensions(&suspensions),
+            false => cluster.nodes[0].configure(Setup::Suspensions(&suspensions)),
         }
         run_leader(&mut cluster, 2);
         change_leader(&mut cluster, 4, &suspensions);
@@ -192,7 +192,7 @@ fn suspension_of_an_earlier_version_is_listed_as_replicated() {
         let stored = vec![serde_json::from_value(json).unwrap()];
         let suspensions = Rc::new(Suspensions::restore(stored).unwrap());
         let mut cluster = Cluster::start(describe_system(), nodes::replica(), 1);
-        cluster.nodes[0].set_suspensions(&suspensions);
+        cluster.nodes[0].configure(Setup::Suspensions(&suspensions));
         assert!(suspensions.list_instances()[0].is_replicated);
     }
 }

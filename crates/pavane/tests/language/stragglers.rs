@@ -117,7 +117,7 @@ fn stragglers_shed_no_request_and_reach_the_member_after_a_restart() {
     let mut cluster = start_cluster(logs, &[]);
     cluster.run_for(Duration::from_secs(5));
     assert_eq!(*cluster.nodes[3].get_role::<Peer>().unwrap().stored, 40);
-    assert!(!cluster.nodes[0].has_durable_work());
+    assert!(!cluster.nodes[0].get_status().has_durable_work());
 }
 
 fn assert_returning_member_runs_all_rounds(request: impl pavane::Call) {

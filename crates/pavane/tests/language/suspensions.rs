@@ -2,7 +2,7 @@
 
 use crate::case::*;
 use crate::cluster::Cluster;
-use pavane::__private::{Resolution, Suspensions};
+use pavane::__private::{Resolution, Setup, Suspensions};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
@@ -227,7 +227,7 @@ impl RestartedNode {
     }
 
     fn run_through_panic(mut cluster: Cluster, suspensions: Rc<Suspensions>) -> Self {
-        cluster.nodes[0].set_suspensions(&suspensions);
+        cluster.nodes[0].configure(Setup::Suspensions(&suspensions));
         catch_unwind(AssertUnwindSafe(|| cluster.run_for(ATTEMPT_TIMEOUT * 3))).unwrap_err();
         (suspensions.suspend_running_frame("a message")).expect("the panic has no suspension");
         let suspensions = Rc::new(Suspensions::restore(suspensions.list_stored()).unwrap());
@@ -536,7 +536,7 @@ fn a_step_whose_change_has_no_encoding_is_suspended_at_its_second_panic() {
         let suspensions = Rc::new(Suspensions::default());
         suspensions.encodes_each_step.set(has_encoding_panic);
         cluster = Cluster::recover(describe_system(), nodes::server(), cluster.logs).unwrap();
-        cluster.nodes[0].set_suspensions(&suspensions);
+        cluster.nodes[0].configure(Setup::Suspensions(&suspensions));
         catch_unwind(AssertUnwindSafe(|| cluster.run_for(ATTEMPT_TIMEOUT))).unwrap_err();
         assert_eq!(
             suspensions.suspend_running_frame("").is_some(),

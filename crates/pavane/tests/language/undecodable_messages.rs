@@ -2,7 +2,7 @@
 
 use crate::case::*;
 use crate::cluster::Cluster;
-use pavane::__private::{Resolution, Suspensions};
+use pavane::__private::{Resolution, Setup, Suspensions};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
@@ -52,7 +52,7 @@ choreography! {
 fn run_node(cluster: &mut Cluster, suspensions: &mut Rc<Suspensions>) -> usize {
     let mut panic_count = 0;
     for _ in 0..60 {
-        cluster.nodes[0].set_suspensions(suspensions);
+        cluster.nodes[0].configure(Setup::Suspensions(suspensions));
         let result = catch_unwind(AssertUnwindSafe(|| {
             while let Some(message) = cluster.in_flight.pop_front() {
                 _ = cluster.nodes[0].handle_message(message);
@@ -83,13 +83,13 @@ fn assert_resolution_ends_instance(request: impl pavane::Call, resolution: Resol
     cluster.send_request(0, pay_at_once::Request { value: 5 });
     assert_eq!(run_node(&mut cluster, suspensions), 0);
     // Only the operator may drop the message.
-    assert!(cluster.nodes[0].has_durable_work());
+    assert!(cluster.nodes[0].get_status().has_durable_work());
     let instances = suspensions.list_instances();
     assert_eq!(instances.len(), 1, "no instance is suspended");
     suspensions.resolve_instance(&instances[0].id, resolution);
     assert_eq!(run_node(&mut cluster, suspensions), 0);
     assert_eq!(suspensions.list_instances(), []);
-    assert!(!cluster.nodes[0].has_durable_work());
+    assert!(!cluster.nodes[0].get_status().has_durable_work());
     assert_eq!(*cluster.nodes[0].get_role::<Payee>().unwrap().balance, 5);
 }
 

@@ -82,7 +82,12 @@ fn assert_order_completes(mut cluster: Cluster) {
         (stored, cluster.count_frames()),
         (vec![1, 0, 1], vec![0; 3])
     );
-    assert!(!cluster.nodes.iter().any(|node| node.has_durable_work()));
+    assert!(
+        !cluster
+            .nodes
+            .iter()
+            .any(|node| node.get_status().has_durable_work())
+    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::case::*;
 use crate::cluster::{Cluster, get_receiver};
-use pavane::__private::Suspensions;
+use pavane::__private::{Setup, Suspensions};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
@@ -182,7 +182,7 @@ fn only_the_panics_of_durable_callers_suspend_an_instance_with_mixed_callers() {
     for failing_index in 0..8 {
         let (mut cluster, mut ids) = (start_cluster(), Vec::from_iter(0..8));
         let suspensions = Rc::new(Suspensions::default());
-        cluster.nodes[0].set_suspensions(&suspensions);
+        cluster.nodes[0].configure(Setup::Suspensions(&suspensions));
         ids[failing_index] = FAILING_ID;
         start_keyed_callers(&mut cluster, &ids);
         catch_unwind(AssertUnwindSafe(|| finish_jobs(&mut cluster))).unwrap_err();

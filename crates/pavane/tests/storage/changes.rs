@@ -103,7 +103,7 @@ fn recover_owner(log: Log, checkpoint_bytes: u64) -> Cluster {
 
 #[track_caller]
 fn assert_restart_keeps_fields(cluster: &mut Cluster, history: &[u8]) {
-    let retained_offset = cluster.nodes[0].get_retained_offset();
+    let retained_offset = cluster.nodes[0].get_status().get_retained_offset();
     cluster.logs[0].retain(|(offset, record)| offset + record.len() as u64 > retained_offset);
     let mut restarted = recover_owner(cluster.logs[0].clone(), 1 << 20);
     let expected = describe_durable_fields(cluster);

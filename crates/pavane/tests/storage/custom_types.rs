@@ -202,13 +202,13 @@ fn checkpoint_holds_a_field_that_follows_an_oversized_chunk() {
     let mut cluster = plain::start_node(Log::new());
     let change = (1, Some(1));
     cluster.send_request(0, plain::put::Request { change });
-    let first_offset = cluster.nodes[0].get_checkpoint_offset();
+    let first_offset = cluster.nodes[0].get_status().get_checkpoint_offset();
     // A chunk has at most 4 MiB.
-    while cluster.nodes[0].get_checkpoint_offset() == first_offset {
+    while cluster.nodes[0].get_status().get_checkpoint_offset() == first_offset {
         cluster.send_request(0, plain::set_banner::Request { length: 5 << 20 });
     }
     let (offset, mut log) = (
-        cluster.nodes[0].get_checkpoint_offset(),
+        cluster.nodes[0].get_status().get_checkpoint_offset(),
         cluster.logs.remove(0),
     );
     log.retain(|record| record.0 >= offset);

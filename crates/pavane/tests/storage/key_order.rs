@@ -69,12 +69,12 @@ fn complete_checkpoint(recover: fn(Log) -> (Cluster, usize)) -> (usize, usize) {
         cluster.send_request(0, ascending::write::Request { row_count });
     }
     let (mut cluster, mut write_count) = (recover(cluster.logs.remove(0)).0, 0);
-    while cluster.nodes[0].get_retained_offset() == 0 {
+    while cluster.nodes[0].get_status().get_retained_offset() == 0 {
         cluster.send_request(0, ascending::write::Request { row_count: 0 });
         write_count += 1;
     }
     let mut log = cluster.logs.remove(0);
-    log.retain(|record| record.0 >= cluster.nodes[0].get_retained_offset());
+    log.retain(|record| record.0 >= cluster.nodes[0].get_status().get_retained_offset());
     (write_count, recover(log).1)
 }
 

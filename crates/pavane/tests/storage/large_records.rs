@@ -1,6 +1,7 @@
 //! The entries of a replicated role, with a log that the test controls.
 
 use crate::cluster::Cluster;
+use pavane::__private::Setup;
 use pavane::bytes::Bytes;
 use pavane::{Call, decode};
 
@@ -151,8 +152,9 @@ fn a_replica_that_a_slow_migration_has_deposed_waits_for_that_of_its_successor()
     let mut cluster = Cluster::start(sequence::describe_system(), sequence::nodes::replica(), 1);
     // A minute passes between any two readings of the clock.
     let minutes = std::cell::Cell::new(0);
-    cluster.nodes[0]
-        .set_clock(move || std::time::Duration::from_mins(minutes.replace(minutes.get() + 1)));
+    cluster.nodes[0].configure(Setup::Clock(Box::new(move || {
+        std::time::Duration::from_mins(minutes.replace(minutes.get() + 1))
+    })));
     cluster.send_request(
         0,
         sequence::lead::Request {
@@ -264,7 +266,7 @@ fn a_large_migration_of_an_unreplicated_role_is_split_into_records() {
         let row_count: usize = decode(&cluster.responses.remove(0).unwrap()).unwrap();
         let (mut log, offset) = (
             cluster.logs.remove(0),
-            cluster.nodes[0].get_retained_offset(),
+            cluster.nodes[0].get_status().get_retained_offset(),
         );
         let longest_length = log.iter().map(|record| record.1.len()).max().unwrap();
         assert!(
@@ -285,8 +287,8 @@ fn a_large_migration_of_an_unreplicated_role_is_split_into_records() {
     }
     // The checkpoint that begins in the split record replaces all earlier records.
     let mut cluster = single_sequence::recover_node(&log);
-    let (first_offset, mut expected) = (cluster.nodes[0].get_retained_offset(), 10);
-    while cluster.nodes[0].get_retained_offset() == first_offset {
+    let (first_offset, mut expected) = (cluster.nodes[0].get_status().get_retained_offset(), 10);
+    while cluster.nodes[0].get_status().get_retained_offset() == first_offset {
         cluster.send_request(0, single_sequence::write::Request { length: 2 << 20 });
         expected += 1;
     }

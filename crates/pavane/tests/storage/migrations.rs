@@ -242,8 +242,8 @@ fn the_payloads_of_a_migrated_field_are_retained() {
     // The runtime compacts the log with the first write, before that is synced.
     node.take_write().unwrap();
     let second_offset = log[1].0;
-    assert!(node.get_checkpoint_offset() > second_offset);
-    assert!(node.get_retained_offset() < second_offset);
+    assert!(node.get_status().get_checkpoint_offset() > second_offset);
+    assert!(node.get_status().get_retained_offset() < second_offset);
     archived::run(log, &[]).unwrap();
 }
 

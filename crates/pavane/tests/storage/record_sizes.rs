@@ -88,7 +88,7 @@ fn a_message_after_a_gap_is_recorded_once_and_stays_a_duplicate() {
     cluster = restart_cluster(cluster);
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(get_received_count(&mut cluster, 1), 1000);
-    assert!(!cluster.nodes[0].has_durable_work());
+    assert!(!cluster.nodes[0].get_status().has_durable_work());
 }
 
 #[test]

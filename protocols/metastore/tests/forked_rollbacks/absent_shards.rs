@@ -34,7 +34,10 @@ impl Cluster {
         let node = self
             .simulation
             .get_node(self.find_leader(SEQUENCER).unwrap());
-        node.get_problem().unwrap_or_default().to_owned()
+        node.get_status()
+            .get_problem()
+            .unwrap_or_default()
+            .to_owned()
     }
 
     fn start_absent_replica(&mut self) {
@@ -44,6 +47,7 @@ impl Cluster {
         assert!(
             self.simulation
                 .get_node(GATEWAY)
+                .get_status()
                 .get_problem()
                 .unwrap()
                 .contains(MISMATCH)
@@ -181,7 +185,11 @@ fn damaged_commit_that_an_unproven_disk_lacks_is_not_lost_silently() {
         cluster.run_ticks(3000);
         let response = cluster.simulation.take_response::<read::Request>(token);
         assert!(!matches!(response, Some(Ok(_))), "{response:?}");
-        let problem = cluster.simulation.get_node(GATEWAY).get_problem();
+        let problem = cluster
+            .simulation
+            .get_node(GATEWAY)
+            .get_status()
+            .get_problem();
         refusal_count += usize::from(problem.is_some_and(|text| text.contains("is behind")));
     }
     assert!(refusal_count > 0, "no tick_count reaches the truncation");

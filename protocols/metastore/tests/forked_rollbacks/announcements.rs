@@ -46,7 +46,7 @@ impl Cluster {
             ),
             "response is {response:?}"
         );
-        let problem = self.simulation.get_node(GATEWAY).get_problem();
+        let problem = self.simulation.get_node(GATEWAY).get_status().get_problem();
         assert!(
             problem.is_some_and(|problem| problem.contains(expected)),
             "problem is {problem:?}"

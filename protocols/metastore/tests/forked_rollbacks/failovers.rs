@@ -3,6 +3,7 @@
 use crate::{Cluster, GATEWAY, SHARD};
 use metastore::read;
 use pavane::RecoveryId;
+use pavane_core::Setup;
 
 impl Cluster {
     pub(crate) fn start_with_restart_proofs() -> Self {
@@ -55,7 +56,11 @@ fn leader_that_lacks_a_commit_neither_answers_nor_appends() {
     cluster.run_ticks(3000);
     let response = (cluster.simulation).take_response::<metastore::commit::Request>(token);
     assert!(response.is_none_or(|result| result.is_err()));
-    let problem = cluster.simulation.get_node(GATEWAY).get_problem();
+    let problem = cluster
+        .simulation
+        .get_node(GATEWAY)
+        .get_status()
+        .get_problem();
     assert!(problem.unwrap().contains("is behind the sequencer"));
 }
 
@@ -109,7 +114,7 @@ fn returning_replica_leads_again_only_while_the_sequencer_serves() {
     let first_leader = cluster.find_leader(SHARD).unwrap();
     cluster.simulation.kill_node(first_leader);
     for index in SHARD.filter(|&index| index != first_leader) {
-        cluster.simulation.get_node(index).set_rank(1);
+        cluster.simulation.get_node(index).configure(Setup::Rank(1));
     }
     cluster.run_ticks(3000);
     crate::SEQUENCER.for_each(|index| cluster.simulation.kill_node(index));
@@ -165,7 +170,11 @@ fn fail_over_to_earlier_session(has_commit: bool) -> Cluster {
 fn leader_with_a_replaced_session_reports_the_rollback() {
     let mut cluster = fail_over_to_earlier_session(true);
     assert_eq!(read_value(&mut cluster), None);
-    let problem = cluster.simulation.get_node(GATEWAY).get_problem();
+    let problem = cluster
+        .simulation
+        .get_node(GATEWAY)
+        .get_status()
+        .get_problem();
     assert!(
         problem.is_some_and(|problem| problem.contains("is behind the sequencer")),
         "problem is {problem:?}"

@@ -82,7 +82,13 @@ fn start_with_missed_slice(transaction: &commit::Request) -> (Cluster, u64) {
     let mut cluster = Cluster::start_with_groups(&[("shard", 1)]);
     cluster.commit_until_answered(&create_commit(1, 2));
     let token = cluster.simulation.send_request(GATEWAY, transaction);
-    while cluster.simulation.get_node(LAGGING_SHARD).list_gauges()["prepared_transactions"] == 0 {
+    while cluster
+        .simulation
+        .get_node(LAGGING_SHARD)
+        .get_status()
+        .list_gauges()["prepared_transactions"]
+        == 0
+    {
         cluster.run_ticks(1);
     }
     cluster.run_ticks(3);
@@ -92,7 +98,11 @@ fn start_with_missed_slice(transaction: &commit::Request) -> (Cluster, u64) {
     let Some(Ok(CommitResponse::Committed { version, .. })) = response else {
         panic!("response is {response:?}");
     };
-    let gauges = cluster.simulation.get_node(LAGGING_SHARD).list_gauges();
+    let gauges = cluster
+        .simulation
+        .get_node(LAGGING_SHARD)
+        .get_status()
+        .list_gauges();
     assert_eq!(gauges["prepared_transactions"], 1);
     (cluster, version)
 }

@@ -170,7 +170,7 @@ fn a_release_covers_the_leases_that_were_handed_off_through_a_rolling_restart() 
         .unwrap();
     for node_index in STORAGE_NODES {
         // Only the leases at the other nodes survive.
-        while cluster.get_node(node_index).list_gauges()["held_leases"] > 4 {
+        while cluster.get_node(node_index).get_status().list_gauges()["held_leases"] > 4 {
             cluster.run_tick();
         }
         cluster.restart_node(node_index);
@@ -344,7 +344,7 @@ fn transfers_outlast_their_outcomes() {
     cluster.run_for(SECOND / 20);
     cluster.isolated_nodes.clear();
     run_partition(&mut cluster, Vec::new());
-    let count_keys = |index| cluster.get_node(index).list_gauges()["keys"];
+    let count_keys = |index| cluster.get_node(index).get_status().list_gauges()["keys"];
     assert_eq!((0..SHARD_COUNT).map(count_keys).sum::<u64>(), 0);
 }
 

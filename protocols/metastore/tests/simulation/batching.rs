@@ -4,7 +4,7 @@ use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::create_put;
 use metastore::{compute_shard_index, describe_system, nodes, read};
 use pavane::{Call, encode};
-use pavane_core::{Membership, Message, Mode, Node, NodeConfig, Output};
+use pavane_core::{Input, Membership, Message, Mode, Node, NodeConfig, Output};
 use pavane_simulation::Simulation;
 use std::{sync::Arc, time::Duration};
 use two_phase_commit::Participant;
@@ -60,12 +60,18 @@ fn requests_of_one_turn_share_messages_of_up_to_64() {
 #[test]
 fn requests_of_several_turns_share_a_message_while_the_shard_is_held() {
     let mut gateway = start_gateway();
-    gateway.set_group_held(0, true);
+    gateway.handle_input(Input::GroupHold {
+        group_index: 0,
+        is_held: true,
+    });
     for request_id in 0..3 {
         send_put_and_read(&mut gateway, request_id);
         assert_eq!(end_turn(&mut gateway), 0);
     }
-    gateway.set_group_held(0, false);
+    gateway.handle_input(Input::GroupHold {
+        group_index: 0,
+        is_held: false,
+    });
     assert_eq!(end_turn(&mut gateway), 1);
 }
 

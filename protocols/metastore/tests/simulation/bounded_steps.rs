@@ -14,7 +14,7 @@ const TRANSACTION_COUNT: u64 = 500;
 const STEP_LIMIT: (&str, u64) = ("step_weight_limit", 20);
 
 fn count_parts(cluster: &mut Cluster) -> u64 {
-    cluster.get_node(0).list_gauges()["prepared_transactions"]
+    cluster.get_node(0).get_status().list_gauges()["prepared_transactions"]
 }
 
 fn list_keys(request_id: u64) -> [String; 2] {
@@ -128,7 +128,8 @@ fn a_restarted_shard_starts_the_timers_of_its_leases_in_bounded_steps() {
         });
     }
     cluster.run_for(Duration::from_millis(100));
-    let get_gauge = |cluster: &mut Cluster, name| cluster.get_node(0).list_gauges()[name];
+    let get_gauge =
+        |cluster: &mut Cluster, name| cluster.get_node(0).get_status().list_gauges()[name];
     let lease_count = get_gauge(&mut cluster, "keys");
     assert!(lease_count > 400);
     cluster.restart_node(0);
@@ -209,7 +210,7 @@ fn a_turn_takes_few_commits_with_many_keys() {
     for _ in 0..100 {
         cluster.run_tick();
         let previous_count = key_count;
-        key_count = cluster.get_node(0).list_gauges()["keys"];
+        key_count = cluster.get_node(0).get_status().list_gauges()["keys"];
         assert!(key_count <= previous_count + 2 * KEY_COUNT);
     }
     assert_all_commit(&mut cluster, tokens);
@@ -239,7 +240,7 @@ fn a_shard_holds_a_bounded_number_of_bytes_for_the_commits_that_wait_for_a_lock(
     cluster.restart_node(GATEWAYS[0]);
     cluster.isolated_nodes.clear();
     cluster.run_for(Duration::from_secs(1));
-    let item_bytes = cluster.get_node(0).list_gauges()["item_bytes"];
+    let item_bytes = cluster.get_node(0).get_status().list_gauges()["item_bytes"];
     assert!(
         (50..=64).contains(&(item_bytes >> 20)),
         "{item_bytes} bytes waited"

@@ -4,7 +4,7 @@
 
 use metastore::{describe_system, nodes};
 use pavane::{Call, NodeKind, Refusal};
-use pavane_core::{Membership, Message, ParameterValue, Rejection};
+use pavane_core::{Input, Membership, Message, ParameterValue, Rejection};
 use pavane_simulation::{Simulation, TICK};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -112,7 +112,7 @@ impl Cluster {
 
     fn has_problem(&self) -> bool {
         let mut nodes = self.machines.iter().flat_map(|machine| &machine.node);
-        nodes.any(|node| node.get_problem().is_some())
+        nodes.any(|node| node.get_status().get_problem().is_some())
     }
 
     /// Paces each shard like the leader of a log that takes one batch in each `interval`.
@@ -121,7 +121,7 @@ impl Cluster {
         for machine in &mut self.simulation.machines[..self.shard_count] {
             machine.sync_latency = sync_latency;
             let node = machine.node.as_mut().expect("the shard runs");
-            node.set_sync_delay(sync_latency);
+            node.handle_input(Input::SyncDelay(sync_latency));
         }
     }
 

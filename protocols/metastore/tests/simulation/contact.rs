@@ -49,6 +49,7 @@ fn a_gateway_that_is_cut_off_in_either_direction_refuses_until_it_is_reconnected
             .node
             .as_ref()
             .unwrap()
+            .get_status()
             .get_problem();
         assert_eq!(problem, Some("this node cannot reach the cluster"));
         cluster.broken_links.clear();
@@ -82,7 +83,9 @@ fn measure_detection_time<C: Call>(request: &C) -> Duration {
     cluster.isolated_nodes = vec![GATEWAY];
     let start = cluster.now;
     Simulation::send_request(&mut cluster, GATEWAY, request);
-    while cluster.get_node(GATEWAY).get_problem() != Some("this node cannot reach the cluster") {
+    while cluster.get_node(GATEWAY).get_status().get_problem()
+        != Some("this node cannot reach the cluster")
+    {
         assert!(
             cluster.now < start + 1000 * STEP,
             "`{}` causes no report",

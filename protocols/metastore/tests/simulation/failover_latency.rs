@@ -2,7 +2,7 @@
 
 use crate::{add_condition, create_put};
 use metastore::{CommitResponse, Key, commit, describe_system, nodes, read};
-use pavane_core::{Member, Membership, Message};
+use pavane_core::{Input, Member, Membership, Message, Setup};
 use pavane_simulation::Simulation;
 use rand::{Rng, SeedableRng, seq::index::sample};
 use rand_chacha::ChaCha8Rng;
@@ -54,10 +54,16 @@ impl Cluster {
             cluster
                 .simulation
                 .get_node(index)
-                .set_rank(index as u32 % 3);
+                .configure(Setup::Rank(index as u32 % 3));
         }
         cluster.run_tick();
-        while cluster.simulation.get_node(GATEWAY).get_problem().is_some() {
+        while cluster
+            .simulation
+            .get_node(GATEWAY)
+            .get_status()
+            .get_problem()
+            .is_some()
+        {
             cluster.run_tick();
         }
         cluster
@@ -70,12 +76,17 @@ impl Cluster {
         // The end of a connection follows the messages that it has carried.
         self.run_tick();
         for index in list_replicas(group).filter(|&index| index != leader) {
-            self.simulation.get_node(index).handle_disconnection(leader);
+            self.simulation
+                .get_node(index)
+                .handle_input(Input::Disconnection(leader));
         }
     }
 
     fn hold_group(&mut self, group: usize, is_held: bool) {
-        (self.simulation.get_node(GATEWAY)).set_group_held(group, is_held);
+        (self.simulation.get_node(GATEWAY)).handle_input(Input::GroupHold {
+            group_index: group,
+            is_held,
+        });
     }
 
     fn announce_leader(&mut self, group: usize) {
@@ -91,7 +102,10 @@ impl Cluster {
                 let own_messages = messages.iter().filter(|entry| entry.0 == index);
                 let headers = Vec::from_iter(own_messages.map(|entry| entry.1.header.clone()));
                 if let Some(node) = &mut machine.node {
-                    node.handle_leader_change(Member::from_group(group), &headers);
+                    node.handle_input(Input::LeaderChange {
+                        group: Member::from_group(group),
+                        delivered_headers: &headers,
+                    });
                 }
             }
             (machines[leader].inbox).extend(messages.into_iter().map(|entry| entry.1));

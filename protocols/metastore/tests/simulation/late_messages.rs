@@ -23,7 +23,7 @@ fn assign_lease(cluster: &mut Cluster, ttl_ms: u64, handoff_interval_ms: Option<
         generation: None,
     };
     cluster.call(&assignment).unwrap();
-    while cluster.get_node(HOLDER).list_gauges()["held_leases"] == 0 {
+    while cluster.get_node(HOLDER).get_status().list_gauges()["held_leases"] == 0 {
         cluster.run_tick();
     }
 }

@@ -329,7 +329,7 @@ fn the_rollback_of_a_target_to_before_a_cancellation_is_detected() {
     cluster.machines[1].replace_disk(disk);
     cluster.start_node(1);
     cluster.run_for(Duration::from_secs(3));
-    let problem = cluster.get_node(1).get_problem();
+    let problem = cluster.get_node(1).get_status().get_problem();
     assert!(
         problem.is_some_and(|problem| problem.contains("accept-loss")),
         "the target serves with the partial copy of a cancelled move"

@@ -171,7 +171,7 @@ fn a_shard_holds_a_bounded_number_of_bytes_without_positions() {
             cluster.restart_node(0);
         }
     }
-    assert_eq!(cluster.get_node(0).list_gauges()["keys"], 34);
+    assert_eq!(cluster.get_node(0).get_status().list_gauges()["keys"], 34);
     cluster.isolated_nodes.clear();
     cluster.run_for(Duration::from_secs(1));
     cluster.call(&create_commit(40)).unwrap();

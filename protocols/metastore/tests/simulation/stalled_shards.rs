@@ -4,6 +4,7 @@ use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
 use crate::{add_condition, create_put, find_key};
 use metastore::{CommitResponse, commit, read, scan};
 use pavane::{Call, Member, RefusalKind};
+use pavane_core::Input;
 use pavane_simulation::Simulation;
 use std::time::Duration;
 
@@ -115,7 +116,7 @@ fn a_transaction_that_waits_for_a_stalled_shard_locks_nothing() {
     for _ in 0..5000 {
         cluster.run_tick();
         assert_eq!(
-            cluster.get_node(1).list_gauges()["prepared_transactions"],
+            cluster.get_node(1).get_status().list_gauges()["prepared_transactions"],
             0
         );
     }
@@ -132,7 +133,10 @@ fn many_failovers_in_a_row_do_not_use_up_the_attempts() {
     for _ in 0..20 {
         cluster.run_for(Duration::from_millis(25));
         for shard_index in [0, SEQUENCER] {
-            (cluster.get_node(GATEWAY)).handle_leader_change(Member::from_node(shard_index), &[]);
+            (cluster.get_node(GATEWAY)).handle_input(Input::LeaderChange {
+                group: Member::from_node(shard_index),
+                delivered_headers: &[],
+            });
         }
     }
     cluster.isolated_nodes.clear();
@@ -206,6 +210,7 @@ fn gateway_of_many_shards_soon_reports_the_sequencer_or_a_shard_that_it_uses() {
         let problem = (1..=2).find_map(|offset| {
             cluster
                 .get_node(SHARD_COUNT + offset)
+                .get_status()
                 .get_problem()
                 .map(String::from)
         });
@@ -226,7 +231,7 @@ fn idle_gateway_reports_a_silent_shard_after_two_probes() {
         cluster.isolated_nodes = vec![0];
         let sweep_period = SECOND / 2 * shard_count.div_ceil(8) as u32;
         cluster.run_for(sweep_period + 2 * SECOND + SECOND / 10);
-        let problem = cluster.get_node(shard_count + 1).get_problem();
+        let problem = cluster.get_node(shard_count + 1).get_status().get_problem();
         assert!(
             problem.is_some_and(|text| text.starts_with("no answer")),
             "shard_count is {shard_count}, problem is {problem:?}"
@@ -243,7 +248,11 @@ fn gateway_reports_a_silent_shard_that_a_request_needs_within_one_second() {
     Simulation::send_request(&mut cluster, GATEWAY, &create_read(&[0]));
     cluster.run_for(SECOND + SECOND / 10);
     assert!(
-        cluster.get_node(GATEWAY).get_problem().is_some(),
+        cluster
+            .get_node(GATEWAY)
+            .get_status()
+            .get_problem()
+            .is_some(),
         "the silent shard is not reported"
     );
 }

@@ -140,7 +140,7 @@ fn a_lease_whose_grant_arrives_after_its_missing_policy_is_released_at_once() {
     cluster.run_for(SECOND / 3);
     (cluster.call(&release_assigned_leases::Request { generation: None })).unwrap();
     cluster.run_for(SECOND / 2);
-    let count_keys = |index| cluster.get_node(index).list_gauges()["keys"];
+    let count_keys = |index| cluster.get_node(index).get_status().list_gauges()["keys"];
     assert_eq!((0..SHARD_COUNT).map(count_keys).sum::<u64>(), 0);
 }
 

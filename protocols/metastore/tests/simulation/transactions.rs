@@ -4,6 +4,7 @@ use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
 use crate::{add_condition, create_put, find_key};
 use metastore::{CommitResponse, commit};
 use pavane::Member;
+use pavane_core::Input;
 use pavane_simulation::Simulation;
 use std::time::Duration;
 
@@ -63,7 +64,10 @@ fn a_transaction_commits_once_soon_after_a_failover_of_the_sequencer() {
         cluster.run_for(Duration::from_millis(30));
         cluster.broken_links.clear();
         cluster.restart_node(SEQUENCER);
-        (cluster.get_node(GATEWAY)).handle_leader_change(Member::from_node(SEQUENCER), &[]);
+        (cluster.get_node(GATEWAY)).handle_input(Input::LeaderChange {
+            group: Member::from_node(SEQUENCER),
+            delivered_headers: &[],
+        });
         assert_first_commit(&mut cluster, token, Duration::from_millis(100));
     }
 }
@@ -127,7 +131,9 @@ fn the_retry_of_a_dead_gateway_expires_early() {
     let mut cluster = start_with_slow_shard();
     send_transaction(&mut cluster, 1);
     let run_until_prepared = |cluster: &mut Cluster, expected_count| {
-        while cluster.get_node(0).list_gauges()["prepared_transactions"] != expected_count {
+        while cluster.get_node(0).get_status().list_gauges()["prepared_transactions"]
+            != expected_count
+        {
             assert!(
                 cluster.now < Duration::from_secs(10),
                 "expected_count is {expected_count}"
@@ -203,7 +209,7 @@ fn a_full_shard_does_not_override_a_conflict_that_the_home_has_just_recorded() {
         disk: pavane::ShortageLevel::Critical,
         ..Default::default()
     };
-    cluster.get_node(1).set_shortage(shortage);
+    cluster.get_node(1).handle_input(Input::Shortage(shortage));
     let request = create_put(1, &[(&home_key, "1"), (&other_key, "1")]);
     assert_eq!(
         cluster.call(&request).unwrap_err().kind,

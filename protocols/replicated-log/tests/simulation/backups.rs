@@ -155,7 +155,9 @@ fn import_chunks(
             disk.insert(offset, record.to_vec().into());
             Ok(())
         };
-        node.import_entries(chunk, append_record).unwrap();
+        node.maintain_log()
+            .import_entries(chunk, append_record)
+            .unwrap();
     }
     restart_on_disk(cluster, index, &disk, restore);
 }

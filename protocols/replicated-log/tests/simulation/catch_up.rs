@@ -3,7 +3,7 @@
 use crate::cluster::Cluster;
 use crate::{SECOND, wait_for_new_leader};
 use pavane::prelude::*;
-use pavane_core::Membership;
+use pavane_core::{Input, Membership};
 use pavane_simulation::{Simulation, TICK};
 
 const GROUP_COUNT: usize = 64;
@@ -89,7 +89,11 @@ fn follower_that_a_new_leader_needs_is_not_paced() {
     cluster.kill_node(0);
     // A connection closes after its last append has arrived.
     cluster.run_tick();
-    (1..3).for_each(|index| cluster.get_node(index).handle_disconnection(0));
+    (1..3).for_each(|index| {
+        cluster
+            .get_node(index)
+            .handle_input(Input::Disconnection(0))
+    });
     let elapsed = TICK + wait_for_new_leader(&mut cluster, 1, SECOND);
     println!("a new leader with a late follower after {elapsed:?}");
     assert!(elapsed <= 100 * TICK, "{elapsed:?}");
@@ -103,7 +107,7 @@ fn stopping_leader_makes_its_restarted_followers_rebuild_at_once() {
         cluster.restart_node(follower);
         cluster.run_until(SECOND, |cluster| cluster.get_replica(follower).is_voting());
     }
-    cluster.get_node(0).handle_stop_request();
+    cluster.get_node(0).handle_input(Input::StopRequest);
     let mut downtime = Duration::ZERO;
     let elapsed = cluster.run_until(60 * SECOND, |cluster| {
         downtime += TICK * u32::from(cluster.find_leader().is_none());

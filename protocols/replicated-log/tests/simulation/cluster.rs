@@ -1,7 +1,7 @@
 //! A group of production nodes on a simulated clock, network and disks. It is deterministic.
 
 use pavane::Call;
-use pavane_core::{Membership, ParameterValue};
+use pavane_core::{Input, Membership, ParameterValue};
 use pavane_simulation::{Network, Simulation, TICK};
 use replicated_log::{Replica, describe_system, nodes};
 use std::ops::{Deref, DerefMut};
@@ -73,7 +73,7 @@ impl Cluster {
             machine
                 .node
                 .as_ref()
-                .is_some_and(|node| node.get_voting() == Some(true))
+                .is_some_and(|node| node.get_status().get_voting() == Some(true))
         })
     }
 
@@ -115,7 +115,7 @@ impl Cluster {
         for machine in &mut self.simulation.machines {
             let delay = machine.get_sync_delay(self.simulation.now);
             if let Some(node) = &mut machine.node {
-                node.set_sync_delay(delay);
+                node.handle_input(Input::SyncDelay(delay));
             }
         }
         for (sender, message) in self.run_machines() {

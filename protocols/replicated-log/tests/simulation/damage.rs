@@ -29,7 +29,7 @@ fn restart_all(cluster: &mut Cluster, recovery: Recovery) {
 
 fn count_damaged_entries(cluster: &mut Cluster) -> u64 {
     (0..cluster.machines.len())
-        .map(|index| cluster.get_node(index).list_gauges()["log_damaged_entries"])
+        .map(|index| cluster.get_node(index).get_status().list_gauges()["log_damaged_entries"])
         .sum()
 }
 
@@ -151,7 +151,11 @@ fn commit_without_an_intact_copy_stops_the_group_until_its_loss_is_accepted() {
         restart_all(&mut cluster, Recovery::default());
         cluster.run_for(20 * SECOND);
         assert_eq!(cluster.find_leader(), None);
-        let problem = cluster.get_node((follower + 1) % 3).get_problem().unwrap();
+        let problem = cluster
+            .get_node((follower + 1) % 3)
+            .get_status()
+            .get_problem()
+            .unwrap();
         assert!(
             problem.contains("no other replica has supplied"),
             "{problem}"
@@ -162,7 +166,7 @@ fn commit_without_an_intact_copy_stops_the_group_until_its_loss_is_accepted() {
         wait_for_service(&mut cluster);
         assert_value(&mut cluster, 1, "earlier");
         cluster.run_until(5 * SECOND, |cluster| {
-            (0..3).all(|index| cluster.get_node(index).get_problem().is_none())
+            (0..3).all(|index| cluster.get_node(index).get_status().get_problem().is_none())
         });
     }
 }

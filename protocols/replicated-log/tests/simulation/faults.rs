@@ -48,7 +48,8 @@ impl Schedule {
         let index = leader.map_or(random.random_range(0..node_count), |leader| leader.1);
         for (index, has_lost_disk) in has_lost_disk.iter_mut().enumerate() {
             let is_synced = !cluster.machines[index].has_unsynced_writes();
-            *has_lost_disk &= !(is_synced && cluster.get_node(index).get_voting() == Some(true));
+            *has_lost_disk &=
+                !(is_synced && cluster.get_node(index).get_status().get_voting() == Some(true));
         }
         let can_lose_disk =
             has_lost_disk.iter().filter(|&&has_lost| has_lost).count() < (node_count - 1) / 2;

@@ -1,7 +1,7 @@
 //! Which callers of a replicated role a change of its leader interrupts.
 
 use pavane::prelude::*;
-use pavane_core::Membership;
+use pavane_core::{Input, Membership};
 use pavane_simulation::Simulation;
 
 choreography! {
@@ -47,9 +47,10 @@ fn only_requests_that_missed_the_new_leader_time_out() {
         (&[], [None, Some(Ok(false))]),
     ];
     for (delivered_headers, expected) in changes {
-        simulation
-            .get_node(0)
-            .handle_leader_change(headers[0].receiver, delivered_headers);
+        simulation.get_node(0).handle_input(Input::LeaderChange {
+            group: headers[0].receiver,
+            delivered_headers,
+        });
         simulation.advance_clock();
         simulation.run_machines();
         assert_eq!(

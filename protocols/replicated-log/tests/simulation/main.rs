@@ -375,10 +375,14 @@ fn replica_with_a_lost_disk_elects_nobody_while_the_other_holder_is_paused() {
         cluster.start_node(follower);
         cluster.run_for(5 * SECOND);
         assert_eq!(cluster.find_leader(), None);
-        assert_eq!(cluster.get_node(follower).get_voting(), Some(false));
+        assert_eq!(
+            cluster.get_node(follower).get_status().get_voting(),
+            Some(false)
+        );
         assert!(
             cluster
                 .get_node(third)
+                .get_status()
                 .get_problem()
                 .unwrap()
                 .starts_with("no leader")
@@ -390,7 +394,7 @@ fn replica_with_a_lost_disk_elects_nobody_while_the_other_holder_is_paused() {
             cluster.are_all_voting() && cluster.find_leader().is_some()
         });
         assert_value(&mut cluster, 1, "a");
-        assert_eq!(cluster.get_node(follower).get_problem(), None);
+        assert_eq!(cluster.get_node(follower).get_status().get_problem(), None);
     }
 }
 

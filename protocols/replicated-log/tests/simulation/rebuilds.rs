@@ -63,10 +63,14 @@ fn queued_heartbeats_do_not_lengthen_the_turn_of_a_rebuilding_follower() {
 fn follower_reports_a_problem_until_it_has_rebuilt_its_role() {
     let (mut cluster, leader, follower) = start_large_group();
     restart_follower(&mut cluster, follower);
-    let problem = cluster.get_node(follower).get_problem();
+    let problem = cluster.get_node(follower).get_status().get_problem();
     assert!(problem.is_some_and(|text| text.starts_with("rebuilding")));
     cluster.run_until(60 * SECOND, |cluster| {
-        cluster.get_node(follower).get_problem().is_none()
+        cluster
+            .get_node(follower)
+            .get_status()
+            .get_problem()
+            .is_none()
     });
     let expected = get_applied_index(&mut cluster, leader);
     assert_eq!(get_applied_index(&mut cluster, follower), expected);

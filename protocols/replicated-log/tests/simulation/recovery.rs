@@ -3,7 +3,7 @@
 use crate::cluster::Cluster;
 use crate::{SECOND, assert_value, start_group, wait_for_new_leader, write_value};
 use pavane::Recovery;
-use pavane_core::ParameterValue;
+use pavane_core::{Input, ParameterValue};
 use pavane_simulation::{Records, TICK};
 
 pub const HOUR_MS: u64 = 3_600_000;
@@ -73,7 +73,11 @@ pub fn wait_for_service(cluster: &mut Cluster) {
 
 #[track_caller]
 pub fn assert_problem(cluster: &mut Cluster, index: usize, expected: &str) {
-    let problem = cluster.get_node(index).get_problem().unwrap_or_default();
+    let problem = cluster
+        .get_node(index)
+        .get_status()
+        .get_problem()
+        .unwrap_or_default();
     assert!(problem.starts_with(expected), "node {index}: {problem:?}");
 }
 
@@ -230,7 +234,10 @@ fn disk_with_an_uncommitted_entry_asks_for_a_new_log_after_a_recovery_without_it
     restart_on_disk(&mut cluster, leader, &absent_disk, Recovery::default());
     cluster.run_for(3 * SECOND);
     assert_problem(&mut cluster, leader, POSSIBLY_DIVERGED);
-    assert!((cluster.get_node(leader).list_gauges()).contains_key("log_unproven_divergence"));
+    assert!(
+        (cluster.get_node(leader).get_status().list_gauges())
+            .contains_key("log_unproven_divergence")
+    );
 }
 
 /// A probe may confirm the entries before the next append arrives.
@@ -345,7 +352,11 @@ fn restart_of_the_leader_begins_no_epoch() {
         write_values(&mut cluster, 1, "a");
         let disk = cluster.machines[leader].copy_disk();
         restart_on_disk(&mut cluster, leader, &disk, Recovery::default());
-        (0..5).for_each(|index| cluster.get_node(index).handle_disconnection(leader));
+        (0..5).for_each(|index| {
+            cluster
+                .get_node(index)
+                .handle_input(Input::Disconnection(leader))
+        });
         wait_for_service(&mut cluster);
         let (term, _) = cluster.find_leader().unwrap();
         assert!(term < HOUR_MS, "seed {seed} recovers in term {term}");

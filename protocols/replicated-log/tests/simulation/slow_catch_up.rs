@@ -1,7 +1,7 @@
 //! Catch-up over a slow link, from a hung disk, and of many small entries.
 
 use crate::{SECOND, start_group, write_value};
-use pavane_core::ParameterValue;
+use pavane_core::{ParameterValue, Setup};
 use pavane_simulation::TICK;
 use replicated_log::register::write;
 use std::{cell::Cell, rc::Rc};
@@ -99,7 +99,9 @@ fn slow_reads_shorten_the_chunks_of_a_catch_up() {
     (0..100).for_each(|key| write_value(&mut cluster, key, &"x".repeat(VALUE_BYTES)));
     let time = Rc::new(Cell::new(cluster.now));
     let clock = time.clone();
-    (cluster.get_node(leader)).set_clock(move || clock.replace(clock.get() + 10 * TICK));
+    (cluster.get_node(leader)).configure(Setup::Clock(Box::new(move || {
+        clock.replace(clock.get() + 10 * TICK)
+    })));
     cluster.cut_links.clear();
     cluster.max_message_bytes = 0;
     let expected = cluster.get_replica(leader).get_last();

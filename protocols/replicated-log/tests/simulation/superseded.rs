@@ -60,7 +60,7 @@ fn superseded_process_acknowledges_nothing_until_its_restart() {
         cluster.machines[member] = former;
         cluster.run_for(5 * SECOND);
         assert_problem(&mut cluster, member, "superseded");
-        assert!(cluster.get_node(member).is_superseded());
+        assert!(cluster.get_node(member).get_status().is_superseded());
 
         let absent = (1..=size / 2).map(|offset| (member + offset) % size);
         absent.clone().for_each(|index| cluster.kill_node(index));

@@ -3,7 +3,7 @@
 use crate::cluster::Cluster;
 use crate::{SECOND, assert_stable_leader, assert_value, wait_for_new_leader, write_value};
 use pavane::RefusalKind;
-use pavane_core::MachinePressure;
+use pavane_core::{Input, MachinePressure};
 use pavane_simulation::TICK;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -70,7 +70,9 @@ fn apply_slowdown(cluster: &mut Cluster, index: usize, slowdown: Slowdown) {
         Contention => pressure.contention_permille = 250,
         Loss => pressure.retransmission_permille = 10,
     }
-    cluster.get_node(index).set_machine_pressure(pressure);
+    cluster
+        .get_node(index)
+        .handle_input(Input::MachinePressure(pressure));
 }
 
 /// Kills a process, whose connections close.
@@ -80,7 +82,7 @@ fn crash_process(cluster: &mut Cluster, index: usize) {
         .machines
         .iter_mut()
         .filter_map(|machine| machine.node.as_mut());
-    nodes.for_each(|node| node.handle_disconnection(index));
+    nodes.for_each(|node| node.handle_input(Input::Disconnection(index)));
 }
 
 #[test]
@@ -88,7 +90,7 @@ fn stopping_leader_answers_its_requests_and_keeps_its_state() {
     for node_count in [2, 3, 5] {
         let mut cluster = start_ranked_group(node_count);
         let accepted = send_write(&mut cluster, 0);
-        cluster.get_node(0).handle_stop_request();
+        cluster.get_node(0).handle_input(Input::StopRequest);
         let downtime = run_load(&mut cluster, 100 * TICK);
         println!("{node_count} replicas: no leader for {downtime:?}");
         // The last batch, the one before it, the vote and the first entry each take a round of 4 ticks.
@@ -104,7 +106,7 @@ fn stopping_leader_answers_its_requests_and_keeps_its_state() {
 #[test]
 fn paused_role_refuses_requests_without_effect() {
     let mut cluster = start_ranked_group(3);
-    cluster.get_node(0).handle_stop_request();
+    cluster.get_node(0).handle_input(Input::StopRequest);
     let mut token = 0;
     cluster.run_until(SECOND, |cluster| {
         token = send_write(cluster, 0);
@@ -120,8 +122,8 @@ fn stopping_leader_skips_dead_silent_and_stopping_replicas() {
     let mut cluster = start_ranked_group(5);
     crash_process(&mut cluster, 1);
     cluster.machines[2].is_paused = true;
-    cluster.get_node(3).handle_stop_request();
-    cluster.get_node(0).handle_stop_request();
+    cluster.get_node(3).handle_input(Input::StopRequest);
+    cluster.get_node(0).handle_input(Input::StopRequest);
     assert!(run_load(&mut cluster, SECOND) <= 20 * TICK);
     assert_eq!(cluster.find_leader(), Some((2, 4)));
 }
@@ -141,7 +143,7 @@ fn slow_leader_transfers_within_two_seconds_and_returns_when_healthy() {
         (cluster.machines[0].sync_latency, cluster.send_delays[0]) = (2 * TICK, Duration::ZERO);
         cluster
             .get_node(0)
-            .set_machine_pressure(MachinePressure::default());
+            .handle_input(Input::MachinePressure(MachinePressure::default()));
         assert!(wait_for_new_leader(&mut cluster, 2, 25 * SECOND) >= 10 * SECOND);
         assert_eq!(cluster.find_leader(), Some((3, 0)), "{slowdown:?}");
     }
@@ -212,7 +214,9 @@ fn set_steal(cluster: &mut Cluster, index: usize, steal_permille: u32) {
         steal_permille,
         ..MachinePressure::default()
     };
-    cluster.get_node(index).set_machine_pressure(pressure);
+    cluster
+        .get_node(index)
+        .handle_input(Input::MachinePressure(pressure));
 }
 
 #[test]
@@ -254,7 +258,7 @@ fn slowdown_of_all_machines_that_ends_last_at_the_leader_causes_no_transfer() {
             for index in indices {
                 cluster.machines[index].sync_latency = 2 * TICK;
                 let node = cluster.get_node(index);
-                node.set_machine_pressure(MachinePressure::default());
+                node.handle_input(Input::MachinePressure(MachinePressure::default()));
             }
             run_load(&mut cluster, 3 * SECOND);
         }
@@ -338,10 +342,10 @@ fn slowness_that_follows_the_leadership_causes_few_transfers() {
     for _ in 0..3000 {
         for index in 0..5 {
             let node = cluster.get_node(index);
-            node.set_machine_pressure(MachinePressure {
+            node.handle_input(Input::MachinePressure(MachinePressure {
                 steal_permille: node.get_leadership().map_or(0, |_| 500),
                 ..MachinePressure::default()
-            });
+            }));
         }
         cluster.run_for(100 * TICK);
     }

@@ -7,7 +7,7 @@ use crate::recovery::{
 };
 use crate::{SECOND, assert_stable_leader, assert_value, wait_for_new_leader, write_value};
 use pavane::Recovery;
-use pavane_core::ParameterValue;
+use pavane_core::{Input, ParameterValue};
 use pavane_simulation::{Records, TICK};
 use replicated_log::Leader;
 
@@ -202,7 +202,12 @@ fn witnesses_expose_a_rollback_of_all_full_replicas() {
     crate::recovery::restart_group(&mut cluster, &disks, [Recovery::default(); 3]);
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.find_leader(), None);
-    let problem = cluster.get_node(3).get_problem().unwrap().to_string();
+    let problem = cluster
+        .get_node(3)
+        .get_status()
+        .get_problem()
+        .unwrap()
+        .to_string();
     assert!(problem.contains("accept-loss"), "{problem}");
 
     let acceptance = create_acceptance(&cluster);
@@ -230,7 +235,7 @@ fn stopping_leader_transfers_to_a_full_replica() {
     for seed in 0..8 {
         let mut cluster = start_with_witnesses(5, 2, seed, &[]);
         let (term, leader) = cluster.find_leader().unwrap();
-        cluster.get_node(leader).handle_stop_request();
+        cluster.get_node(leader).handle_input(Input::StopRequest);
         wait_for_new_leader(&mut cluster, term, 100 * TICK);
         assert!(cluster.find_leader().unwrap().1 < 3);
     }

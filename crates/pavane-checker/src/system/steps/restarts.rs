@@ -1,6 +1,6 @@
 //! The steps that start a node, or end one of its processes.
 
-use pavane_core::{Member, Node, RecoveryId, Refusal, RefusalKind, encode};
+use pavane_core::{CheckedNode, Member, RecoveryId, Refusal, RefusalKind, encode};
 
 use super::StepBuilder;
 use crate::scenario::Disk;
@@ -30,7 +30,7 @@ fn compute_start_time_ms(variant_index: u16, index: usize, restart_count: u64) -
 
 impl StepBuilder<'_> {
     /// Keeps the state of `node` as the deposed leader, if its restart is a failover.
-    pub(super) fn depose_leader(&mut self, node: &mut Node) {
+    pub(super) fn depose_leader(&mut self, node: &mut CheckedNode) {
         if self.machine.has_failovers(Member::from_node(self.index)) {
             let header = StateHeader {
                 restart_count: self.header.restart_count,
@@ -45,7 +45,7 @@ impl StepBuilder<'_> {
         }
     }
 
-    pub(super) fn replace_node(&mut self, node: &mut Node) {
+    pub(super) fn replace_node(&mut self, node: &mut CheckedNode) {
         let header = StateHeader {
             restart_count: self.header.restart_count,
             pending_requests: std::mem::take(&mut self.header.pending_requests),
@@ -69,7 +69,7 @@ impl StepBuilder<'_> {
         }
     }
 
-    pub(super) fn restart_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
+    pub(super) fn restart_node(&mut self, node: &mut CheckedNode, kind: Disk, disk: Option<&[u8]>) {
         let blocked = node
             .list_frames()
             .filter_map(|status| Some((status.part, status.frame?.get_site())));
@@ -88,7 +88,7 @@ impl StepBuilder<'_> {
 
     /// Retransmits the durable messages on the disk of `node` that it has sent to itself. Those in flight,
     /// or their acknowledgements, have died with it, so this spends no budget of duplicates.
-    fn repeat_local_messages(&mut self, node: &Node) {
+    fn repeat_local_messages(&mut self, node: &CheckedNode) {
         let (machine, member) = (self.machine, Member::from_node(self.index));
         if machine.has_failovers(member) || machine.scenario.has_legacy_model {
             return;
@@ -103,10 +103,10 @@ impl StepBuilder<'_> {
         }
     }
 
-    pub(super) fn boot_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
+    pub(super) fn boot_node(&mut self, node: &mut CheckedNode, kind: Disk, disk: Option<&[u8]>) {
         node.decode_disk(disk).expect("a node decodes its own disk");
         // A follower reports the gauges of a replicated role that has only its durable fields.
-        node.list_gauges();
+        node.get_status().list_gauges();
         self.repeat_local_messages(node);
         let restart_count = u64::from(self.header.restart_count);
         let variant_index = self.machine.scenario.get_asymmetric_variant_index();

@@ -133,7 +133,7 @@ fn assert_revealed_request_outlasts_rollback(mut cluster: Cluster, group: u32) {
     cluster.broken_links.clear();
     cluster.run_for(Duration::from_secs(1));
     assert!(
-        !is_revealed || cluster.get_node(0).get_problem().is_some(),
+        !is_revealed || cluster.get_node(0).get_status().get_problem().is_some(),
         "the rollback undoes a revealed request: {result:?}"
     );
 }

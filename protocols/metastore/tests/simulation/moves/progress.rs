@@ -5,6 +5,7 @@ use crate::cluster::{Cluster, SHARD_COUNT};
 use crate::create_put;
 use metastore::compute_shard_index;
 use pavane::{Shortage, ShortageLevel};
+use pavane_core::Input;
 use std::time::Duration;
 use two_phase_commit::Participant;
 
@@ -84,7 +85,7 @@ fn a_move_waits_for_a_full_target_unless_its_own_copy_may_have_filled_it() {
             memory,
             ..Shortage::default()
         };
-        cluster.get_node(1).set_shortage(shortage);
+        cluster.get_node(1).handle_input(Input::Shortage(shortage));
     };
     set_memory_level(&mut cluster, ShortageLevel::Low);
     request_move(&mut cluster, 1, 0).unwrap();
@@ -102,7 +103,7 @@ fn a_move_waits_for_a_full_target_unless_its_own_copy_may_have_filled_it() {
 /// Stops the move of shard 0 once group 1 has 84 keys.
 fn begin_large_copy(cluster: &mut Cluster) {
     request_move(cluster, 1, 0).unwrap();
-    while cluster.get_node(1).list_gauges()["keys"] < 84 {
+    while cluster.get_node(1).get_status().list_gauges()["keys"] < 84 {
         cluster.run_tick();
     }
     cluster.broken_links = vec![(0, 1)];

@@ -70,7 +70,7 @@ fn a_gateway_finds_a_shard_whose_former_owner_waits_for_an_operator() {
     cluster.run_for(Duration::from_secs(1));
     restart_gateways(&mut cluster);
     cluster.run_for(Duration::from_secs(3));
-    assert!(cluster.get_node(0).get_problem().is_some());
+    assert!(cluster.get_node(0).get_status().get_problem().is_some());
     let request = create_put(1, &[(&find_key("key", 0), "1")]);
     cluster.call::<commit::Request>(&request).unwrap();
 }

@@ -15,10 +15,11 @@ That version read the witness's first index, which a compaction also advances. A
 
 **Cost.** In those states the dead replica must return, or the loss must be accepted, before a move.
 
-## Open
+## The move of a running leader
 
-A model that wrote none of the code tested the last version on processes. 194 random rounds with three and five replicas lost no key, and the comparison refused none. It found two gaps, for which no fix has been tried.
+A model that wrote none of the code tested that version on processes. 194 random rounds with three and five replicas lost no key, and the comparison refused none. It found two gaps.
 
-- The comparison is skipped beside a leader, even if that is the moved node. A follower resumed a snapshot with its restart proof, voted, and copied the log at 70 to 100 Mbit/s. In 3 of 11 runs, `move` of the leader succeeded before the copy had ended, and only the outdated directory had some acknowledged commits.
-  The command should then read the witnesses first and the full replicas afterwards, since without a rollback the later `log_last_index` is never below the earlier `log_dropped_index`. `leader_with_the_last_complete_log_is_not_moved` is expected to fail.
-- After `accept-loss`, the refusal still advises accepting the loss, and omits `--accept-loss`, with which the move succeeds. `refusal_for_dropped_entries_names_the_option_for_an_accepted_loss` is expected to fail.
+- The comparison was skipped beside a leader, even if that was the moved node. A follower resumed a snapshot with its restart proof, voted, and copied the log at 70 to 100 Mbit/s. In 3 of 11 runs, `move` of the leader succeeded before the copy had ended, and only the outdated directory had some acknowledged commits.
+  It is now skipped only if another replica leads. The command reads the witnesses first and the full replicas afterwards, since without a rollback the later `log_last_index` is never below the earlier `log_dropped_index`.
+  Independently, [a follower that lags](lagging-replica-counts-as-serving.md) no longer counts toward the majority. The test is `leader_with_the_last_complete_log_is_not_moved`.
+- After `accept-loss`, the refusal advised accepting the loss, and omitted `--accept-loss`. The test is `refusal_for_dropped_entries_names_the_option_for_an_accepted_loss`.

@@ -14,4 +14,4 @@ A [slow write](slow-syncs-lose-only-copy.md) counts as that much. They need that
 
 **Cost.** The stop of such a node takes as long as its rewrite. A node that neither exits nor answers is killed up to 5 s later.
 
-**What remains.** A service manager kills the node at its own timeout. A node that does not answer that first query within 5 s is killed too.
+**What remains.** A service manager kills the node at its own timeout. The commands [no longer kill it](down-kills-stalled-rewrite.md) at theirs.

@@ -110,6 +110,9 @@ pub struct NodeStatus {
 impl NodeStatus {
     /// The growth of [`Self::rewrite_progress`] that renews the timeout of a stop.
     pub const MIN_REWRITE_PROGRESS: u64 = 256 << 10;
+    /// What a stopping node logs once it knows of damage to the only copy of its data.
+    pub const REWRITE_NOTICE: &str =
+        "replaces damaged records from its memory, and exits after that; do not kill it";
 }
 
 /// The nodes of one kind, as `GET /nodes/KIND` returns them.

@@ -125,6 +125,8 @@ choreography! {
         catch_up: CatchUp,
         /// The appends that arrived while entries before them were missing.
         backlog: Backlog,
+        /// The term and commit index of the newest of those appends, until this replica has reached that index.
+        missing_commit: Option<EntryId>,
         /// The effect of the pulls that have timed out.
         pull_backoff: PullBackoff,
         /// [`Recovery::is_witness`] of this node.

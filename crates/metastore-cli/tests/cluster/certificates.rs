@@ -461,3 +461,38 @@ fn lost_certificates_get_no_new_authority_while_nodes_run() {
     );
     assert!(!directory.exists());
 }
+
+#[test]
+fn machine_without_nodes_gets_none_until_it_has_the_changed_certificates() {
+    let machines = Machines::start("tls = true\n");
+    expect_success(
+        machines.run_init(&("tls = true\n".to_owned() + &format_topology(&[1, 2, 3, 4]))),
+    );
+    let directory = machines.get_path("m4");
+    let issue_files = || {
+        _ = fs::remove_dir_all(&directory);
+        machines.run_pavane(
+            OPERATOR,
+            &format!("certificates issue-machine m4 {}", directory.display()),
+        );
+        std::os::unix::fs::symlink(machines.get_path("operator/bin"), directory.join("bin"))
+            .unwrap();
+    };
+    issue_files();
+    for action in ["add-authority", "renew", "remove-old-authorities"] {
+        let output = machines.run_pavane(OPERATOR, &format!("certificates {action}"));
+        assert!(output.contains("previous files: m4"), "{output}");
+    }
+    let move_command = "move shard-0-0 --to m4 --no-start";
+    machines.expect_refusal(OPERATOR, move_command, "issue-machine m4");
+    machines.expect_refusal(
+        "m4",
+        "up --machine m4",
+        "do not accept each other's certificates",
+    );
+    issue_files();
+    machines.run_pavane(OPERATOR, move_command);
+    machines.run_pavane("m4", "up --machine m4");
+    machines.run_pavane(OPERATOR, "status --wait");
+    machines.verify_keys();
+}

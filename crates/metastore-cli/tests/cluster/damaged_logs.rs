@@ -261,6 +261,21 @@ async fn stop_completes_the_rewrite_of_the_only_copy_with_slow_syncs() {
 }
 
 #[tokio::test]
+async fn down_fails_and_leaves_a_stalled_rewrite_of_the_only_copy_running() {
+    let keys = ["key".to_owned()];
+    let (cluster, stall_path) = start_only_copies(1, &keys).await;
+    fs::create_dir(&stall_path).unwrap();
+    damage_value(&cluster, "shard-0-0", 0);
+    let output = (cluster.create_pavane_command(&["down", "--timeout", "1"])).output();
+    crate::processes::assert_failure(output.unwrap(), "node `shard-0-0` is left running");
+    assert_eq!(
+        cluster.list_nodes("name", |node| node["state"] != "stopped"),
+        ["shard-0-0"]
+    );
+    verify_stalled_stop(&cluster, &stall_path, 0, 0, &keys).await;
+}
+
+#[tokio::test]
 async fn down_waits_for_all_late_nodes_concurrently() {
     let keys = list_keys_by_shard("key");
     let (cluster, stall_path) = start_only_copies(SHARD_COUNT, &keys).await;

@@ -12,6 +12,7 @@ use pavane_runtime::control::{
 };
 
 use super::Cluster;
+use super::lag::LagProbe;
 use super::status::{NodeReport, StatusClient, is_same_group};
 
 /// The time for a replica's sync and repairs, and for it to notice that its leader has stopped.
@@ -117,36 +118,56 @@ pub fn probe_replicas(
         probe_id: RandomState::new().hash_one(std::process::id()),
     };
     let deadline = Instant::now() + PROBE_TIMEOUT;
+    // The stop of a dead replica makes its group no slower, so only the peers of one that runs must be current.
+    let is_stopping = |report: &NodeReport| nodes.iter().any(|node| node.name == report.name);
+    let is_awaited = |lag_probe: &LagProbe, replica: &NodeReport, replicas: &[NodeReport]| {
+        !is_stopping(replica)
+            && lag_probe.is_lagging(replica, replicas)
+            && (replicas.iter())
+                .any(|other| is_stopping(other) && (other.has_answered() || other.is_linked))
+    };
+    // A witness drops only entries that all full replicas have stored. In this order, only a rollback can leave one behind it.
+    let (witnesses, full_replicas): (Vec<_>, Vec<_>) =
+        probed_nodes.iter().partition(|node| node.is_witness);
+    let mut lag_probe = LagProbe::default();
     let responses = loop {
         let is_last_attempt = Instant::now() >= deadline;
         let responses = client.send_requests(&probed_nodes, &request)?;
         let is_pending = (responses.iter().flatten()).any(|node| node.disk_proof.is_none());
         if !is_pending || is_last_attempt {
-            let mut new_reports = client.query_nodes(&probed_nodes)?.into_iter().peekable();
-            for report in groups.iter_mut().flat_map(|replicas| &mut **replicas) {
-                if let Some(new_report) = new_reports.next_if(|new| new.name == report.name) {
-                    *report = new_report;
+            let mut new_reports = client.query_nodes(&witnesses)?;
+            let query_time = Instant::now();
+            new_reports.extend(client.query_nodes(&full_replicas)?);
+            let mut new_reports =
+                BTreeMap::from_iter(new_reports.into_iter().map(|new| (new.name.clone(), new)));
+            let linked_names = BTreeSet::from_iter(
+                (responses.iter().flatten()).flat_map(|node| &node.linked_replicas),
+            );
+            for replicas in &mut groups {
+                for report in replicas.iter_mut() {
+                    if let Some(new_report) = new_reports.remove(&report.name) {
+                        *report = new_report;
+                    }
+                    report.is_linked = linked_names.contains(&report.name);
                 }
+                lag_probe.record_reports(replicas, query_time);
             }
-            if is_last_attempt || !groups.iter().any(|replicas| is_settling(replicas)) {
+            let is_unsettled = |replicas: &[NodeReport]| {
+                is_settling(replicas)
+                    || (replicas.iter()).any(|replica| is_awaited(&lag_probe, replica, replicas))
+            };
+            if is_last_attempt || !groups.iter().any(|replicas| is_unsettled(replicas)) {
                 break responses;
             }
         }
         std::thread::sleep(POLL_INTERVAL);
     };
 
-    let linked_names = BTreeSet::from_iter(
-        responses
-            .iter()
-            .flatten()
-            .flat_map(|node| &node.linked_replicas),
-    );
     let mut responses = probed_nodes.into_iter().zip(&responses).peekable();
     let mut proven_groups = Vec::new();
     for reports in groups {
         let mut replicas = Vec::new();
         for report in reports.iter_mut() {
-            report.is_linked = linked_names.contains(&report.name);
             if let Some((node, response)) = responses.next_if(|(node, _)| node.name == report.name)
             {
                 let proof = get_proof(response);
@@ -161,7 +182,15 @@ pub fn probe_replicas(
             }
         }
         let group = ProvenGroup::new(replicas, &cluster.manifest);
-        for report in reports {
+        let lags = Vec::from_iter(
+            (reports.iter()).map(|replica| is_awaited(&lag_probe, replica, reports)),
+        );
+        for (report, is_lagging) in reports.iter_mut().zip(lags) {
+            if is_lagging {
+                (report.exclusion).get_or_insert_with(|| {
+                    "lacks entries that its leader has committed".to_owned()
+                });
+            }
             if group.has_unfinished_move(&report.name, &cluster.manifest) {
                 let cause =
                     "has an unfinished move, which may still take effect; repeat that command";

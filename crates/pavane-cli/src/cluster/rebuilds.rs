@@ -1,4 +1,4 @@
-//! Waits for replicas that vote, but cannot lead until they have applied their logs.
+//! Waits for replicas that vote, but cannot serve until they have copied and applied their logs.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -7,13 +7,46 @@ use anyhow::{Result, ensure};
 use pavane_runtime::config::NodeEntry;
 
 use super::Cluster;
-use super::majority::MaintenanceLocks;
-use super::status::StatusClient;
+use super::majority::{MaintenanceLocks, verify_majorities};
+use super::status::{NodeReport, StatusClient, is_same_group};
 use crate::output::format_count;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Waits for the rebuilds of the other replicas in the groups of `stopping_nodes`.
+/// The state of one replica's catch-up and rebuild.
+struct Progress {
+    /// The least `log_lag_entries` so far. A follower that copies more slowly than its leader appends makes no progress.
+    lag_entries: u64,
+    rebuild_index: Option<u64>,
+    update_time: Instant,
+}
+
+impl Progress {
+    fn new(report: &NodeReport) -> Self {
+        Self {
+            lag_entries: report.gauges.get("log_lag_entries").copied().unwrap_or(0),
+            rebuild_index: report.get_rebuild_index(),
+            update_time: Instant::now(),
+        }
+    }
+
+    fn record_report(&mut self, report: &NodeReport) {
+        let current = Self::new(report);
+        let has_advanced = match report.is_catching_up() {
+            true => {
+                self.lag_entries == 0 && current.lag_entries > 0
+                    || current.lag_entries < self.lag_entries
+            }
+            false => current.rebuild_index != self.rebuild_index,
+        };
+        if has_advanced {
+            *self = current;
+        }
+    }
+}
+
+/// Waits for the rebuilds of the other replicas in the groups of `stopping_nodes`, and for the catch-ups without
+/// which a group would lack a majority.
 pub fn wait_for_peers(
     cluster: &Cluster,
     stopping_nodes: &[&NodeEntry],
@@ -21,12 +54,22 @@ pub fn wait_for_peers(
     locks: &MaintenanceLocks,
 ) -> Result<()> {
     let mut peers = cluster.list_group_nodes(stopping_nodes);
+    let reports = StatusClient::new(cluster)?.query_nodes(&peers)?;
+    let is_omitted = |report: &NodeReport| {
+        report.is_catching_up() || stopping_nodes.iter().any(|node| node.name == report.name)
+    };
+    for replicas in reports.chunk_by(is_same_group) {
+        if verify_majorities(replicas, is_omitted).is_ok() {
+            let omitted = replicas.iter().filter(|report| is_omitted(report));
+            omitted.for_each(|report| peers.retain(|peer| peer.name != report.name));
+        }
+    }
     peers.retain(|peer| !stopping_nodes.contains(peer));
     wait_for_rebuilds(cluster, &peers, timeout, Some(locks))
 }
 
-/// Waits until none of `nodes` rebuilds its role, and keeps `locks` meanwhile. A rebuild takes as long
-/// as its log, so `timeout` limits only the time for which one makes no progress.
+/// Waits until none of `nodes` catches up or rebuilds its role, and keeps `locks` meanwhile. Both take as long
+/// as the log, so `timeout` limits only the time for which one makes no progress.
 pub fn wait_for_rebuilds(
     cluster: &Cluster,
     nodes: &[&NodeEntry],
@@ -34,23 +77,28 @@ pub fn wait_for_rebuilds(
     locks: Option<&MaintenanceLocks>,
 ) -> Result<()> {
     let (client, mut nodes) = (StatusClient::new(cluster)?, nodes.to_vec());
-    // By name, the applied index of each rebuild, and the time at which that was first reported.
     let mut progress = BTreeMap::new();
     while !nodes.is_empty() {
         let is_first_query = progress.is_empty();
         for report in client.query_nodes(&nodes)? {
-            if let Some(index) = report.get_rebuild_index() {
-                let current = (index, Instant::now());
-                let last = progress.entry(report.name).or_insert(current);
-                *last = if last.0 == index { *last } else { current };
+            if report.is_catching_up() || report.get_rebuild_index().is_some() {
+                let entry = progress.entry(report.name.clone());
+                (entry.or_insert_with(|| Progress::new(&report))).record_report(&report);
             } else if report.has_answered() {
                 progress.remove(&report.name);
             }
         }
-        for (name, (index, time)) in &progress {
+        for (name, progress) in &progress {
             ensure!(
-                time.elapsed() <= timeout,
-                "node `{name}` was rebuilding its role, and has reported no progress since entry {index} for {} s; its log is in {}/logs",
+                progress.update_time.elapsed() <= timeout,
+                "node `{name}` {} for {} s; its log is in {}/logs",
+                match (progress.lag_entries, progress.rebuild_index) {
+                    (0, Some(index)) => format!(
+                        "was rebuilding its role, and has reported no progress since entry {index}"
+                    ),
+                    (count, _) =>
+                        format!("was catching up, and has not reduced its lag of {count} entries"),
+                },
                 timeout.as_secs(),
                 cluster.directory.get_root().display()
             );

@@ -1,7 +1,7 @@
 //! Stops, kills, pauses and resumes nodes.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,13 +17,13 @@ use crate::output::{format_count, print_line};
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time that a node gets after draining, before it is killed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The time in which the `rewrite_progress` of a node must grow by `MIN_REWRITE_PROGRESS`, or it is killed.
-const REWRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const REWRITE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Short, because the first process of a container may never reap orphans.
 const REAP_TIMEOUT: Duration = Duration::from_millis(100);
 /// A process that starts or exits holds its locks for a moment without being visible in `/proc`.
 const HIDDEN_PROCESS_TIMEOUT: Duration = Duration::from_secs(3);
+/// The beginning of `NodeError::UnreplacedDamage`, with which a node exits.
+const UNREPLACED_DAMAGE_TEXT: &str = "stopped with damaged records";
 
 pub type RunningNode<'a> = (&'a NodeEntry, Process);
 
@@ -133,66 +133,125 @@ fn query_rewrite_progress(cluster: &Cluster, node: &NodeEntry) -> Option<u64> {
     result.ok()?.rewrite_progress
 }
 
-/// Waits while the stopping `node` replaces damaged records, since only its memory has their data. Returns
-/// whether `process` has exited.
-fn wait_for_rewrite(cluster: &Cluster, node: &NodeEntry, process: &Process) -> Result<bool> {
-    let Some(mut written_bytes) = query_rewrite_progress(cluster, node) else {
+/// What a node has logged since the command began to stop it.
+struct StopLog {
+    /// It is `None` if the log has been deleted.
+    file: Option<File>,
+    bytes: Vec<u8>,
+}
+
+impl StopLog {
+    fn open(cluster: &Cluster, node: &NodeEntry) -> Self {
+        let file = File::open(cluster.get_log_path(node));
+        Self {
+            file: (file.and_then(|mut file| file.seek(SeekFrom::End(0)).map(|_| file))).ok(),
+            bytes: Vec::new(),
+        }
+    }
+
+    /// Returns the first line that contains `text`.
+    fn find_line(&mut self, text: &str) -> Option<String> {
+        _ = self.file.as_ref()?.read_to_end(&mut self.bytes);
+        let lines = String::from_utf8_lossy(&self.bytes);
+        (lines.lines().find(|line| line.contains(text))).map(str::to_owned)
+    }
+}
+
+/// Waits while the stopping `node` replaces damaged records. Returns whether `process` has exited, and fails if the
+/// rewrite makes no progress for `timeout`. Such a node is never killed, since only its memory may have their data.
+fn wait_for_rewrite(
+    cluster: &Cluster,
+    (node, process): &RunningNode,
+    log: &mut StopLog,
+    timeout: Duration,
+) -> Result<bool> {
+    let progress = query_rewrite_progress(cluster, node);
+    if progress.is_none() && log.find_line(NodeStatus::REWRITE_NOTICE).is_none() {
         return Ok(process.wait_for_exit(Instant::now())?);
-    };
-    eprintln!(
-        "node `{}` replaces damaged records from its memory, and exits after that; do not kill it",
-        node.name
-    );
-    let mut deadline = Instant::now() + REWRITE_TIMEOUT;
+    }
+    eprintln!("node `{}` {}", node.name, NodeStatus::REWRITE_NOTICE);
+    let (mut written_bytes, mut deadline) = (progress.unwrap_or(0), Instant::now() + timeout);
     while !process.wait_for_exit(Instant::now() + REWRITE_POLL_INTERVAL)? {
         match query_rewrite_progress(cluster, node) {
             Some(byte_count) if byte_count >= written_bytes + NodeStatus::MIN_REWRITE_PROGRESS => {
-                (written_bytes, deadline) = (byte_count, Instant::now() + REWRITE_TIMEOUT);
+                (written_bytes, deadline) = (byte_count, Instant::now() + timeout);
             }
-            _ if Instant::now() >= deadline => return Ok(false),
-            _ => {}
+            _ => ensure!(
+                Instant::now() < deadline || process.wait_for_exit(Instant::now())?,
+                "node `{0}` is left running: it has made no progress for {1} s in replacing damaged records, whose data only \
+                 its memory may have. Repair its disk and repeat this command, or discard that data with `pavane cluster kill {0}`",
+                node.name,
+                timeout.as_secs()
+            ),
         }
     }
     Ok(true)
 }
 
-/// Lets those of `nodes` that run drain and exit, and returns their number.
+/// Waits for the exit of a node that has outlasted its `drain_timeout` since `start_time`, or announces its kill.
+fn wait_for_late_node(
+    cluster: &Cluster,
+    running_node: &RunningNode,
+    log: &mut StopLog,
+    start_time: Instant,
+    timeout: Duration,
+) -> Result<()> {
+    if !wait_for_rewrite(cluster, running_node, log, timeout)? {
+        eprintln!(
+            "warning: node `{}` has not exited {} s after SIGTERM, so it is killed",
+            running_node.0.name,
+            start_time.elapsed().as_secs()
+        );
+    }
+    Ok(())
+}
+
+/// Lets those of `nodes` that run drain and exit, and returns their number. It fails if one is left running after
+/// `timeout` without progress in a rewrite, or has exited with damage to its only copy.
 pub fn stop_nodes<'a>(
     cluster: &Cluster,
     nodes: impl IntoIterator<Item = &'a NodeEntry>,
+    timeout: Duration,
 ) -> Result<usize> {
     let running = list_running_nodes(cluster, nodes)?;
+    let mut logs = Vec::from_iter(running.iter().map(|(node, _)| StopLog::open(cluster, node)));
     signal_all(&running, Signal::TERM)?;
     signal_all(&running, Signal::CONT)?;
     let start_time = Instant::now();
-    let wait_for_late_node = |(node, process): &RunningNode| -> Result<()> {
-        if !wait_for_rewrite(cluster, node, process)? {
-            eprintln!(
-                "warning: node `{}` has not exited {} s after SIGTERM, so it is killed",
-                node.name,
-                start_time.elapsed().as_secs()
-            );
-        }
-        Ok(())
-    };
     // Each late node gets a thread, so that the timeouts of hung nodes overlap.
-    std::thread::scope(|scope| {
+    let results = std::thread::scope(|scope| -> Result<Vec<Result<()>>> {
         let mut threads = Vec::new();
-        for running_node @ (node, process) in &running {
-            let timeout = cluster.manifest.get_settings(&node.kind).drain_timeout + EXIT_TIMEOUT;
-            if !process.wait_for_exit(start_time + timeout)? {
-                threads.push(scope.spawn(|| wait_for_late_node(running_node)));
-            }
+        for (running_node @ (node, process), log) in running.iter().zip(&mut logs) {
+            let drain_timeout = cluster.manifest.get_settings(&node.kind).drain_timeout;
+            let is_late = !process.wait_for_exit(start_time + drain_timeout + EXIT_TIMEOUT)?;
+            let wait = move || wait_for_late_node(cluster, running_node, log, start_time, timeout);
+            threads.push(is_late.then(|| scope.spawn(wait)));
         }
-        (threads.into_iter())
-            .try_for_each(|thread| thread.join().expect("waiting for a node does not panic"))
+        let results = threads.into_iter().map(|thread| {
+            thread.map_or(Ok(()), |thread| {
+                thread.join().expect("waiting for a node does not panic")
+            })
+        });
+        Ok(results.collect())
     })?;
-    kill_all(&running)?;
-    Ok(running.len())
+    let (mut stopped, mut errors) = (Vec::new(), Vec::new());
+    for ((running_node, result), log) in running.into_iter().zip(results).zip(&mut logs) {
+        let name = &running_node.0.name;
+        let damage =
+            (log.find_line(NodeStatus::REWRITE_NOTICE)).and(log.find_line(UNREPLACED_DAMAGE_TEXT));
+        errors.extend(damage.map(|line| format!("node `{name}` has lost data: {line}")));
+        match result {
+            Ok(()) => stopped.push(running_node),
+            Err(error) => errors.push(format!("{error:#}")),
+        }
+    }
+    kill_all(&stopped)?;
+    ensure!(errors.is_empty(), "{}", errors.join("\n"));
+    Ok(stopped.len())
 }
 
-pub fn stop_cluster(cluster: &Cluster) -> Result<()> {
-    let node_count = stop_nodes(cluster, &cluster.manifest.nodes)?;
+pub fn stop_cluster(cluster: &Cluster, timeout: Duration) -> Result<()> {
+    let node_count = stop_nodes(cluster, &cluster.manifest.nodes, timeout)?;
     print_line(format_args!("Stopped {}", format_count(node_count, "node")))?;
     let _locks = lock_node_directories(cluster, &cluster.manifest.nodes)?;
     // The next start is a recovery, which compares the histories of all groups.

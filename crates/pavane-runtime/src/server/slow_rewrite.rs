@@ -3,25 +3,24 @@
 //! During a slow write, the stop's deadline moves and the node fires no timer. Otherwise an only replica would step down
 //! before each commit, and never complete its checkpoint. The node's time advances, so its roles only see late timers.
 
-use std::time::Duration;
-
 use super::{STALL_DURATION, Server};
 use crate::admin::NodeStatus;
 
-/// Bounds one write, and all writes after the last forced checkpoint.
-const SLOW_WRITE_TIMEOUT: Duration = Duration::from_secs(300);
-
 impl Server {
     /// Whether this node stops with damage to its only copy, and the write in progress has exceeded `STALL_DURATION`.
+    /// The wait has no limit, since an exit would lose the data.
     pub(super) fn is_awaiting_slow_write(&self) -> bool {
-        self.stop_time.is_some_and(|stop_time| {
-            self.has_only_copy
-                && self.storage.has_damage(&self.node)
-                && self.now < stop_time.max(self.forced_checkpoint_time) + SLOW_WRITE_TIMEOUT
-                && (self.storage.get_job_start()).is_some_and(|start| {
-                    (STALL_DURATION..SLOW_WRITE_TIMEOUT).contains(&start.elapsed())
-                })
-        })
+        self.stop_time.is_some()
+            && self.has_only_copy
+            && self.storage.has_damage(&self.node)
+            && (self.storage.get_job_start()).is_some_and(|start| start.elapsed() >= STALL_DURATION)
+    }
+
+    /// Logs [`NodeStatus::REWRITE_NOTICE`] if this stopping node has damage to its only copy. It may be too busy to answer a query.
+    pub(super) fn log_rewrite(&self) {
+        if self.has_only_copy && self.storage.has_damage(&self.node) {
+            tracing::warn!(node = %self.entry.name, "{}", NodeStatus::REWRITE_NOTICE);
+        }
     }
 
     /// Follows [`Self::poll_storage`] in each turn that has begun with [`Self::is_awaiting_slow_write`].

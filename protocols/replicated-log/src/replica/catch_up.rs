@@ -161,11 +161,27 @@ impl Replica {
     /// Returns how far the log is behind the newest append that it had to defer.
     pub(super) fn count_missing_entries(&self) -> u64 {
         let end = (self.backlog.appends.back()).map_or(0, |append| append.get_last().index);
-        end.saturating_sub(self.get_last().index)
+        let commit_index = self.missing_commit.map_or(0, |commit| commit.index);
+        end.max(commit_index).saturating_sub(self.get_last().index)
+    }
+
+    /// Ends the report of a lag, if the append of the current term that was just stored has reached it.
+    pub(super) fn clear_missing_commit(&mut self, context: &mut Context) {
+        let (term, index) = (*self.term, self.commit_index);
+        let is_reached = |commit: &mut EntryId| *commit <= EntryId { term, index };
+        if self.missing_commit.take_if(is_reached).is_some() {
+            self.report_status(context);
+        }
     }
 
     /// Handles an append whose previous entry is missing.
-    pub(super) fn defer_append(&mut self, append: Append, context: &Context) {
+    pub(super) fn defer_append(&mut self, append: Append, context: &mut Context) {
+        // Without a leader, the status already has a problem.
+        if self.has_leader() && append.commit_index > self.commit_index {
+            let (term, index) = (append.term, append.commit_index);
+            self.missing_commit = self.missing_commit.max(Some(EntryId { term, index }));
+            self.report_status(context);
+        }
         if self.catch_up == CatchUp::Idle {
             self.catch_up = CatchUp::Needed;
         }

@@ -117,6 +117,9 @@ impl Replica {
                  `pavane cluster accept-loss`",
             ),
             _ if damage.is_some() => damage.as_deref(),
+            (true, true) if self.missing_commit.is_some() => Some(
+                "catching up: it votes, but acknowledges nothing until it has copied the committed entries",
+            ),
             (true, true) if self.rebuild.is_some() => {
                 Some("rebuilding: it votes, but cannot lead until it has applied its log")
             }

@@ -62,6 +62,7 @@ impl Replica {
         let previous_end = self.get_last();
         self.store_append(append, context);
         self.store_reordered_appends(context);
+        self.clear_missing_commit(context);
         self.update_acknowledged_end(previous_end);
         self.schedule_announcement(is_idle, context);
         context.announce_log_progress(pavane::LogProgress {

@@ -26,6 +26,36 @@ fn follower_catches_up_over_a_link_that_delays_a_chunk_beyond_the_timeout() {
 }
 
 #[test]
+fn follower_reports_its_lag_until_it_has_the_committed_entries() {
+    let (mut cluster, leader, follower) = start_group(3, 0, &[]);
+    cluster.cut_links.insert((leader, follower));
+    (0..20).for_each(|key| write_value(&mut cluster, key, &"x".repeat(100_000)));
+    // The group is idle, so the follower gets only heartbeats.
+    cluster.run_for(SECOND);
+    cluster.cut_links.clear();
+    cluster.slow_receiver = Some((follower, 10_000));
+    let expected = cluster.get_replica(leader).get_last().index;
+    let mut has_reported_lag = false;
+    while let Some(problem) = cluster
+        .get_node(follower)
+        .get_status()
+        .get_problem()
+        .map(str::to_owned)
+    {
+        let lag = expected - cluster.get_replica(follower).get_last().index;
+        if problem.starts_with("catching up:") && lag > 0 {
+            let gauges = cluster.get_node(follower).get_status().list_gauges();
+            assert_eq!(gauges["log_lag_entries"], lag);
+            has_reported_lag = true;
+        }
+        assert!(cluster.now < 600 * SECOND, "{problem}");
+        cluster.run_tick();
+    }
+    assert_eq!(cluster.get_replica(follower).get_last().index, expected);
+    assert!(has_reported_lag);
+}
+
+#[test]
 fn follower_catches_up_from_another_while_the_disk_of_the_leader_hangs() {
     let (mut cluster, leader, follower) = start_group(3, 0, &[]);
     cluster.cut_links.insert((leader, follower));

@@ -10,7 +10,7 @@ use pavane_runtime::tls::{
     CertificateHistory, Certificates, Issuer, PublicKeys, Subject, generate_certificates,
 };
 
-use super::Action;
+use super::{Action, spares};
 use crate::cluster::status::{NodeState, StatusClient};
 use crate::cluster::survey::ClusterStatus;
 use crate::cluster::{Cluster, summarize_items};
@@ -233,6 +233,10 @@ impl<'a> Rotation<'a> {
                 ControlRequest::InstallCertificates(get_update(node))
             })
         };
+        // `issue-machine` cannot replace the files of the operator's own authority.
+        if !self.local.has_external_node_certificate() {
+            spares::mark_spare_machines(self.cluster)?;
+        }
         // The first node decides between concurrent commands. Once it has a version, a repetition must start from that.
         let (first_nodes, other_nodes) = self.nodes.split_at(self.nodes.len().min(1));
         let directory = self.cluster.directory.get_tls_directory();
@@ -271,6 +275,7 @@ impl<'a> Rotation<'a> {
         print_line(format_args!(
             "{} {predicate}",
             format_count(self.nodes.len(), "running node")
-        ))
+        ))?;
+        spares::print_spare_machines(self.cluster)
     }
 }

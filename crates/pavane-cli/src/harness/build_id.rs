@@ -355,9 +355,15 @@ impl Harness<'_> {
             for library in
                 units.filter(|unit| !unit.target.is_custom_build() && !unit.target.is_bin())
             {
+                // A host may enable the checker or the scenarios by either name.
+                let has_default_alias = name == "pavane"
+                    || (self.scenario_feature.as_ref())
+                        .is_some_and(|feature| package.features.contains_key(feature));
+                let features = (library.features.iter())
+                    .filter(|feature| !has_default_alias || *feature != "default");
                 collector
                     .inputs
-                    .insert(describe_features(name, library.features.clone()));
+                    .insert(describe_features(name, features.cloned()));
                 collector.inputs.insert(match &package.source {
                     Some(source) => {
                         describe_version(name, &package.version.to_string(), &source.repr)

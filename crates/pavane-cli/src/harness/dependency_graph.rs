@@ -107,7 +107,12 @@ impl Harness<'_> {
     pub(super) fn query_cargo(&self, arguments: &[&str]) -> Result<Output> {
         create_cargo_command()
             .args(arguments)
-            .args(["--quiet", "--color=never", "--manifest-path"])
+            .args([
+                "--all-features",
+                "--quiet",
+                "--color=never",
+                "--manifest-path",
+            ])
             .arg(self.directory.join("Cargo.toml"))
             .current_dir(&self.package.workspace_root)
             .stderr(Stdio::inherit())

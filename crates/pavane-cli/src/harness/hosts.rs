@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use cargo_metadata::Metadata;
+use cargo_metadata::{Artifact, Metadata};
 use pavane_runtime::BuildRecord;
 
+use super::scenario_feature::{CHECKER_FEATURE, SCENARIO_FEATURE};
 use super::{Artifacts, Harness};
 use crate::files::{read_bytes, update_executable};
 
@@ -18,6 +19,25 @@ impl Harness<'_> {
         let mut command = self.create_workspace_command(&self.package.workspace_root);
         command.args(["--package", host_package, "--bins"]);
         self.run_build_command(command, &self.package.workspace_root, "")
+    }
+
+    /// Lists the features of the harness that enable the checker and the scenarios, if `artifacts` have those.
+    fn list_enabled_features(&self, artifacts: &Artifacts) -> Vec<&'static str> {
+        let has_feature = |is_selected: &dyn Fn(&Artifact) -> bool, feature: &str| {
+            (artifacts.libraries.iter()).any(|(library, _)| {
+                is_selected(library) && library.features.iter().any(|name| name == feature)
+            })
+        };
+        let manifest_path = self.package.directory.join("Cargo.toml");
+        let has_checker = has_feature(&|library| library.target.name == "pavane", CHECKER_FEATURE);
+        let has_scenarios = (self.scenario_feature.as_ref()).is_some_and(|name| {
+            has_feature(&|library| library.manifest_path == manifest_path, name)
+        });
+        let features = [
+            has_checker.then_some(CHECKER_FEATURE),
+            has_scenarios.then_some(SCENARIO_FEATURE),
+        ];
+        features.into_iter().flatten().collect()
     }
 
     /// Builds the executables of `host_package`, and returns the paths of copies that have `record`, by name.
@@ -32,7 +52,27 @@ impl Harness<'_> {
         let artifacts = self.compile_host(host_package)?;
         // Both builds read the same configuration and environment.
         let inputs = (self.identify_build(metadata, &artifacts, node_artifacts)?).inputs;
-        let different_inputs = inputs.symmetric_difference(&record.inputs);
+        // The checker and the scenarios change no role code, so a host may have them.
+        let features = self.list_enabled_features(&artifacts);
+        let expected_inputs = match features == self.list_enabled_features(node_artifacts) {
+            true => record.inputs.clone(),
+            false => {
+                let [expected, current] = [&features[..], &[]].map(|features| {
+                    self.identify_build(
+                        metadata,
+                        &self.build_description(features)?,
+                        node_artifacts,
+                    )
+                });
+                ensure!(
+                    current? == *record,
+                    "an input of package `{}` changed during the build; run the command again",
+                    self.package.name
+                );
+                expected?.inputs
+            }
+        };
+        let different_inputs = inputs.symmetric_difference(&expected_inputs);
         let different_names = BTreeSet::from_iter(different_inputs.map(|(name, _)| name.as_str()));
         ensure!(
             different_names.is_empty(),

@@ -10,6 +10,7 @@ mod libraries;
 mod mutation_results;
 mod resumption;
 mod running_builds;
+mod scenario_feature;
 mod stale_builds;
 mod stored_results;
 mod stored_types;

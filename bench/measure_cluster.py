@@ -28,7 +28,7 @@ from typing import Any
 
 from sync_probe import run_probe, summarize_samples
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(os.environ.get("PAVANE_CHECKOUT", Path(__file__).parent.parent)).resolve()
 STORE = ROOT / "protocols/metastore"
 PROGRAMS = ROOT / "target/release"
 PACKAGE = ["-p", "metastore"]
@@ -179,8 +179,9 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
     window_middle = window[len(window) // 2] if window else last
     seconds = max(last.time - first.time, SAMPLE_INTERVAL_SECONDS)
     rates = {name: (last.counters[name] - first.counters[name]) / seconds for name in last.counters}
+    report["window"] = (first.time, last.time)
     report["cores"] = {
-        name.removeprefix("cores_"): round(rate / TICKS_PER_SECOND, 1)
+        name.removeprefix("cores_"): round(rate / TICKS_PER_SECOND, 2)
         for name, rate in rates.items()
         if name.startswith("cores_")
     }

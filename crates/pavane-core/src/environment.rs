@@ -184,6 +184,8 @@ pub(crate) struct Environment {
     /// The options to take in checked mode; choices past its end take option 0.
     pub choices: Vec<usize>,
     pub observations: Observations,
+    /// See [`crate::Node::drain_stages`].
+    pub stages: Vec<(u64, &'static str)>,
     pub is_tracing: bool,
     pub fidelity: Fidelity,
     /// In the checker, the protocol of the latest code that has got a context.
@@ -233,6 +235,7 @@ impl Environment {
             watermark: Default::default(),
             choices: Vec::new(),
             observations: Observations::default(),
+            stages: Vec::new(),
             is_tracing: false,
             fidelity: Fidelity::default(),
             timing: Timing::default(),

@@ -12,12 +12,15 @@ use std::{collections::BTreeMap, fmt, io, marker::PhantomData};
 /// effect once that role has restarted or lost its leadership, which ends the request. If the role
 /// no longer holds it, the node refuses the request within `Node.abandon_timeout`.
 #[must_use = "the client waits until `respond` or `refuse` is called"]
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Responder<T> {
     origin: BootNonce,
     part: PartId,
     /// [`crate::FrameId::counter`] of the request.
     counter: u64,
+    /// Whether the token has [`crate::TRACED_TOKEN_BIT`]. A decoded responder reports no stages.
+    #[borsh(skip)]
+    is_traced: bool,
     #[borsh(skip, bound(serialize = "", deserialize = ""))]
     result_type: PhantomData<fn(T)>,
 }
@@ -66,6 +69,15 @@ impl<T: Data> Responder<T> {
         self.send_result(Err(refusal), context);
     }
 
+    /// Like [`Context::begin_stage`], for this request.
+    #[inline]
+    pub fn begin_stage(&self, name: &'static str, context: &mut Context) {
+        if self.is_traced {
+            let token = (context.services.deferred).find_token(self.part, self.counter);
+            context.record_stage(token, name);
+        }
+    }
+
     /// Calls the closure of a `defer` statement, whose parameter thereby needs no type.
     #[doc(hidden)]
     #[inline]
@@ -109,6 +121,14 @@ pub(crate) fn list_responders(bytes: &[u8], origin: &[u8]) -> impl Iterator<Item
     })
 }
 
+impl<T> PartialEq for Responder<T> {
+    fn eq(&self, other: &Self) -> bool {
+        (self.origin, self.part, self.counter) == (other.origin, other.part, other.counter)
+    }
+}
+
+impl<T> Eq for Responder<T> {}
+
 impl<T> fmt::Debug for Responder<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "Responder({})", self.counter)
@@ -121,6 +141,7 @@ impl Context<'_> {
     #[inline]
     pub fn defer_response<T>(&mut self) -> Responder<T> {
         let (part, counter) = (self.part.id, self.frame.counter);
+        let is_traced = self.services.token.unwrap_or(0) & crate::TRACED_TOKEN_BIT != 0;
         // A durable frame that has resumed after a restart has no client.
         if let Some(token) = self.services.token.take() {
             let permits = std::mem::take(&mut self.services.permits);
@@ -137,6 +158,7 @@ impl Context<'_> {
             origin: BootNonce::new(self.frame.origin, self.frame.nonce),
             part,
             counter,
+            is_traced,
             result_type: PhantomData,
         }
     }
@@ -249,13 +271,20 @@ impl DeferredRequests {
         Some(request.token)
     }
 
+    fn find_request(&self, part: PartId, counter: u64) -> Option<&Request> {
+        let table = &self.by_part[self.find_index(part)?].1;
+        let recent = table.recent[counter as usize & (table.recent.len() - 1)].as_ref();
+        (recent.filter(|request| request.counter == counter))
+            .or_else(|| table.displaced.get(&counter))
+    }
+
+    fn find_token(&self, part: PartId, counter: u64) -> Option<u64> {
+        Some(self.find_request(part, counter)?.token)
+    }
+
     pub fn has_permit(&self, part: PartId, counter: u64) -> bool {
-        let mut requests = self
-            .find_index(part)
-            .into_iter()
-            .flat_map(|index| self.by_part[index].1.iter_requests());
-        requests
-            .any(|request| request.counter == counter && !matches!(request.permits, Permits::Empty))
+        (self.find_request(part, counter))
+            .is_some_and(|request| !matches!(request.permits, Permits::Empty))
     }
 
     #[inline]

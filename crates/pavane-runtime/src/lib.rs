@@ -31,6 +31,7 @@ mod embedded;
 mod error;
 mod event_queue;
 mod former_processes;
+mod histogram;
 mod log_store;
 mod log_text;
 mod memory;

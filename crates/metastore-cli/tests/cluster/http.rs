@@ -1,8 +1,12 @@
 //! The HTTP/JSON API, as curl uses it.
 
+use std::collections::BTreeMap;
+
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, call_gateway, list_keys_by_shard, post_json};
+use crate::support::{
+    Cluster, call_gateway, exchange_http, list_keys_by_shard, post_json, wait_until,
+};
 
 #[test]
 fn writes_and_transactions_form_one_gapless_log() {
@@ -80,4 +84,35 @@ fn writes_and_transactions_form_one_gapless_log() {
         call(0, "read_log", &json!({"from": 3, "limit": 10}))["entries"],
         json!([])
     );
+}
+
+#[test]
+fn stages_of_commits_are_in_the_header_and_the_metrics() {
+    let cluster = Cluster::start("single");
+    let gateway = &cluster.list_gateways()[0];
+    let commit = |request_id: u64, headers: &str| {
+        let body = json!({"client_id": "a", "request_id": request_id, "writes": [{"key": "k", "value": "v"}]});
+        let head = format!("POST /v1/commit HTTP/1.1{headers}");
+        exchange_http(gateway, &head, &body.to_string())
+    };
+    let response = commit(1, "\r\nPrefer: wait=5, Server-Timing");
+    let mut lines = response.lines();
+    let timing = lines.find_map(|line| line.strip_prefix("Server-Timing: "));
+    let durations_ms: BTreeMap<_, f64> = (timing.expect(&response).split(", "))
+        .map(|metric| metric.split_once(";dur=").unwrap())
+        .map(|(name, value)| (name, value.parse().unwrap()))
+        .collect();
+    for stage in ["queue", "batch", "shard", "cut"] {
+        assert!(durations_ms.contains_key(stage), "{response}");
+    }
+    let excess_ms = durations_ms.values().sum::<f64>() - 2.0 * durations_ms["total"];
+    assert!(excess_ms.abs() < 0.01, "{response}");
+
+    let mut request_ids = 2..;
+    wait_until(|| {
+        let response = commit(request_ids.next().unwrap(), "");
+        assert!(!response.contains("Server-Timing"), "{response}");
+        let metrics = exchange_http(gateway, "GET /metrics HTTP/1.1", "");
+        metrics.contains(r#"pavane_stage_seconds_count{procedure="commit",stage="shard"}"#)
+    });
 }

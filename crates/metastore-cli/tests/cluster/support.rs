@@ -221,18 +221,24 @@ impl Drop for Cluster {
     }
 }
 
-/// Sends `body` to `/v1/<procedure>`, and returns the status code and the JSON response.
-pub fn post_json(address: &str, procedure: &str, body: impl ToString) -> (u16, Value) {
-    let body = body.to_string();
+/// Sends the request whose first lines are `head`, and returns the whole response.
+pub fn exchange_http(address: &str, head: &str, body: &str) -> String {
     let mut stream = TcpStream::connect(address).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     let request = format!(
-        "POST /v1/{procedure} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+        "{head}\r\nHost: {address}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
         body.len()
     );
     stream.write_all(request.as_bytes()).unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+/// Sends `body` to `/v1/<procedure>`, and returns the status code and the JSON response.
+pub fn post_json(address: &str, procedure: &str, body: impl ToString) -> (u16, Value) {
+    let head = format!("POST /v1/{procedure} HTTP/1.1");
+    let response = exchange_http(address, &head, &body.to_string());
     let (head, body) = response.split_once("\r\n\r\n").unwrap();
     (
         head.split(' ').nth(1).unwrap().parse().unwrap(),

@@ -54,6 +54,12 @@ impl Node {
         self.environment.now = self.environment.now.max(now);
     }
 
+    /// Removes the tokens and names of the stages that traced requests have begun, in their order.
+    #[inline]
+    pub fn drain_stages(&mut self) -> std::vec::Drain<'_, (u64, &'static str)> {
+        self.environment.stages.drain(..)
+    }
+
     /// Runs the conditions, timers and timeouts that are due. Call it after each batch of inputs.
     pub fn run_ready(&mut self) {
         for _ in 0..ROUND_COUNT {

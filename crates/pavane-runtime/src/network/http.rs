@@ -213,6 +213,16 @@ fn validate_headers(headers: &HeaderMap) -> Result<(), HttpError> {
     Ok(())
 }
 
+/// Returns whether a `Prefer` header (RFC 7240) lists `server-timing`.
+fn prefers_timing(headers: &HeaderMap) -> bool {
+    let values = headers.get_all("prefer").into_iter();
+    (values.flat_map(|value| value.as_bytes().split(|&byte| byte == b','))).any(|preference| {
+        preference
+            .trim_ascii()
+            .eq_ignore_ascii_case(b"server-timing")
+    })
+}
+
 fn convert_error(error: hyper::Error) -> HttpError {
     if error.is_parse_too_large() {
         return HttpError::new(
@@ -243,6 +253,8 @@ pub(crate) struct Session {
     connection: Option<Pin<Box<dyn Future<Output = hyper::Result<()>>>>>,
     buffers: SharedBuffers,
     wake_flag: Arc<WakeFlag>,
+    /// Present if the current request prefers a `Server-Timing` header, and empty until it has ended.
+    pub server_timing: Option<String>,
 }
 
 impl Session {
@@ -263,6 +275,7 @@ impl Session {
             connection: Some(Box::pin(connection)),
             buffers,
             wake_flag: Arc::default(),
+            server_timing: None,
         }
     }
 
@@ -274,11 +287,17 @@ impl Session {
             *buffered = [buffered, input].concat().into();
         }
         self.poll_connection(output);
-        self.buffers.0.borrow_mut().request.take()
+        let request = self.buffers.0.borrow_mut().request.take()?;
+        self.server_timing = prefers_timing(request.headers()).then(String::new);
+        Some(request)
     }
 
     /// Appends the response to the last request to `output`.
-    pub fn send_response(&mut self, response: Response, output: &mut Vec<u8>) {
+    pub fn send_response(&mut self, mut response: Response, output: &mut Vec<u8>) {
+        if let Some(text) = self.server_timing.take().filter(|text| !text.is_empty()) {
+            let value = HeaderValue::try_from(text).expect("the names of stages are tokens");
+            response.headers_mut().insert("server-timing", value);
+        }
         self.buffers.0.borrow_mut().response = Some(response);
         self.poll_connection(output);
     }

@@ -3,17 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
-use std::time::Duration;
 
 use pavane_core::RefusalKind;
 
 use super::Server;
+use super::clients::stages::format_stage;
+use crate::histogram::Histogram;
 use crate::wire::WireVersions;
 
 pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
-/// Bucket `i` holds the durations up to `2^i` times this; the last one holds the rest.
-const FIRST_BUCKET_MICROS: u64 = 125;
-const BUCKET_COUNT: usize = 18;
 const OUTCOMES: [&str; 7] = [
     "ok",
     "invalid",
@@ -23,24 +21,6 @@ const OUTCOMES: [&str; 7] = [
     "unknown",
     "full",
 ];
-
-#[derive(Default)]
-pub(super) struct Histogram {
-    counts: [u64; BUCKET_COUNT],
-    total_micros: u64,
-}
-
-impl Histogram {
-    pub fn record_duration(&mut self, duration: Duration) {
-        let micros = duration.as_micros() as u64;
-        let index = micros
-            .div_ceil(FIRST_BUCKET_MICROS)
-            .next_power_of_two()
-            .trailing_zeros() as usize;
-        self.counts[index.min(BUCKET_COUNT - 1)] += 1;
-        self.total_micros += micros;
-    }
-}
 
 #[derive(Default)]
 pub(super) struct ProcedureMetrics {
@@ -132,12 +112,9 @@ impl Exposition {
 
     fn add_histogram(&mut self, name: &str, labels: &[String], histogram: &Histogram) {
         let mut total_count = 0;
-        for (index, count) in histogram.counts.iter().enumerate() {
+        for (bound, count) in histogram.list_buckets() {
             total_count += count;
-            let bound = match index + 1 {
-                BUCKET_COUNT => "+Inf".to_owned(),
-                _ => ((FIRST_BUCKET_MICROS << index) as f64 / 1e6).to_string(),
-            };
+            let bound = bound.map_or("+Inf".to_owned(), |seconds| seconds.to_string());
             self.add_sample(
                 &format!("{name}_bucket"),
                 &[labels, &[format!("le=\"{bound}\"")]].concat(),
@@ -147,7 +124,7 @@ impl Exposition {
         self.add_sample(
             &format!("{name}_sum"),
             labels,
-            histogram.total_micros as f64 / 1e6,
+            histogram.get_total_seconds(),
         );
         self.add_sample(&format!("{name}_count"), labels, total_count);
     }
@@ -394,6 +371,29 @@ impl Server {
         );
         for (label, metrics) in list_procedures() {
             output.add_histogram("request_seconds", &[label], &metrics.durations);
+        }
+        output.add_family(
+            "stage_seconds",
+            "histogram",
+            "Time of a sampled request in one stage",
+        );
+        for (&(index, stage), histogram) in &self.clients.stages.histograms {
+            let labels = [
+                format!("procedure=\"{}\"", self.clients.procedures[index].info.name),
+                format!("stage=\"{}\"", format_stage(stage)),
+            ];
+            output.add_histogram("stage_seconds", &labels, histogram);
+        }
+        output.add_family(
+            "hold_seconds",
+            "histogram",
+            "Time for which pacing held the first output of a write",
+        );
+        for (kind, histogram) in ["client", "peer"]
+            .iter()
+            .zip(&self.connections.hold_durations)
+        {
+            output.add_histogram("hold_seconds", &[format!("kind=\"{kind}\"")], histogram);
         }
         output.add_role_gauges(self.list_gauges());
         output.text.trim_end().to_owned()

@@ -147,6 +147,7 @@ impl Server {
             initial_log_offset: writer.get_end_offset(),
             ..Default::default()
         };
+        let start_time = Instant::now();
         Ok(Self {
             storage: Storage::spawn(
                 writer,
@@ -177,6 +178,7 @@ impl Server {
                 node.get_status().list_client_requests(),
                 &settings,
                 control.waker.clone(),
+                start_time,
             ),
             node_names: settings.allow_fault_injection.then(|| {
                 manifest
@@ -204,7 +206,7 @@ impl Server {
             subscribers: Default::default(),
             rounds: Default::default(),
             long_messages: Default::default(),
-            start_time: Instant::now(),
+            start_time,
             now: Duration::ZERO,
             stop_time: None,
             durable_work_time: Duration::ZERO,

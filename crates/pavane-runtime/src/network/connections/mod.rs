@@ -38,6 +38,7 @@ use super::stream::{Listener, Stream};
 use super::surplus::SurplusReplicas;
 use crate::channel::Channel;
 use crate::config::Settings;
+use crate::histogram::Histogram;
 
 const LISTENER_TOKEN: Token = Token(usize::MAX);
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
@@ -99,6 +100,8 @@ pub(crate) struct Connection {
     is_urgent: bool,
     is_read_queued: bool,
     is_flush_queued: bool,
+    /// The start of the turn that queued the flush.
+    output_time: Duration,
     /// Whether a flush waits for a detached write.
     is_flush_deferred: bool,
     is_write_blocked: bool,
@@ -165,6 +168,8 @@ pub(crate) struct Connections {
     next_paced_read: Duration,
     next_peer_flush: Duration,
     pub call_counts: CallCounts,
+    /// Of the output to clients, and to paced peers.
+    pub hold_durations: [Histogram; 2],
 }
 
 impl Connections {
@@ -237,6 +242,7 @@ impl Connections {
             next_paced_read: Duration::ZERO,
             next_peer_flush: Duration::ZERO,
             call_counts: CallCounts::default(),
+            hold_durations: Default::default(),
         })
     }
 
@@ -271,7 +277,7 @@ impl Connections {
     pub fn prepare_output(&mut self, id: ConnectionId) -> Option<&mut Channel> {
         let connection = find_slot(&mut self.slots, id)?;
         if !connection.is_flush_queued && !connection.is_write_blocked {
-            connection.is_flush_queued = true;
+            (connection.is_flush_queued, connection.output_time) = (true, self.now);
             self.unflushed.push(id);
         } else if connection.is_write_blocked && !connection.is_peer() {
             self.limits.blocked_clients.push(id);
@@ -387,6 +393,7 @@ impl Connections {
             is_urgent: false,
             is_read_queued: false,
             is_flush_queued: false,
+            output_time: Duration::ZERO,
             is_flush_deferred: false,
             is_write_blocked,
         });

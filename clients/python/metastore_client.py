@@ -23,6 +23,7 @@ import re
 import selectors
 import socket
 import ssl
+import string
 import sys
 import threading
 import time
@@ -71,6 +72,9 @@ MIN_TRANSFER_BYTES, TRANSFER_TIMEOUT_SECONDS, MAX_SLOW_COUNT = 16 << 10, 3.0, 3
 ByteString = str | bytes
 KeyType = TypeVar("KeyType", bound=ByteString)
 _ResultType = TypeVar("_ResultType")
+
+# With the process id, it names this process to the gateways, which share their capacity by name.
+_IMPORT_ID = random.SystemRandom().getrandbits(64)
 
 
 class RequestRefusedError(Exception):
@@ -396,6 +400,8 @@ class _Transfer:
     is_cancelled: bool = False
     # Whether a request was sent, and not refused.
     may_take_effect: bool = False
+    # The gateway does not start the request after it.
+    deadline: float = math.inf
 
     def record_chunk(self) -> None:
         if self.is_cancelled:
@@ -634,9 +640,15 @@ def _decode_bytes(value: Any) -> Any:
     return bytes(value) if isinstance(value, list) else value
 
 
-def _format_request(gateway: _Gateway, method: str, path: str, body: bytes) -> bytes:
+def _format_request(
+    gateway: _Gateway, method: str, path: str, body: bytes, deadline: float = math.inf
+) -> bytes:
     """`HTTPConnection.request` would send the head and the body in separate packets."""
     head = f"{method} {path} HTTP/1.1\r\nHost: {gateway.address}\r\n"
+    name = os.environ.get("PAVANE_CLIENT_NAME", "").strip() or f"{_IMPORT_ID:x}-{os.getpid()}"
+    head += f"Pavane-Client: {quote(name, safe=string.punctuation)}\r\n"
+    if (timeout_ms := (deadline - time.monotonic()) * 1000) < 1 << 32:
+        head += f"Pavane-Timeout-Ms: {max(int(timeout_ms), 0)}\r\n"
     if gateway.cluster_id:
         head += f"Pavane-Cluster-Id: {quote(gateway.cluster_id)}\r\n"
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
@@ -1075,6 +1087,7 @@ class MetastoreClient:
 
         def run_attempt(gateway: _Gateway, transfer: _Transfer) -> None:
             start_time = time.monotonic()
+            transfer.deadline = min(deadline, start_time + self._attempt_timeout_seconds)
             try:
                 failure = self._discover_gateways(process, gateway)
                 response = failure or self._post_verified_request(
@@ -1327,7 +1340,7 @@ class MetastoreClient:
     def _post_request(
         self, process: _Process, gateway: _Gateway, name: str, body: bytes, transfer: _Transfer
     ) -> _Response:
-        request = _format_request(gateway, "POST", f"/v1/{quote(name)}", body)
+        request = _format_request(gateway, "POST", f"/v1/{quote(name)}", body, transfer.deadline)
         return self._send_request(process, gateway, request, transfer)
 
     def _send_request(

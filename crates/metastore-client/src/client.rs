@@ -306,10 +306,12 @@ impl Pool {
         gateway: usize,
         cell: ClientCell,
         request: Arc<[u8]>,
+        deadline: Instant,
     ) -> (usize, ClientCell, Result<Option<Vec<u8>>, ClientError>) {
         let result = match self.get_client(gateway, &cell).await {
             Ok(client) => {
                 self.start_discovery(gateway, &client);
+                let client = client.with_deadline(deadline.into_std());
                 self.witness.run_call::<C>(&client, &request).await
             }
             Err(error) => Err(error),
@@ -490,6 +492,7 @@ impl StoreClient {
                 gateway,
                 cell.clone(),
                 encoded.clone(),
+                deadline,
             ));
             open_attempts.add_attempt(gateway, cell, handle);
             attempt

@@ -17,6 +17,7 @@
 #[cfg(target_os = "linux")]
 mod address_space_holder;
 mod admin;
+mod admission;
 mod allocator;
 pub mod backup;
 pub mod bootstrap;

@@ -9,7 +9,7 @@ mod version;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{Call, Header, Refusal, Watermark, encode_into};
+use pavane_core::{Call, Header, Refusal, RefusalKind, Watermark, encode_into};
 
 use crate::config::ClusterId;
 use crate::network::Announcement;
@@ -27,6 +27,21 @@ pub(crate) const MAX_HANDSHAKE_BYTES: usize = 8 << 20;
 /// Exceeds the fields of any packet, so that a limit on payloads gives one on packets.
 pub(crate) const MAX_FIELD_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = 4;
+/// The first wire version with [`Packet::Timeout`] and [`Packet::Shed`].
+pub(crate) const TIMEOUT_VERSION: u8 = 8;
+
+/// Returns the refusal for which [`Packet::Shed`] stands.
+pub(crate) fn create_shed_refusal() -> Refusal {
+    Refusal::new(
+        RefusalKind::Overloaded,
+        "the request cannot start within its timeout or its client's share",
+    )
+}
+
+/// Returns what a `Hello` carries for the client `name`, which HTTP sends as text.
+pub(crate) fn hash_client_name(name: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(name)
+}
 
 /// Identifies an `on request` procedure and the version of its types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,8 +79,8 @@ pub(crate) struct PeerPair {
 /// The fields of a packet. A released variant keeps its index and its fields; see [`version`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Packet {
-    /// Opens a connection. A client has no `peers`, and may omit `cluster_id`. The payload of a
-    /// peer is that of [`Self::Placement`].
+    /// Opens a connection. A client has no `peers`, and may omit `cluster_id`; its payload is the hash of its
+    /// name, or empty. The payload of a peer is that of [`Self::Placement`].
     Hello {
         cluster_id: Option<u128>,
         peers: Option<PeerPair>,
@@ -127,6 +142,10 @@ pub(crate) enum Packet {
     PartialDelivery,
     /// A drain has sealed the sender, a replica of the same group, for this time. With 0, that seal has ended.
     Seal { ttl_ms: u64 },
+    /// The client wants no result of each following request later than this after its arrival. From version 8.
+    Timeout { timeout_ms: u32 },
+    /// A `Refusal` by admission, without its text. From version 8.
+    Shed { id: u64 },
 }
 
 impl Packet {

@@ -6,18 +6,25 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use pavane_core::{Call, Refusal, Watermark, encode_into};
 
 use crate::config::ClusterId;
 use crate::wire::{
-    MAX_PAYLOAD_BYTES, PREAMBLE, Packet, ProcedureId, WireError, decode_packet, encode_packet,
-    encode_packet_with,
+    MAX_PAYLOAD_BYTES, PREAMBLE, Packet, ProcedureId, TIMEOUT_VERSION, WireError,
+    create_shed_refusal, decode_packet, encode_packet, encode_packet_with, hash_client_name,
 };
 
-/// The payload of a client's `Hello`: a random number by which admission groups the connections of
-/// this process.
-static PROCESS_ID: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
+/// The payload of a client's `Hello`. The connections with one value have one share of an overloaded node.
+static CLIENT_IDENTITY: LazyLock<u64> =
+    LazyLock::new(|| match std::env::var_os("PAVANE_CLIENT_NAME") {
+        Some(name) if !name.is_empty() => hash_client_name(name.as_encoded_bytes().trim_ascii()),
+        _ => RandomState::new().hash_one(()),
+    });
+
+/// The significant bits of a timeout in milliseconds. Similar timeouts then need no further packet.
+const TIMEOUT_BIT_COUNT: u32 = 4;
 
 /// The answer to one request.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,7 +42,7 @@ pub fn encode_hello(output: &mut Vec<u8>, cluster_id: Option<ClusterId>) {
         peers: None,
     };
     output.extend_from_slice(&PREAMBLE);
-    encode_packet(output, &hello, &PROCESS_ID.to_le_bytes());
+    encode_packet(output, &hello, &CLIENT_IDENTITY.to_le_bytes());
 }
 
 /// Appends `request`. Its response carries `id`, which the node does not interpret.
@@ -71,23 +78,85 @@ pub fn decode_response_with_watermark<'a>(
     input: &mut &'a [u8],
     watermark: &mut Watermark,
 ) -> Result<Option<Response<'a>>, WireError> {
-    while let Some((packet, payload)) = decode_packet(input, MAX_PAYLOAD_BYTES)? {
-        match packet {
-            Packet::Response { id } => {
-                return Ok(Some(Response {
-                    id,
-                    result: Ok(payload),
-                }));
-            }
-            Packet::Refusal { id, refusal } => {
-                return Ok(Some(Response {
-                    id,
-                    result: Err(refusal),
-                }));
-            }
-            Packet::Watermark(received) => *watermark = received,
-            packet => _ = packet.into_wire_version()?,
+    let mut session = Session {
+        watermark: *watermark,
+        ..Session::default()
+    };
+    let result = session.decode_response(input);
+    *watermark = session.watermark;
+    result
+}
+
+/// What the packets of one connection have established.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Session {
+    /// That of the last response.
+    pub watermark: Watermark,
+    /// It is 0 until the node has answered the handshake.
+    pub(super) wire_version: u8,
+    timeout_ms: Option<u32>,
+}
+
+impl Session {
+    /// Appends what gives the following requests `timeout`, rounded up by at most an eighth. The node refuses
+    /// one as `overloaded` instead of starting it too late, but never ends one that has started.
+    ///
+    /// It has no effect until [`Self::decode_response`] has seen the node's answer to the handshake.
+    #[inline]
+    pub fn set_timeout(&mut self, output: &mut Vec<u8>, timeout: Duration) {
+        let timeout_ms = u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX);
+        let timeout_ms =
+            timeout_ms | u32::MAX.unbounded_shr(timeout_ms.leading_zeros() + TIMEOUT_BIT_COUNT);
+        if self.wire_version >= TIMEOUT_VERSION && self.timeout_ms.unwrap_or(u32::MAX) != timeout_ms
+        {
+            self.timeout_ms = Some(timeout_ms);
+            encode_packet(output, &Packet::Timeout { timeout_ms }, &[]);
         }
     }
-    Ok(None)
+
+    /// Like [`decode_response`], and records the packets before that response.
+    pub fn decode_response<'a>(
+        &mut self,
+        input: &mut &'a [u8],
+    ) -> Result<Option<Response<'a>>, WireError> {
+        while let Some((packet, payload)) = decode_packet(input, MAX_PAYLOAD_BYTES)? {
+            let (id, result) = match packet {
+                Packet::Response { id } => (id, Ok(payload)),
+                Packet::Refusal { id, refusal } => (id, Err(refusal)),
+                Packet::Shed { id } => (id, Err(create_shed_refusal())),
+                Packet::Watermark(watermark) => {
+                    self.watermark = watermark;
+                    continue;
+                }
+                packet => {
+                    self.wire_version = packet.into_wire_version()?;
+                    continue;
+                }
+            };
+            return Ok(Some(Response { id, result }));
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeout_is_sent_when_it_changes_and_only_to_a_node_that_knows_it() {
+        for (version, expected) in [(7, vec![]), (8, vec![1023, 5, u32::MAX])] {
+            let (mut session, mut output) = (Session::default(), Vec::new());
+            encode_packet(&mut output, &Packet::Welcome { version }, &[]);
+            assert_eq!(session.decode_response(&mut &output[..]).unwrap(), None);
+            output.clear();
+            for timeout_ms in [u64::MAX, 1000, 990, 5, u64::MAX] {
+                session.set_timeout(&mut output, Duration::from_millis(timeout_ms));
+            }
+            let mut input = &output[..];
+            let packets = std::iter::from_fn(|| decode_packet(&mut input, 0).unwrap());
+            let expected = (expected.into_iter()).map(|timeout_ms| Packet::Timeout { timeout_ms });
+            assert!(packets.map(|(packet, _)| packet).eq(expected));
+        }
+    }
 }

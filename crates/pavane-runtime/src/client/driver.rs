@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pavane_core::{Refusal, RefusalKind, Watermark};
 use slab::Slab;
@@ -33,7 +33,7 @@ struct State {
     /// Indexed by request id. The node answers each request once, so ids can be reused.
     pending: Slab<oneshot::Sender<ResponseResult>>,
     close_reason: Option<String>,
-    watermark: Watermark,
+    session: codec::Session,
     upload: Option<Transfer>,
     download: Option<Transfer>,
 }
@@ -80,6 +80,12 @@ impl Drop for CloseGuard {
 }
 
 impl Shared {
+    pub fn new(wire_version: u8) -> Self {
+        let shared = Self::default();
+        shared.lock_state().session.wire_version = wire_version;
+        shared
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state
             .lock()
@@ -91,7 +97,7 @@ impl Shared {
     }
 
     pub fn get_watermark(&self) -> Watermark {
-        self.lock_state().watermark
+        self.lock_state().session.watermark
     }
 
     pub fn get_transfer(&self) -> Option<Transfer> {
@@ -102,10 +108,13 @@ impl Shared {
     /// Queues the packet that `encode` appends for the given id.
     pub fn queue_request(
         &self,
+        timeout: Duration,
         encode: impl FnOnce(&mut Vec<u8>, u64) -> io::Result<()>,
     ) -> ResponseReceiver {
         let (sender, receiver) = oneshot::channel();
         let state = &mut *self.lock_state();
+        let (queued_bytes, session) = (state.output.len(), state.session);
+        state.session.set_timeout(&mut state.output, timeout);
         let start = state.output.len();
         let result = encode(&mut state.output, state.pending.vacant_key() as u64);
         let length = state.output.len() - start;
@@ -131,12 +140,13 @@ impl Shared {
             )
         } else {
             state.pending.insert(sender);
-            if start == 0 {
+            if queued_bytes == 0 {
                 self.output_ready.notify_one();
             }
             return receiver;
         };
-        state.output.truncate(start);
+        state.output.truncate(queued_bytes);
+        state.session = session;
         _ = sender.send(Err(ClientError::Refused(refusal)));
         receiver
     }
@@ -185,13 +195,12 @@ impl Shared {
             let mut input = &buffer[..];
             let mut state = self.lock_state();
             while let Some(codec::Response { id, result }) =
-                codec::decode_response_with_watermark(&mut input, &mut state.watermark)
-                    .map_err(io::Error::other)?
+                (state.session.decode_response(&mut input)).map_err(io::Error::other)?
             {
                 let sender = state.pending.try_remove(id as usize);
                 let sender = sender
                     .ok_or_else(|| io::Error::other(format!("response id {id} has no request")))?;
-                let result = result.map(|payload| (payload.to_vec(), state.watermark));
+                let result = result.map(|payload| (payload.to_vec(), state.session.watermark));
                 _ = sender.send(result.map_err(ClientError::Refused));
             }
             let previous = state.download.filter(|_| input.len() == buffer.len());
@@ -213,7 +222,7 @@ mod tests {
             .build()
             .unwrap();
         runtime.spawn(shared.clone().drive_stream(Box::new(stream)));
-        let mut response = shared.queue_request(|_, _| Ok(()));
+        let mut response = shared.queue_request(Duration::MAX, |_, _| Ok(()));
         drop(runtime);
         assert!(shared.is_closed());
         assert!(matches!(

@@ -20,6 +20,7 @@ mod driver;
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pavane_core::{Call, Refusal, Watermark};
 use serde::de::DeserializeOwned;
@@ -66,6 +67,7 @@ pub fn is_unknown_procedure(refusal: &Refusal) -> bool {
 #[derive(Clone)]
 pub struct Client {
     connection: Arc<Connection>,
+    deadline: Option<Instant>,
 }
 
 struct Connection {
@@ -84,7 +86,7 @@ impl Client {
     /// Connects to the node at `address`, which is `host:port`.
     pub async fn connect(config: &ClientConfig, address: &str) -> Result<Self, ClientError> {
         let (stream, wire_version) = config.negotiate_stream(address).await?;
-        let shared = Arc::new(Shared::default());
+        let shared = Arc::new(Shared::new(wire_version));
         let driver = tokio::spawn(shared.clone().drive_stream(stream)).abort_handle();
         Ok(Self {
             connection: Arc::new(Connection {
@@ -92,7 +94,15 @@ impl Client {
                 driver,
                 wire_version,
             }),
+            deadline: None,
         })
+    }
+
+    /// Returns a client on this connection whose calls tell the node their `deadline`. The node refuses a request
+    /// as `overloaded` instead of starting it too late. One that has started is answered whenever it ends.
+    pub fn with_deadline(self, deadline: Instant) -> Self {
+        let deadline = Some(deadline);
+        Self { deadline, ..self }
     }
 
     /// Queues `request` at once, and returns a future for its result. Any number of calls may be
@@ -193,8 +203,10 @@ impl Client {
         &self,
         encode: F,
     ) -> ResponseFuture {
+        let get_timeout = |deadline: Instant| deadline.saturating_duration_since(Instant::now());
+        let timeout = self.deadline.map_or(Duration::MAX, get_timeout);
         ResponseFuture {
-            receiver: self.connection.shared.queue_request(encode),
+            receiver: self.connection.shared.queue_request(timeout, encode),
             _connection: self.connection.clone(),
         }
     }
@@ -264,7 +276,10 @@ mod tests {
             driver,
             wire_version: WireVersions::SUPPORTED.max,
         });
-        let client = Client { connection };
+        let client = Client {
+            connection,
+            deadline: None,
+        };
         let result = client.call(&SetMean(f64::NAN)).await;
         assert!(
             matches!(result, Err(ClientError::Refused(refusal)) if refusal.message.contains("NaN"))

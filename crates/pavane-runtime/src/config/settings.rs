@@ -93,8 +93,8 @@ declare_settings! {
     max_queue_bytes: usize = 64 << 20,
     /// The client requests in progress at one node, past which requests are refused.
     max_pending_requests: usize = 1 << 21,
-    /// The delay that an overloaded node keeps in its request queues, and again behind them. It sheds
-    /// older requests once their queue has stood for 15 times as long.
+    /// The delay that an overloaded node allows its running requests, and its queues before it serves the
+    /// newest requests first.
     #[serde(with = "super::duration")]
     max_queue_delay: Duration = Duration::from_millis(200),
     /// The busy percentage of the event loop from which other threads do its socket I/O and TLS; half
@@ -105,7 +105,7 @@ declare_settings! {
     memory_limit_bytes: usize = usize::MAX,
     /// The records in a replica's log, if it may not use all that its file system has free.
     disk_limit_bytes: u64 = u64::MAX,
-    /// The accepted connections of one node, past which a new one displaces the least useful client.
+    /// The accepted connections of one node, past which a new one displaces an idle client, or is refused.
     max_connections: usize = 16_384,
     /// The time without an answer from a group's leader after which the group is probed.
     #[serde(with = "super::duration")]

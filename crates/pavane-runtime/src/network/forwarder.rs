@@ -33,7 +33,7 @@ pub(super) struct Forwarder {
 
 impl Forwarder {
     pub fn has_capacity(&self, connections: &Connections) -> bool {
-        let limit = connections.limits.get_connection_limit() / CONNECTION_LIMIT_DIVISOR;
+        let limit = connections.limits.slots.get_connection_limit() / CONNECTION_LIMIT_DIVISOR;
         self.hops.len() < limit.min(MAX_CONNECTION_COUNT)
     }
 

@@ -28,6 +28,14 @@ pub(crate) enum Stream {
 }
 
 impl Stream {
+    /// Returns the host of the other side, or `None` for a Unix socket.
+    pub fn get_peer_host(&self) -> Option<std::net::IpAddr> {
+        match self {
+            Self::Tcp(stream) => stream.peer_addr().ok().map(|address| address.ip()),
+            Self::Unix(_) => None,
+        }
+    }
+
     pub fn set_options(&self) -> io::Result<()> {
         let Self::Tcp(stream) = self else {
             return SockRef::from(self).set_send_buffer_size(UNIX_SEND_BUFFER_BYTES);

@@ -184,12 +184,12 @@ impl Server {
             (
                 "overloaded",
                 "Whether the node sheds requests",
-                f64::from(admission.is_overloaded()),
+                f64::from(admission.get_shedding_count() > 0),
             ),
             (
-                "greedy_connections",
-                "Connections that are limited to protect the others",
-                admission.count_greedy_clients() as f64,
+                "overloaded_clients",
+                "Clients whose requests are refused beyond their share",
+                admission.get_shedding_count() as f64,
             ),
             (
                 "client_input_bytes",

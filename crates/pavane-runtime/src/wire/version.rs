@@ -29,7 +29,7 @@ pub struct WireVersions {
 
 impl WireVersions {
     /// The versions that this build speaks.
-    pub const SUPPORTED: Self = Self { min: 7, max: 7 };
+    pub const SUPPORTED: Self = Self { min: 7, max: 8 };
 
     /// Returns the newest version that both this range and `offered` contain.
     pub(crate) fn select_version(self, offered: Self) -> Result<u8, WireError> {

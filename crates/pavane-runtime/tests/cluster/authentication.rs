@@ -93,6 +93,8 @@ pub async fn tls_session_ends_with_close_notify() {
         stream
     };
     let evicted = open_session(b"GET /status HTTP/1.1\r\n\r\n").await;
+    // It is displaced once it has been idle.
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
     for mut stream in [open_session(STATUS_REQUEST).await, evicted] {
         // Without the alert, rustls fails with `UnexpectedEof`.
         stream.read_to_end(&mut Vec::new()).await.unwrap();

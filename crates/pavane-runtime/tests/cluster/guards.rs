@@ -36,13 +36,13 @@ pub async fn malformed_bytes_are_rejected_with_their_cause() {
     let mut hello = Vec::new();
     codec::encode_hello(&mut hello, None);
     let mut other_version = hello.clone();
-    other_version[4] += 1;
+    other_version[4] += 2;
     let long_body = format!(
         "POST /v1/echo HTTP/1.1\r\nContent-Length: 99999999\r\n\r\n{}",
         "x".repeat(8 << 20)
     );
     for (input, expected) in [
-        (other_version, "this node speaks wire version 7"),
+        (other_version, "this node speaks wire versions 7 to 8"),
         ([&hello[..6], &[255; 4]].concat(), "exceeds the limit"),
         (
             [&hello[..], &[255; 4]].concat(),
@@ -136,7 +136,7 @@ pub async fn requests_past_the_limit_are_refused_as_overloaded() {
 }
 
 pub async fn requests_that_queue_behind_other_connections_are_refused() {
-    let cluster = Cluster::start("[runtime]\nmax_queue_delay = '0s'", &[FRONT]).await;
+    let cluster = Cluster::start("", &[FRONT]).await;
     let mut streams = Vec::new();
     for _ in 0..64 {
         streams.push(
@@ -148,7 +148,7 @@ pub async fn requests_that_queue_behind_other_connections_are_refused() {
         );
     }
     // The requests become readable together, and no machine copies 64 x 16 MiB within one turn.
-    let mut buffer = Vec::new();
+    let mut buffer = crate::admission::encode_timeout(1);
     codec::encode_request(&mut buffer, 0, &repeat::Request { length: 16 << 20 });
     cluster.pause_node(FRONT);
     for stream in &mut streams {

@@ -2,6 +2,7 @@
 //!
 //! This executable is also the node program: the tests start it with `--data-dir`.
 
+mod admission;
 mod announcements;
 mod authentication;
 mod connections;
@@ -55,6 +56,10 @@ fn main() {
     }
     // A test that is missing here is reported as dead code.
     let trials = list_trials![
+        admission::{
+            client_has_one_share_and_its_timeouts_on_both_interfaces,
+            connection_beyond_the_limit_is_refused_and_displaces_no_busy_one,
+        },
         announcements::{
             idle_node_repeats_a_lost_announcement_of_its_address,
         },

@@ -41,7 +41,7 @@ pub async fn more_responses_than_one_dispatch_takes_all_arrive() {
     }
 }
 
-/// Beside another client, the large requests get a small window, so they fill the queue of their connection.
+/// The large requests exceed the window, so they queue.
 pub async fn connection_is_read_again_once_its_queue_drains_without_a_response() {
     let cluster = Cluster::start("", &[FRONT]).await;
     let (client, other) = (

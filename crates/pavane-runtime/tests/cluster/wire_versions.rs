@@ -9,7 +9,7 @@ use crate::protocol::echo;
 
 const VERSION: u8 = WireVersions::SUPPORTED.max;
 const HELLO_TAG: u8 = 0;
-const METRIC: &str = "pavane_wire_connections{kind=\"peer\",version=\"7\"}";
+const METRIC: &str = "pavane_wire_connections{kind=\"peer\",version=\"8\"}";
 
 fn encode_welcome(version: u8) -> [u8; 6] {
     [2, 0, 0, 0, 1, version]
@@ -40,12 +40,12 @@ pub async fn newer_client_gets_the_common_version_and_its_pipelined_response() {
 pub async fn disjoint_range_and_release_0_5_0_are_refused_with_both_ranges() {
     let cluster = Cluster::start("", &[FRONT]).await;
     for (versions, offered) in [
-        (&[8, 9][..], "versions 8 to 9"),
+        (&[9, 10][..], "versions 9 to 10"),
         (&[6, 6], "version 6"),
         (&[5], "version 5"),
     ] {
         let expected =
-            format!("this node speaks wire version 7, and the other side wire {offered};");
+            format!("this node speaks wire versions 7 to 8, and the other side wire {offered};");
         for is_peer in [false, true] {
             let hello = encode_hello(&cluster, versions, is_peer);
             assert_contains(&cluster.exchange_bytes(FRONT, &hello).await, &expected);
@@ -98,17 +98,17 @@ pub async fn both_ends_of_a_peer_connection_learn_the_common_version() {
 }
 
 pub async fn version_that_was_not_offered_ends_the_connection() {
-    const EXPECTED: &str = "selected wire version 8, but was offered wire version 7";
+    const EXPECTED: &str = "selected wire version 9, but was offered wire versions 7 to 8";
     let cluster = Cluster::start("", &[FRONT]).await;
     let mut peer = accept_peer(&cluster).await.0;
-    peer.write_all(&encode_welcome(8)).await.unwrap();
+    peer.write_all(&encode_welcome(9)).await.unwrap();
     wait_until(async || cluster.read_log(FRONT).contains(EXPECTED)).await;
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let (result, _stream) = tokio::join!(Client::connect(&cluster.config, &address), async {
         let mut stream = listener.accept().await.unwrap().0;
-        stream.write_all(&encode_welcome(8)).await.unwrap();
+        stream.write_all(&encode_welcome(9)).await.unwrap();
         stream
     });
     assert_contains(&result.err().unwrap().to_string(), EXPECTED);

@@ -1,17 +1,15 @@
-//! Bounds the descriptors, the memory and the time that clients hold.
+//! Bounds the memory and the time that clients hold.
 //!
-//! At a bound the node ends its least useful connection instead of refusing the next one, so idle or
-//! stalled clients cannot lock out other clients, peers or the log.
+//! At a bound the node ends its least useful connection, so idle or stalled clients cannot lock out others.
 
 use std::cmp::Reverse;
-use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, AsRawFd};
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use hyper::StatusCode;
 use pavane_core::{Refusal, RefusalKind};
-use rustix::process::{Resource, getrlimit};
 
+use super::accept::SlotLimit;
 use super::{Connection, ConnectionId, Connections, Protocol, find_slot};
 use crate::network::http::HttpError;
 use crate::wire::{Packet, encode_packet};
@@ -29,16 +27,7 @@ const MAX_INPUT_BYTES: usize = 128 << 20;
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A response of this length is refused while it would exceed the limit on unread output.
 const MIN_REFUSED_BYTES: usize = 64 << 10;
-/// The descriptors that connections leave to the log and other files, or half the limit if less.
-const RESERVED_DESCRIPTOR_COUNT: usize = 128;
-const MIN_CONNECTION_LIMIT: usize = 16;
-/// The least time between two counts of the process's descriptors.
-const DESCRIPTOR_COUNT_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_ACCEPTS_PER_TURN: usize = 64;
 const MAX_EXPIRIES_PER_TURN: usize = 256;
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// The clients without a request are evicted first once they exceed the client count divided by this.
-const NEW_CLIENT_DIVISOR: usize = 4;
 /// An idle client's output buffer is freed if it is larger.
 const MAX_IDLE_BUFFER_BYTES: usize = 4 << 10;
 
@@ -46,12 +35,14 @@ const MAX_IDLE_BUFFER_BYTES: usize = 4 << 10;
 #[derive(Default)]
 pub(super) struct Usage {
     /// When it last sent or accepted bytes.
-    activity_time: Duration,
+    pub activity_time: Duration,
     /// When the incomplete handshake or request, or the closing, began.
     start_time: Option<Duration>,
     /// When its socket last accepted output, or its unread output began.
     output_time: Duration,
-    has_sent_request: bool,
+    pub has_sent_request: bool,
+    /// Whether it was accepted beyond the limit of connections.
+    pub is_surplus: bool,
     input_bytes: usize,
     output_bytes: usize,
 }
@@ -59,18 +50,12 @@ pub(super) struct Usage {
 /// The totals of [`Usage`], and their limits.
 #[derive(Default)]
 pub(crate) struct Limits {
-    max_connections: usize,
+    pub slots: SlotLimit,
     max_output_bytes: usize,
     pub input_bytes: usize,
     pub output_bytes: usize,
     /// The connections that were ended at a limit or a timeout.
     pub eviction_count: u64,
-    /// A lower bound on the process's descriptors that are no connections of this node.
-    other_descriptor_count: usize,
-    /// The time before which the descriptors are not counted again.
-    next_count_time: Duration,
-    /// The next connections to evict, last first, unless their `activity_time` has changed.
-    eviction_candidates: Vec<(ConnectionId, Duration)>,
     /// The clients that got further output while their sockets were full.
     pub(super) blocked_clients: Vec<ConnectionId>,
     pub(super) expiry_time: Option<Duration>,
@@ -81,7 +66,7 @@ pub(crate) struct Limits {
 impl Limits {
     pub(super) fn new(settings: &crate::config::Settings) -> Self {
         Self {
-            max_connections: settings.max_connections,
+            slots: SlotLimit::new(settings.max_connections),
             max_output_bytes: settings
                 .max_queue_bytes
                 .saturating_mul(2)
@@ -91,6 +76,7 @@ impl Limits {
     }
 
     pub(super) fn release_usage(&mut self, usage: &Usage) {
+        self.slots.surplus_count -= usize::from(usage.is_surplus);
         self.input_bytes -= usage.input_bytes;
         self.output_bytes -= usage.output_bytes;
     }
@@ -103,31 +89,6 @@ impl Limits {
     fn schedule_expiry(&mut self, now: Duration) {
         let latest = now + EXPIRY_INTERVAL;
         self.expiry_time = Some(self.expiry_time.map_or(latest, |time| time.min(latest)));
-    }
-
-    pub fn get_connection_limit(&self) -> usize {
-        let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
-        let reserved_count = RESERVED_DESCRIPTOR_COUNT.min(file_limit / 2);
-        let free_count = file_limit.saturating_sub(reserved_count + self.other_descriptor_count);
-        free_count
-            .max(MIN_CONNECTION_LIMIT)
-            .min(self.max_connections)
-    }
-
-    /// Like [`Self::get_connection_limit`]. If `connection_count` is at a limit that the descriptors
-    /// set, it counts them first, since an embedding application may have closed its files.
-    fn update_connection_limit(&mut self, connection_count: usize, now: Duration) -> usize {
-        let limit = self.get_connection_limit();
-        if connection_count < limit || limit == self.max_connections || now < self.next_count_time {
-            return limit;
-        }
-        self.next_count_time = now + DESCRIPTOR_COUNT_INTERVAL;
-        // Without a free descriptor the directory cannot be opened, and the last count stays.
-        if let Ok(descriptors) = std::fs::read_dir("/dev/fd") {
-            // The directory and an accepted connection are among them, but not among the connections.
-            self.other_descriptor_count = descriptors.count().saturating_sub(connection_count + 2);
-        }
-        self.get_connection_limit()
     }
 }
 
@@ -159,65 +120,6 @@ impl Connection {
 }
 
 impl Connections {
-    pub(super) fn accept_connections(&mut self) {
-        let mut limit = self.limits.get_connection_limit();
-        // A new connection is read before later ones can displace it.
-        for _ in 0..(limit / NEW_CLIENT_DIVISOR / 4).clamp(1, MAX_ACCEPTS_PER_TURN) {
-            let result = self.listener.accept_stream().and_then(|stream| {
-                // The kernel assigns the lowest free descriptor, so all lower ones are open.
-                let other_count =
-                    (stream.as_fd().as_raw_fd() as usize).saturating_sub(self.slots.len());
-                if other_count > self.limits.other_descriptor_count {
-                    self.limits.other_descriptor_count = other_count;
-                    limit = self.limits.get_connection_limit();
-                }
-                if self.slots.len() >= limit {
-                    limit = (self.limits).update_connection_limit(self.slots.len(), self.now);
-                }
-                self.evict_clients(limit);
-                let session = self.tls.clone().map(rustls::ServerConnection::new);
-                let session = session.transpose().map_err(io::Error::other)?;
-                self.add_connection(stream, session.map(Into::into), Protocol::Undetermined)
-            });
-            match result {
-                Ok(_) => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
-                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection; if the file limit is the cause, raise it with `ulimit -n`");
-                    self.evict_clients(limit.min(self.slots.len()));
-                    self.accept_time = Some(self.now + ACCEPT_RETRY_INTERVAL);
-                    return;
-                }
-            }
-        }
-        self.accept_time = Some(self.now);
-    }
-
-    /// Makes room for a connection to a peer.
-    pub fn reserve_descriptor(&mut self) {
-        let limit = (self.limits).update_connection_limit(self.slots.len(), self.now);
-        self.evict_clients(limit);
-    }
-
-    /// Closes clients until fewer than `limit` connections are open, or only peers.
-    fn evict_clients(&mut self, limit: usize) {
-        while self.slots.len() >= limit {
-            if self.limits.eviction_candidates.is_empty() {
-                self.limits.eviction_candidates = self.list_eviction_candidates();
-            }
-            let Some((id, activity_time)) = self.limits.eviction_candidates.pop() else {
-                return;
-            };
-            if find_slot(&mut self.slots, id).is_some_and(|connection| {
-                !connection.is_peer() && connection.usage.activity_time == activity_time
-            }) {
-                self.limits.eviction_count += 1;
-                self.close_connection(id, None);
-            }
-        }
-    }
-
     fn iter_connections(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> {
         self.slots.iter().map(|(key, connection)| {
             let (key, generation) = (key as u32, connection.generation);
@@ -226,36 +128,16 @@ impl Connections {
     }
 
     /// Lists the clients that satisfy `is_selected`, the least recently active first.
-    fn list_clients(&self, is_selected: fn(&Usage) -> bool) -> Vec<(ConnectionId, &Connection)> {
+    pub(super) fn list_clients(
+        &self,
+        is_selected: fn(&Usage) -> bool,
+    ) -> Vec<(ConnectionId, &Connection)> {
         let mut clients = Vec::from_iter(
             self.iter_connections()
                 .filter(|(_, connection)| !connection.is_peer() && is_selected(&connection.usage)),
         );
         clients.sort_unstable_by_key(|(id, client)| (client.usage.activity_time, id.generation));
         clients
-    }
-
-    /// Returns a sixteenth of the clients, which amortizes the sort: first those that never sent a
-    /// request, then the idle ones, and last those that await a response.
-    fn list_eviction_candidates(&self) -> Vec<(ConnectionId, Duration)> {
-        let mut clients = self.list_clients(|_| true);
-        let client_count = clients.len();
-        let mut unused = self.list_clients(|usage| !usage.has_sent_request);
-        unused.sort_unstable_by_key(|(id, _)| {
-            id.generation
-                .wrapping_sub(self.next_generation)
-                .wrapping_sub(1)
-        });
-        if unused.len() <= client_count.div_ceil(NEW_CLIENT_DIVISOR) {
-            clients.sort_by_key(|(_, client)| client.pending_count > 0);
-        } else {
-            clients = unused;
-        }
-        clients.truncate(client_count.div_ceil(16));
-        let candidates = clients.into_iter().rev();
-        candidates
-            .map(|(id, client)| (id, client.usage.activity_time))
-            .collect()
     }
 
     /// Starts the timeout of a handshake, or of a closing.
@@ -498,22 +380,5 @@ impl Connections {
         if let Some(max_bytes) = self.limits.target_output_bytes.take() {
             self.close_stalled_readers(max_bytes);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_limit_recovers_before_an_eviction_once_other_descriptors_are_closed() {
-        let mut limits = Limits {
-            max_connections: 2 * MIN_CONNECTION_LIMIT,
-            other_descriptor_count: usize::MAX / 2,
-            ..Limits::default()
-        };
-        assert_eq!(limits.get_connection_limit(), MIN_CONNECTION_LIMIT);
-        let limit = limits.update_connection_limit(MIN_CONNECTION_LIMIT, Duration::ZERO);
-        assert_eq!(limit, limits.max_connections);
     }
 }

@@ -4,6 +4,7 @@
 //! read and flushed at once. All others are *paced*: under load they neither wake the node nor get
 //! flushed more than once per interval.
 
+mod accept;
 mod detached;
 mod flush;
 mod io_threads;
@@ -84,8 +85,10 @@ pub(crate) struct Connection {
     /// The input that the last read has handled, which predicts that of the next.
     pub last_read_bytes: usize,
     usage: Usage,
-    /// Its index in the admission's table, from its first request on.
+    /// Its client's index in admission, from its first request on.
     pub client_index: Option<usize>,
+    /// The timeout of its next request.
+    pub timeout: Duration,
     /// The requests that await a response.
     pub pending_count: u32,
     /// The last one that was sent to a typed client.
@@ -379,6 +382,7 @@ impl Connections {
             protocol,
             http: None,
             client_index: None,
+            timeout: Duration::MAX,
             wire_version: None,
             has_new_request: false,
             has_deferred_input: false,

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use hyper::StatusCode;
-use hyper::header::{ALLOW, HeaderValue};
+use hyper::header::{ALLOW, CONNECTION, HeaderValue};
 use pavane_core::{Refusal, RefusalKind, RequestInfo, Watermark};
 
 use super::converter::{self, Conversion, ConversionResult};
-use super::{ReplyFormat, parse_json};
+use super::parse_json;
 use crate::admin::AdminRequest;
 use crate::network::http::{HttpError, JSON_CONTENT_TYPE, Request, Response, create_response};
 use crate::network::{ConnectionId, Connections};
 use crate::server::{Server, metrics};
+use crate::wire::hash_client_name;
 
 /// A node kind follows it.
 const NODES_PREFIX: &str = "/nodes/";
@@ -38,6 +39,17 @@ fn parse_parameters(info: &RequestInfo, body: &[u8]) -> ConversionResult {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     (info.parse_json_request)(if body.is_empty() { b"{}" } else { body }).map_err(|error| {
         let message = format!("invalid parameters of `{}`: {error}", info.name);
+        HttpError::new(StatusCode::BAD_REQUEST, message)
+    })
+}
+
+fn parse_timeout(request: &Request) -> Result<Duration, HttpError> {
+    let Some(value) = request.headers().get("pavane-timeout-ms") else {
+        return Ok(Duration::MAX);
+    };
+    let timeout_ms = value.to_str().ok().and_then(|text| text.parse().ok());
+    timeout_ms.map(Duration::from_millis).ok_or_else(|| {
+        let message = format!("`Pavane-Timeout-Ms` is {value:?}, but must be a whole number");
         HttpError::new(StatusCode::BAD_REQUEST, message)
     })
 }
@@ -115,12 +127,7 @@ impl Server {
     ) -> Result<(), HttpError> {
         let info = self.clients.procedures[procedure_index].info;
         if body.len() < converter::MIN_INPUT_BYTES {
-            self.receive_request(
-                id,
-                ReplyFormat::Http,
-                procedure_index,
-                &parse_parameters(&info, &body)?,
-            );
+            self.receive_http_request(id, procedure_index, &parse_parameters(&info, &body)?);
         } else if let Some(connection) = self.connections.find_connection(id) {
             let conversion = Conversion {
                 connection: id,
@@ -151,7 +158,7 @@ impl Server {
                 if let Some(connection) = self.connections.find_connection(id) {
                     connection.pending_count -= 1;
                     self.clients.begin_read(self.now, Duration::ZERO);
-                    self.receive_request(id, ReplyFormat::Http, index, payload);
+                    self.receive_http_request(id, index, payload);
                     // This clears `has_new_request`, which would exempt the next read from its timeout.
                     self.connections.record_input(id, false, 0);
                 }
@@ -235,6 +242,18 @@ impl Server {
                 return Ok(Some(create_response(metrics::CONTENT_TYPE, text.into())));
             }
             Route::Procedure(index) => {
+                if let Err(refusal) = self.connections.admit_client(connection) {
+                    let mut response = HttpError::from(refusal).into_response();
+                    (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
+                    return Ok(Some(response));
+                }
+                let timeout = parse_timeout(&request)?;
+                if let Some(connection) = self.connections.find_connection(connection) {
+                    let name = request.headers().get("pavane-client");
+                    let name_hash = name.map(|name| hash_client_name(name.as_bytes()));
+                    self.clients.identify_client(connection, name_hash);
+                    connection.timeout = timeout;
+                }
                 self.receive_body(connection, index, request.into_body())?;
                 return Ok(None);
             }

@@ -55,6 +55,29 @@ pub struct Decision {
     pub version: u64,
 }
 
+/// What has become of a part of the history, from the best to the worst.
+#[pavane::data(json)]
+#[derive(Copy, PartialOrd, Ord)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryStatus {
+    /// The current history contains it.
+    Intact,
+    /// An operator has discarded it, by a restore or by accepting a loss.
+    Discarded,
+    /// It is missing, and no operator has accepted that.
+    Lost,
+}
+
+/// The result of a verification of watermarks.
+#[pavane::data(json)]
+#[derive(Copy)]
+pub struct HistoryResponse {
+    /// The worst status of the watermarks.
+    pub status: HistoryStatus,
+    /// The end of the current history.
+    pub watermark: pavane::Watermark,
+}
+
 /// Hashes `sources` and this crate's own, without their unit tests, comment lines and whitespace. Code that gives stored
 /// bytes their meaning compares the result with a declared one, since a sample shows only some edits.
 pub fn hash_sources(sources: &[&str]) -> u64 {

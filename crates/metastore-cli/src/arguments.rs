@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use clap::{Arg, ArgAction, Args, Parser, Subcommand};
-use metastore::{ByteString, Condition, Write};
+use metastore_api::{ByteString, Condition, Write};
 use metastore_cli::bench;
 use metastore_cli::workload::Fault;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use metastore::{
+use metastore_api::{
     CommitResponse, Condition, Key, LeaseResponse, Write, acquire_lease, get_lease, get_lease_key,
     hand_off_lease, read, release_lease, renew_lease, scan,
 };

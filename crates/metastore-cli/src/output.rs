@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Write as _, stderr, stdout};
 use std::sync::LazyLock;
 
 use anyhow::Result;
-use metastore::{Item, LogEntry};
+use metastore_api::{Item, LogEntry};
 use serde::Serialize;
 
 /// Writes `line` and a line feed. Returns false if the reader, such as `head`, has closed the pipe.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use metastore::{MovePhase, ShardDescription, list_shards, move_shard};
+use metastore_api::{MovePhase, ShardDescription, list_shards, move_shard};
 use metastore_client::StoreClient;
 
 use crate::output::{print_error, print_line};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use metastore::{Key, Write};
+use metastore_api::{Key, Write};
 use metastore_client::{Gateways, StoreClient};
 
 const DURATION: Duration = Duration::from_secs(2);

@@ -13,7 +13,7 @@ use anyhow::ensure;
 use futures_util::StreamExt;
 use futures_util::future::{abortable, join_all, select_ok};
 use futures_util::stream::FuturesUnordered;
-use metastore::{
+use metastore_api::{
     ClientId, CommitResponse, Condition, Item, Key, Write, assign_leases, commit,
     get_assignment_generation, get_lease, read, read_log, release_assigned_leases, renew_lease,
 };

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metastore::{LogEntry, LogResponse, read_log};
+use metastore_api::{LogEntry, LogResponse, read_log};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use metastore::{HistoryStatus, read_log, verify_history};
+use metastore_api::{HistoryStatus, read_log, verify_history};
 use pavane::runtime::client::{Client, ClientError};
 use pavane::{Call, Refusal, RefusalKind, Watermark};
 

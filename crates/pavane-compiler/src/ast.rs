@@ -14,6 +14,8 @@ pub struct Choreography {
     pub used_protocols: Vec<Path>,
     /// The paths in `use role path;`.
     pub used_roles: Vec<Path>,
+    /// The path in `use requests path;`: the module whose `requests!` block defines the requests.
+    pub request_module: Option<Path>,
     /// The declared roles.
     pub roles: Vec<Role>,
     /// The declared node kinds.

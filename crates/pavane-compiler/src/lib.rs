@@ -61,6 +61,22 @@ impl Compilation {
     }
 }
 
+/// Compiles the contents of a `requests!` block to the module of each request.
+pub fn compile_requests(tokens: TokenStream) -> TokenStream {
+    let mut diagnostics = Diagnostics::default();
+    let block = parse::parse_macro_input(tokens, parse::BlockKind::Requests, &mut diagnostics);
+    let items = block.map(|block| {
+        check::check_declared_attributes(&block, &mut diagnostics);
+        emit::emit_requests(&block)
+    });
+    let diagnostics = diagnostics.into_sorted();
+    diagnostics
+        .iter()
+        .map(emit::emit_diagnostic)
+        .chain(items)
+        .collect()
+}
+
 /// Compiles the contents of a `choreography!` block.
 pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilation {
     let mut diagnostics = Diagnostics::default();

@@ -17,6 +17,13 @@ pub fn choreography(input: TokenStream) -> TokenStream {
         .into()
 }
 
+/// Defines the requests of a protocol apart from its roles, so that a client need not compile those. The
+/// protocol's `choreography!` names the enclosing module with `use requests path;`.
+#[proc_macro]
+pub fn requests(input: TokenStream) -> TokenStream {
+    pavane_compiler::compile_requests(input.into()).into()
+}
+
 /// Derives what a field, variable or message needs: `Clone`, `Debug`, `PartialEq`, `Eq`, `Schema` and
 /// the traits of Borsh. `#[pavane::data(json)]` adds those of serde, for requests and their results,
 /// with which the type refuses unknown fields. `#[pavane::data(volatile)]` omits `Schema`, for a type

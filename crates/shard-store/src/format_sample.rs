@@ -15,7 +15,7 @@ pub const SAMPLE: &[u8] = include_bytes!("format_sample.bin");
 pub const CONTENTS_HASH: u64 = 16_107_279_145_396_454_111;
 
 /// Declares that the [`SOURCES`] with this hash read all stored data as the earlier releases did.
-pub const COMPATIBLE_SOURCE_HASH: u64 = 6_734_823_571_410_215_858;
+pub const COMPATIBLE_SOURCE_HASH: u64 = 13_500_938_431_657_019_887;
 
 /// Every other file of this crate, apart from its tests.
 pub const SOURCES: &[&str] = &[

@@ -47,13 +47,13 @@ pub use pavane::ByteString;
 pub use record::Payload;
 pub use retries::{RequestContent, RetryLimits};
 pub use shard_map::{
-    HashInterval, MovedShards, OwnedShards, Reassignment, Reassignments, ShardMap,
+    HashInterval, MovePhase, MovedShards, OwnedShards, Reassignment, Reassignments, ShardMap,
     compute_shard_index, find_tag,
 };
 pub use transfer::{Delta, OutcomeCursor};
 pub use types::{
-    ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, RefusalReason, Value,
-    Write,
+    ClientId, Commit, Condition, Item, Key, LEASE_PREFIX, LogEntry, LogFragment, MOVE_CLIENT_ID,
+    Outcome, RefusalReason, Value, Write, get_lease_key,
 };
 
 use global_order::{Decision, Run, TransactionId};

@@ -29,6 +29,19 @@ pub fn compute_shard_index(key: &[u8], shard_count: usize) -> usize {
     ((u128::from(hash_key(key)) * shard_count as u128) >> 64) as usize
 }
 
+/// How far a move is.
+#[pavane::data(json)]
+#[derive(Copy)]
+#[serde(rename_all = "snake_case")]
+pub enum MovePhase {
+    /// The source owns the shard, and copies it.
+    Copying,
+    /// The target owns the shard, and has yet to confirm that.
+    Released,
+    /// The source keeps the shard, and the target has yet to confirm that.
+    Cancelled,
+}
+
 /// The hashes of one shard, with both bounds included.
 #[pavane::data]
 #[derive(Copy, PartialOrd, Ord)]

@@ -10,6 +10,17 @@ pub type Value = ByteString;
 /// The name under which a client numbers its requests.
 pub type ClientId = ByteString;
 
+/// The client id of markers in the global log. Their request id is their index in their group's log.
+pub const MOVE_CLIENT_ID: &str = "!move";
+
+/// The keys of all leases start with this.
+pub const LEASE_PREFIX: &str = "!lease/";
+
+/// Returns the key of the lease `name`.
+pub fn get_lease_key(name: &[u8]) -> Key {
+    [LEASE_PREFIX.as_bytes(), name].concat().into()
+}
+
 /// The least size that an entry counts for in retention, so that tiny entries stay bounded too.
 const MIN_ENTRY_BYTES: usize = 64;
 

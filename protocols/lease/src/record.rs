@@ -1,14 +1,7 @@
 //! How a lease is stored: as a key whose version is its fencing token.
 
+pub use shard_store::{LEASE_PREFIX, get_lease_key};
 use two_phase_commit::{ByteString, ClientId, Commit, Condition, Item, Key, Outcome, Value, Write};
-
-/// The keys of all leases start with this.
-pub const LEASE_PREFIX: &str = "!lease/";
-
-/// Returns the key of the lease `name`.
-pub fn get_lease_key(name: &[u8]) -> Key {
-    [LEASE_PREFIX.as_bytes(), name].concat().into()
-}
 
 /// The value of a lease's key, which is stored as the text `TTL_MS HOLDER`.
 #[pavane::data]

@@ -4,12 +4,11 @@
 //! would stall its other requests for milliseconds with each page (journal/gateway-turns.md).
 
 use crate::LogResponse;
-use pavane::serde::{Deserialize, Serialize};
-use pavane::{Context, EncodeAs, Responder, Schema, encode, encode_into};
+use pavane::{Context, Responder, encode, encode_into};
 use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
-use std::ops::{Deref, Range};
-use two_phase_commit::{LogEntry, PageLimit, Participant};
+use std::ops::Range;
+use two_phase_commit::{PageLimit, Participant};
 
 /// A step of a merge ends with the entry that reaches this size.
 const SLICE_BYTES: usize = 64 << 10;
@@ -42,7 +41,7 @@ pub struct LogPage {
     /// The index in its transaction of each write of a transaction.
     write_indices: Vec<u32>,
     is_truncated: bool,
-    /// An encoded [`LogEntry`] for each span. A later field would make the encoder's buffer grow again.
+    /// An encoded `LogEntry` for each span. A later field would make the encoder's buffer grow again.
     bytes: Vec<u8>,
 }
 
@@ -247,66 +246,11 @@ fn join_fragments<'a>(
     Some(())
 }
 
-/// Consecutive entries of the global log. It dereferences to a slice of them, and is encoded like a
-/// `Vec<LogEntry>`.
-#[derive(Clone, Debug, PartialEq, Eq, Schema, Serialize, Deserialize)]
-#[pavane(encode_as = Vec<LogEntry>)]
-#[serde(crate = "pavane::serde")]
-pub struct LogEntries(Vec<LogEntry>);
-
-impl EncodeAs<Vec<LogEntry>> for LogEntries {
-    fn to_encoded(&self) -> impl std::borrow::Borrow<Vec<LogEntry>> {
-        &self.0
-    }
-
-    fn from_encoded(entries: Vec<LogEntry>) -> std::io::Result<Self> {
-        Ok(Self(entries))
-    }
-}
-
-impl Deref for LogEntries {
-    type Target = [LogEntry];
-
-    fn deref(&self) -> &[LogEntry] {
-        &self.0
-    }
-}
-
-impl From<Vec<LogEntry>> for LogEntries {
-    fn from(entries: Vec<LogEntry>) -> Self {
-        Self(entries)
-    }
-}
-
-impl From<LogEntries> for Vec<LogEntry> {
-    fn from(entries: LogEntries) -> Self {
-        entries.0
-    }
-}
-
-impl IntoIterator for LogEntries {
-    type Item = LogEntry;
-    type IntoIter = std::vec::IntoIter<LogEntry>;
-
-    fn into_iter(self) -> Self::IntoIter {
-        Vec::from(self).into_iter()
-    }
-}
-
-impl<'a> IntoIterator for &'a LogEntries {
-    type Item = &'a LogEntry;
-    type IntoIter = std::slice::Iter<'a, LogEntry>;
-
-    fn into_iter(self) -> Self::IntoIter {
-        self.iter()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use rand::{Rng, SeedableRng};
-    use two_phase_commit::Write;
+    use two_phase_commit::{LogEntry, Write};
 
     const SHARD_COUNT: u8 = 5;
 

@@ -3,38 +3,11 @@
 use crate::admission::OTHER_REQUESTS;
 use crate::limits::refuse_as_invalid;
 use crate::responses::refuse_as_unavailable;
-use crate::{Gateway, Shard};
+use crate::{Gateway, MoveDescription, Shard, ShardDescription};
 use pavane::prelude::*;
 use two_phase_commit::{
     Failures, HashInterval, MovePhase, OutgoingMove, Reassignment, Reassignments,
 };
-
-/// An element of the result of `list_shards`.
-#[pavane::data(json)]
-pub struct ShardDescription {
-    /// The index of the shard, in the order of the key hashes.
-    pub shard: u32,
-    /// The index of the group that owns it.
-    pub group: u32,
-    /// Rises with each of its moves and cancellations.
-    pub epoch: u64,
-    /// The move that has yet to end.
-    pub running_move: Option<MoveDescription>,
-}
-
-/// A move that has yet to end.
-#[pavane::data(json)]
-#[derive(Copy)]
-pub struct MoveDescription {
-    /// The index of the group that runs it.
-    pub source_group: u32,
-    /// The index of the group that receives the shard.
-    pub target_group: u32,
-    /// Its progress.
-    pub phase: MovePhase,
-    /// The keys and changes that the current copy has sent.
-    pub copied_item_count: u64,
-}
 
 /// One group's share of the result of `list_shards`.
 #[pavane::data]

@@ -3,6 +3,7 @@
 //! An *epoch* is the period between two recoveries of the sequencer, in which no cut can be lost.
 
 use crate::{Sequencer, Source};
+use global_order::{HistoryResponse, HistoryStatus};
 use pavane::{Watermark, prelude::*};
 use std::collections::VecDeque;
 
@@ -47,29 +48,6 @@ impl TermRange {
     fn compute_count(&self, cut_number: u64) -> u64 {
         compute_watermark_count(cut_number, self.term_count, 0)
     }
-}
-
-/// What has become of a part of the history, from the best to the worst.
-#[pavane::data(json)]
-#[derive(Copy, PartialOrd, Ord)]
-#[serde(rename_all = "snake_case")]
-pub enum HistoryStatus {
-    /// The current history contains it.
-    Intact,
-    /// An operator has discarded it, by a restore or by accepting a loss.
-    Discarded,
-    /// It is missing, and no operator has accepted that.
-    Lost,
-}
-
-/// The result of [`verify_watermarks`](crate::verify_watermarks).
-#[pavane::data(json)]
-#[derive(Copy)]
-pub struct HistoryResponse {
-    /// The worst status of the watermarks.
-    pub status: HistoryStatus,
-    /// The end of the current history.
-    pub watermark: Watermark,
 }
 
 impl Sequencer {

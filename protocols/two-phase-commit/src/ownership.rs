@@ -12,10 +12,8 @@ use crate::{
 };
 use pavane::prelude::*;
 use sequencer::Frontier;
+pub use shard_store::MOVE_CLIENT_ID;
 use shard_store::{Delta, Entry};
-
-/// The client id of markers in the global log. Their request id is their index in their group's log.
-pub const MOVE_CLIENT_ID: &str = "!move";
 
 /// Orders the markers of one group, also across an accepted loss that has shortened its log.
 #[pavane::data]

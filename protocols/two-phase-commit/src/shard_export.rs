@@ -7,6 +7,7 @@ use crate::ownership::MarkerId;
 use crate::{HashInterval, Key, Participant, Reassignment};
 use pavane::prelude::*;
 use sequencer::TransactionId;
+pub use shard_store::MovePhase;
 use shard_store::{Delta, OutcomeCursor};
 use std::collections::BTreeSet;
 
@@ -23,19 +24,6 @@ const OVERFLOW_LIMIT: u32 = 16;
 pub const MAX_HANDOVER_TIMEOUT_FACTOR: u32 = 4;
 /// The failed handovers of one copy after which a move is cancelled.
 const FAILED_HANDOVER_LIMIT: u32 = 5;
-
-/// How far a move is.
-#[pavane::data(json)]
-#[derive(Copy)]
-#[serde(rename_all = "snake_case")]
-pub enum MovePhase {
-    /// The source owns the shard, and copies it.
-    Copying,
-    /// The target owns the shard, and has yet to confirm that.
-    Released,
-    /// The source keeps the shard, and the target has yet to confirm that.
-    Cancelled,
-}
 
 /// A move, as its source stores it.
 #[pavane::data]

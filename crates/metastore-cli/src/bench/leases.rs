@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use metastore::limits::MAX_KEY_COUNT;
-use metastore::{
+use metastore_api::limits::MAX_KEY_COUNT;
+use metastore_api::{
     HolderStatistics, Key, LEASE_PREFIX, assign_leases, get_holder_statistics,
     release_assigned_leases, scan,
 };

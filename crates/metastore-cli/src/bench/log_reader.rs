@@ -8,7 +8,7 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use metastore::LogEntry;
+use metastore_api::LogEntry;
 use metastore_client::{LogReader, StoreClient};
 use tokio::time::Instant;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use metastore::{CommitResponse, Item, Write};
+use metastore_api::{CommitResponse, Item, Write};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

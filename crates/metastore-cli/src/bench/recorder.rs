@@ -2,7 +2,7 @@
 
 use std::io;
 
-use metastore::CommitResponse;
+use metastore_api::CommitResponse;
 
 use super::generator::{Arrival, Body, Generator};
 use super::history::{HistoryBuffer, HistoryResult};
@@ -243,7 +243,7 @@ impl<'a> Recorder<'a> {
 
 #[cfg(test)]
 mod tests {
-    use metastore::{Item, ReadResponse, ScanResponse};
+    use metastore_api::{Item, ReadResponse, ScanResponse};
     use smallvec::smallvec;
 
     use super::*;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use metastore::HolderStatistics;
+use metastore_api::HolderStatistics;
 use pavane::Refusal;
 use serde::{Deserialize, Serialize};
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
-use metastore::{LEASE_PREFIX, compute_shard_index};
+use metastore_api::{LEASE_PREFIX, compute_shard_index};
 
 use super::verifier::{KeyState, RequestIdentity, SendPoint};
 use crate::workload::{KeyShape, KeySpace, LengthTable, Workload, parse_digits, write_digits};

@@ -3,7 +3,7 @@
 //! The typed forms own their keys and values, which would cost more than the rest of a request.
 //! The tests compare both forms.
 
-use metastore::{commit, read, scan};
+use metastore_api::{commit, read, scan};
 use pavane::runtime::client::codec::encode_request_with;
 
 use super::generator::Body;
@@ -123,7 +123,7 @@ impl<'a> ItemReader<'a> {
 
 #[cfg(test)]
 mod tests {
-    use metastore::{Item, ReadResponse, ScanResponse};
+    use metastore_api::{Item, ReadResponse, ScanResponse};
     use pavane::runtime::client::codec;
     use smallvec::smallvec;
 
@@ -179,18 +179,18 @@ mod tests {
             client_id: build_bytes(|output| run.id.append_client_id(output, 3)).into(),
             request_id: 4,
             conditions: vec![
-                metastore::Condition {
+                metastore_api::Condition {
                     key: key(1),
                     version: Some(5),
                 },
-                metastore::Condition {
+                metastore_api::Condition {
                     key: key(2),
                     version: None,
                 },
             ],
             writes: vec![
-                metastore::Write { key: key(1), value },
-                metastore::Write {
+                metastore_api::Write { key: key(1), value },
+                metastore_api::Write {
                     key: key(2),
                     value: None,
                 },

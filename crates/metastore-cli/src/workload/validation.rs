@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use metastore::limits::{MAX_COMMIT_BYTES, MAX_KEY_BYTES, MAX_KEY_COUNT, MAX_VALUE_BYTES};
+use metastore_api::limits::{MAX_COMMIT_BYTES, MAX_KEY_BYTES, MAX_KEY_COUNT, MAX_VALUE_BYTES};
 
 use super::value::MIN_VALUE_BYTES;
 use super::{KeySpace, Operation, OperationKind, Placement, Workload};

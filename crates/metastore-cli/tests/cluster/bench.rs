@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::process::{Child, Stdio};
 
-use metastore::LEASE_PREFIX;
+use metastore_api::LEASE_PREFIX;
 use metastore_client::Gateways;
 use pavane::runtime::client::{Client, Partition};
 use rustix::process::{Pid, Signal, kill_process};

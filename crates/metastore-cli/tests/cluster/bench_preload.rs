@@ -92,7 +92,7 @@ fn lost_commit_of_the_preload_is_a_violation() {
     let (exit_code, report) = run_bench(&cluster, move |packet| {
         (is_preload_commit(packet) && !std::mem::replace(&mut *is_lost.lock().unwrap(), true)).then(
             || {
-                let response = metastore::CommitResponse::Committed {
+                let response = metastore_api::CommitResponse::Committed {
                     position: 1,
                     version: 1,
                 };

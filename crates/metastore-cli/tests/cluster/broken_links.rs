@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use metastore::{CommitResponse, LogEntry, Write, commit};
+use metastore_api::{CommitResponse, LogEntry, Write, commit};
 use metastore_client::Gateways;
 use pavane::runtime::client::{Client, Partition};
 use tokio::runtime::Runtime;

@@ -1,6 +1,6 @@
 //! A gateway that its clients can reach, but the other nodes cannot.
 
-use metastore::read;
+use metastore_api::read;
 use metastore_client::Gateways;
 use pavane::RefusalKind;
 use pavane::runtime::client::{Client, ClientError, Partition};

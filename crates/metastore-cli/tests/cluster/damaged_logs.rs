@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use metastore::{Write, read_log};
+use metastore_api::{Write, read_log};
 use metastore_client::StoreClient;
 
 use crate::backups::{compile_library, get_backup_path};

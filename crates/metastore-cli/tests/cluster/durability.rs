@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use metastore::{CommitResponse, LogEntry, Write, commit, read_log};
+use metastore_api::{CommitResponse, LogEntry, Write, commit, read_log};
 use metastore_client::StoreClient;
 
 use crate::support::{Cluster, SHARD_COUNT, list_keys_by_shard, load_topology, wait_until};

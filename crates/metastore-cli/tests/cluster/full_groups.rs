@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use metastore::Write;
+use metastore_api::Write;
 use metastore_client::{Gateways, StoreClient, StoreError};
 use serde_json::{Value, json};
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use metastore::{Key, Write, scan};
+use metastore_api::{Key, Write, scan};
 
 use crate::support::Cluster;
 

@@ -1,6 +1,6 @@
 //! Leases of storage-node processes, under pauses, failovers, restores and jumps of the wall clock.
 
-use metastore::{compute_shard_index, get_lease_key};
+use metastore_api::{compute_shard_index, get_lease_key};
 use serde_json::{Value, json};
 
 use crate::backups::compile_library;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use metastore::{CommitResponse, Write};
+use metastore_api::{CommitResponse, Write};
 use metastore_client::LogReader;
 
 use crate::support::Cluster;

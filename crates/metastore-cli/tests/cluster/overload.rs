@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
-use metastore::{Write, commit, scan};
+use metastore_api::{Write, commit, scan};
 use metastore_client::Gateways;
 use pavane::RefusalKind;
 use pavane::runtime::client::{Client, ClientError};

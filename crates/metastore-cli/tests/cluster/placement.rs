@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use metastore::{Write, read};
+use metastore_api::{Write, read};
 use metastore_client::{Gateways, StoreClient};
 use pavane::runtime::config::{ClusterDirectory, PermitScope};
 use pavane::runtime::tls::{Identity, load_client_config};

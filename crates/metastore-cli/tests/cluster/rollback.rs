@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use metastore::{CommitResponse, Condition, Write, read_log, renew_lease};
+use metastore_api::{CommitResponse, Condition, Write, read_log, renew_lease};
 use metastore_client::{StoreClient, StoreError};
 use pavane::runtime::config::erase_restart_proof;
 use serde_json::json;
@@ -110,7 +110,7 @@ async fn send_request(client: &StoreClient, kind: usize) -> Result<(), StoreErro
         2 => client.read_keys(vec![key]).await.map(drop),
         3 => client.get_log_bounds().await.map(drop),
         4 => client
-            .call(&metastore::get_lease::Request { name })
+            .call(&metastore_api::get_lease::Request { name })
             .await
             .map(drop),
         _ => client

@@ -144,7 +144,7 @@ async fn stalled_upload_that_continues_does_not_compete_with_its_hedge() {
     });
     gateways.addresses = vec![proxy];
 
-    let writes = ["a", "b", "c", "d"].map(|key| metastore::Write {
+    let writes = ["a", "b", "c", "d"].map(|key| metastore_api::Write {
         key: key.into(),
         value: Some("v".repeat(REQUEST_BYTES / 4).into()),
     });

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use metastore::{Write, scan};
+use metastore_api::{Write, scan};
 use tokio::runtime::Runtime;
 
 use crate::namespaces::{Network, get_host};

@@ -8,7 +8,7 @@ use std::process::{Command, Output};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use metastore::compute_shard_index;
+use metastore_api::compute_shard_index;
 use metastore_client::{Gateways, StoreClient};
 use serde_json::Value;
 use tempfile::TempDir;

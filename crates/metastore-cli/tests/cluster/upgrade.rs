@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Command, Output};
 use std::time::SystemTime;
 
-use metastore::compute_shard_index;
+use metastore_api::compute_shard_index;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 

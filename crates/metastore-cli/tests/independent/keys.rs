@@ -1,6 +1,6 @@
 //! The names of the keys that the clients share.
 
-use metastore::compute_shard_index;
+use metastore_api::compute_shard_index;
 
 pub const DATA_KEY_COUNT: usize = 4;
 /// The index of a key set's lease, after its data keys.

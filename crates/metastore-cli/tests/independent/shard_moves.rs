@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use metastore::{list_shards, move_shard};
+use metastore_api::{list_shards, move_shard};
 use metastore_client::{Gateways, StoreClient};
 use rand::prelude::*;
 

@@ -9,7 +9,9 @@ use syn::{Attribute, Meta};
 /// Reports each attribute of a procedure or parameter that would have no effect.
 pub(crate) fn check_attributes(choreography: &Choreography, diagnostics: &mut Diagnostics) {
     for procedure in &choreography.procedures {
-        let is_request = matches!(procedure.trigger, Trigger::Request);
+        // With `use requests`, the attributes of a request's struct are in its `requests!` block.
+        let defines_request =
+            matches!(procedure.trigger, Trigger::Request) && choreography.request_module.is_none();
         for attribute in &procedure.attributes {
             let is_used = match format_tokens(attribute.path()).as_str() {
                 "doc" | "allow" | "warn" | "deny" | "pavane" => true,
@@ -17,7 +19,7 @@ pub(crate) fn check_attributes(choreography: &Choreography, diagnostics: &mut Di
                     matches!(attribute.meta, Meta::Path(_))
                 }
                 crate::project::MASK_ATTRIBUTE => attribute.parse_args::<syn::LitInt>().is_ok(),
-                "derive" | "serde" => is_request,
+                "derive" | "serde" => defines_request,
                 "key" => matches!(procedure.trigger, Trigger::Call),
                 _ => false,
             };
@@ -25,9 +27,26 @@ pub(crate) fn check_attributes(choreography: &Choreography, diagnostics: &mut Di
                 report_attribute(attribute, "this procedure", diagnostics);
             }
         }
-        let participants = procedure.participants.iter().filter(|_| !is_request);
+        let participants = procedure.participants.iter().filter(|_| !defines_request);
         for parameter in participants.flat_map(|participant| &participant.parameters) {
             reject_attributes(&parameter.attributes, "this parameter", diagnostics);
+        }
+    }
+}
+
+/// Reports each attribute in a `requests!` block that does not apply to the struct of a request.
+pub(crate) fn check_declared_attributes(block: &Choreography, diagnostics: &mut Diagnostics) {
+    reject_attributes(&block.attributes, "a `requests!` block", diagnostics);
+    for attribute in block
+        .procedures
+        .iter()
+        .flat_map(|request| &request.attributes)
+    {
+        if !["doc", "derive", "serde"]
+            .iter()
+            .any(|name| attribute.path().is_ident(name))
+        {
+            report_attribute(attribute, "a request in `requests!`", diagnostics);
         }
     }
 }

@@ -11,7 +11,7 @@ mod pattern;
 mod propagation;
 mod scope;
 
-pub(crate) use attributes::{check_attributes, reject_attributes};
+pub(crate) use attributes::{check_attributes, check_declared_attributes, reject_attributes};
 pub(crate) use item::{Roles, check_items};
 pub(crate) use keys::find_key_types;
 

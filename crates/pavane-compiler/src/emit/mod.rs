@@ -77,7 +77,7 @@ pub(crate) fn emit_choreography(
     let interfaces = choreography
         .procedures
         .iter()
-        .map(|source| procedure::emit_interface(name, source, &type_checks));
+        .map(|source| procedure::emit_interface(choreography, source, &type_checks));
     let nodes = role::emit_nodes(choreography, roles);
     let imports = choreography
         .used_roles
@@ -138,6 +138,15 @@ pub(crate) fn emit_choreography(
             }
         };
     }
+}
+
+/// Returns the items of a `requests!` block.
+pub(crate) fn emit_requests(block: &Choreography) -> TokenStream {
+    let type_checks = type_check::TypeChecks::new(block, &[]);
+    let (own_guards, _) = type_checks.emit_guards();
+    let modules = (block.procedures.iter())
+        .map(|source| procedure::emit_interface(block, source, &type_checks));
+    code!(#own_guards #(#modules)*)
 }
 
 /// Returns tokens that make rustc report `diagnostic`.

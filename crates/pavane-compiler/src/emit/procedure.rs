@@ -76,11 +76,11 @@ fn emit_result_type(header: &ast::Procedure) -> TokenStream {
 
 /// Returns the public item that stands for a request or a callable procedure.
 pub(super) fn emit_interface(
-    protocol: &Ident,
+    choreography: &ast::Choreography,
     source: &ast::Procedure,
     type_checks: &TypeChecks,
 ) -> TokenStream {
-    let name = &source.name;
+    let (protocol, name) = (&choreography.name, &source.name);
     let list_attributes = |names: &[&str]| {
         let attributes = source.attributes.iter();
         Vec::from_iter(
@@ -100,14 +100,64 @@ pub(super) fn emit_interface(
             #[derive(Debug)]
             pub enum #name {}
         },
-        Trigger::Request => emit_request_module(
-            protocol,
-            source,
-            type_checks,
-            &documentation,
-            &list_attributes(&["derive", "serde"]),
-        ),
+        Trigger::Request => match &choreography.request_module {
+            Some(module) => emit_request_import(protocol, source, module),
+            None => emit_request_module(
+                protocol,
+                source,
+                type_checks,
+                &documentation,
+                &list_attributes(&["derive", "serde"]),
+            ),
+        },
         _ => TokenStream::new(),
+    }
+}
+
+/// Hashes the header of a request. It is encoded by position, and another protocol may have a request of its name.
+fn hash_signature(protocol: &Ident, source: &ast::Procedure) -> u64 {
+    let variables = (source.participants[0].parameters.iter()).map(|parameter| &parameter.variable);
+    let names = Vec::from_iter(
+        variables
+            .clone()
+            .map(|variable| format_tokens(&variable.name)),
+    );
+    let spellings = Vec::from_iter(
+        variables
+            .flat_map(|variable| &variable.ty)
+            .map(format_tokens),
+    );
+    let result = format_tokens(&emit_result_type(source));
+    xxhash_rust::xxh3::xxh3_64(format!("{protocol} {names:?} {spellings:?} {result}").as_bytes())
+}
+
+/// Re-exports the request that `module` declares, and asserts that it has the header of `source`.
+fn emit_request_import(
+    protocol: &Ident,
+    source: &ast::Procedure,
+    module: &syn::Path,
+) -> TokenStream {
+    let (name, hash, result) = (
+        &source.name,
+        hash_signature(protocol, source),
+        emit_result_type(source),
+    );
+    let variables = (source.participants[0].parameters.iter()).map(|parameter| &parameter.variable);
+    let (fields, types): (Vec<_>, Vec<_>) = variables
+        .map(|variable| (&variable.name, &variable.ty))
+        .unzip();
+    let message = format!(
+        "the protocol's name, the parameters or the result of `{name}` differ from those in its `requests!` block"
+    );
+    let assertion = quote::quote_spanned!(name.span()=> ::core::assert!(#name::SIGNATURE_HASH == #hash, #message));
+    code! {@name =>
+        #[doc(inline)]
+        pub use #module::#name;
+        const _: () = #assertion;
+        // Equal spellings may name different types.
+        #[allow(clippy::type_complexity)]
+        const _: fn(#name::Request, <#name::Request as ::pavane::Call>::Response) -> (#(#types,)* #result,) =
+            |_request, response| (#(_request.#fields,)* response,);
     }
 }
 
@@ -141,18 +191,7 @@ fn emit_request_module(
     let types = parameters
         .iter()
         .flat_map(|parameter| &parameter.variable.ty);
-    let spellings = Vec::from_iter(types.clone().map(format_tokens));
-    // A request is encoded by position, and another protocol may have a request of this name.
-    let names = Vec::from_iter(
-        parameters
-            .iter()
-            .map(|parameter| format_tokens(&parameter.variable.name)),
-    );
-    let signature = format!(
-        "{protocol} {names:?} {spellings:?} {}",
-        format_tokens(&result)
-    );
-    let fingerprint = xxhash_rust::xxh3::xxh3_64(signature.as_bytes());
+    let fingerprint = hash_signature(protocol, source);
     let checked_types = (parameters.iter().filter_map(get_checked_type))
         .chain(source.result.iter().map(|ty| type_checks.wrap_type(ty)));
     let schema = emit_schema_hash(types.chain(&source.result).zip(checked_types), &[]);
@@ -170,6 +209,10 @@ fn emit_request_module(
         pub mod #name {
             #[allow(unused_imports)]
             use super::*;
+
+            #[doc(hidden)]
+            #[allow(dead_code)]
+            pub const SIGNATURE_HASH: u64 = #fingerprint;
 
             #[doc = #request_text]
             #[derive(

@@ -1,19 +1,23 @@
 //! Items: the protocol, roles, node kinds and procedure headers.
 
 use super::{
-    Parser, expect_keyword, parse_annotation, parse_clause, parse_group, parse_list,
+    BlockKind, Parser, expect_keyword, parse_annotation, parse_clause, parse_group, parse_list,
     parse_variable, peek_keyword, skip_to_boundary, take_keyword,
 };
 use crate::ast::{
-    Binding, Cardinality, Choreography, Field, FieldKind, HostedRole, NodeKind, Parameter,
+    Binding, Block, Cardinality, Choreography, Field, FieldKind, HostedRole, NodeKind, Parameter,
     Participant, Procedure, Role, Trigger,
 };
 use proc_macro2::{Delimiter, TokenStream};
 use syn::parse::ParseStream;
-use syn::{Attribute, Expr, Ident, Path, Token};
+use syn::{Attribute, Expr, Ident, Path, Token, Type};
 
 impl Parser<'_> {
-    pub(super) fn parse_items(&mut self, input: ParseStream) -> syn::Result<Choreography> {
+    pub(super) fn parse_items(
+        &mut self,
+        input: ParseStream,
+        block: BlockKind,
+    ) -> syn::Result<Choreography> {
         let attributes = Attribute::parse_outer(input)?;
         if !take_keyword(input, "protocol") {
             return Err(input.error("a choreography starts with `protocol Name;`"));
@@ -23,6 +27,7 @@ impl Parser<'_> {
             name: input.parse()?,
             used_protocols: Vec::new(),
             used_roles: Vec::new(),
+            request_module: None,
             roles: Vec::new(),
             nodes: Vec::new(),
             procedures: Vec::new(),
@@ -31,7 +36,13 @@ impl Parser<'_> {
         while !input.is_empty() {
             let start = input.cursor();
             let attempt = input.fork();
-            match self.parse_item(&attempt, &mut choreography) {
+            let result = match block {
+                BlockKind::Choreography => self.parse_item(&attempt, &mut choreography),
+                BlockKind::Requests => {
+                    parse_request(&attempt).map(|request| choreography.procedures.push(request))
+                }
+            };
+            match result {
                 Ok(()) => syn::parse::discouraged::Speculative::advance_to(input, &attempt),
                 Err(error) => {
                     self.diagnostics.add_syntax_error(error);
@@ -47,12 +58,24 @@ impl Parser<'_> {
         let attributes = Attribute::parse_outer(input)?;
         if take_keyword(input, "use") {
             crate::check::reject_attributes(&attributes, "a `use` item", self.diagnostics);
+            if take_keyword(input, "requests") {
+                let path = Path::parse_mod_style(input)?;
+                if let Some(earlier) = output.request_module.replace(path) {
+                    return Err(syn::Error::new_spanned(
+                        earlier,
+                        "`use requests` is given twice",
+                    ));
+                }
+                return input.parse::<Token![;]>().map(drop);
+            }
             let paths = if take_keyword(input, "protocol") {
                 &mut output.used_protocols
             } else if take_keyword(input, "role") {
                 &mut output.used_roles
             } else {
-                return Err(input.error("expected `use protocol path;` or `use role path;`"));
+                return Err(input.error(
+                    "expected `use protocol path;`, `use role path;` or `use requests path;`",
+                ));
             };
             paths.push(Path::parse_mod_style(input)?);
             input.parse::<Token![;]>()?;
@@ -116,10 +139,7 @@ impl Parser<'_> {
         let keyword = parse_trigger_keyword(input)?;
         let name: Ident = input.parse()?;
         let parameters = parse_parameters(input)?;
-        let result = match input.parse::<Option<Token![->]>>()? {
-            Some(_) => Some(input.parse()?),
-            None => None,
-        };
+        let result = parse_result(input)?;
         expect_keyword(input, "at")?;
         let mut participants = vec![Participant {
             binding: parse_binding(input)?,
@@ -149,6 +169,40 @@ impl Parser<'_> {
             body: self.parse_block(input)?,
         })
     }
+}
+
+fn parse_result(input: ParseStream) -> syn::Result<Option<Type>> {
+    (input.parse::<Option<Token![->]>>()?)
+        .map(|_| input.parse())
+        .transpose()
+}
+
+/// Parses `request name(parameters) -> Result;` of a `requests!` block. It has no role and no body.
+fn parse_request(input: ParseStream) -> syn::Result<Procedure> {
+    let attributes = Attribute::parse_outer(input)?;
+    expect_keyword(input, "request")?;
+    let name: Ident = input.parse()?;
+    let (parameters, result) = (parse_parameters(input)?, parse_result(input)?);
+    input.parse::<Token![;]>()?;
+    let binding = Binding {
+        name: name.clone(),
+        role: name.clone().into(),
+        is_group: false,
+    };
+    Ok(Procedure {
+        attributes,
+        is_durable: false,
+        trigger: Trigger::Request,
+        name,
+        result,
+        participants: vec![Participant {
+            binding,
+            parameters,
+        }],
+        guard: None,
+        limit: None,
+        body: Block::default(),
+    })
 }
 
 fn parse_trigger_keyword(input: ParseStream) -> syn::Result<&'static str> {

@@ -21,6 +21,21 @@ pub fn parse_choreography(
     tokens: TokenStream,
     diagnostics: &mut Diagnostics,
 ) -> Option<Choreography> {
+    parse_macro_input(tokens, BlockKind::Choreography, diagnostics)
+}
+
+/// The macro whose contents are parsed.
+#[derive(Clone, Copy)]
+pub(crate) enum BlockKind {
+    Choreography,
+    Requests,
+}
+
+pub(crate) fn parse_macro_input(
+    tokens: TokenStream,
+    block: BlockKind,
+    diagnostics: &mut Diagnostics,
+) -> Option<Choreography> {
     if !nesting::check_nesting(&tokens, diagnostics) {
         return None;
     }
@@ -28,7 +43,7 @@ pub fn parse_choreography(
         diagnostics,
         else_if_depth: 0,
     };
-    let result = (|input: ParseStream| parser.parse_items(input)).parse2(tokens);
+    let result = (|input: ParseStream| parser.parse_items(input, block)).parse2(tokens);
     result
         .map_err(|error| diagnostics.add_syntax_error(error))
         .ok()

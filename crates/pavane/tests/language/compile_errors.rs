@@ -4,7 +4,7 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 
 /// Returns rustc's errors for `source`, compiled against the newest build of `pavane` beside this test.
-fn compile_source(source: &str) -> String {
+pub fn compile_source(source: &str) -> String {
     let executable = std::env::current_exe().unwrap();
     let directory = executable.parent().unwrap();
     let libraries = directory.read_dir().unwrap().flatten().filter(|entry| {

@@ -21,6 +21,7 @@ mod calls;
 mod cases;
 mod collection;
 mod compile_errors;
+mod declared_requests;
 mod drains;
 mod durable_timeouts;
 mod elections;

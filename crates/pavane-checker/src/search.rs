@@ -5,27 +5,12 @@ use std::sync::Arc;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
+pub use pavane_arguments::Engine;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::BudgetMask;
 use crate::semantics::Step;
 use crate::violation::Violation;
-
-/// A search algorithm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Engine {
-    /// Parallel breadth-first search with state hashing, symmetry and deferred silent steps.
-    Stateful,
-    /// Source-set DPOR with sleep sets, state hashing and symmetry.
-    Dpor,
-    /// Decoupled search, for quorum protocols with many nodes.
-    Decoupled,
-    /// The unreduced reference explorer.
-    Oracle,
-    /// Seeded random schedules. The result is never complete.
-    Random,
-}
 
 /// The switches of the reductions. An engine ignores those that it does not have.
 #[derive(

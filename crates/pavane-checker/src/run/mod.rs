@@ -18,14 +18,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
+pub use pavane_arguments::{CheckArguments, Reduction, ReplayArguments, SOURCE_PATH_VARIABLE};
 use pavane_core::System;
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::arguments::{CheckArguments, Reduction, ReplayArguments};
 pub use self::command::run_main;
 pub use self::diagnosis::Diagnosis;
 pub use self::engines::check_machine;
-pub use self::pages::SOURCE_PATH_VARIABLE;
 pub use self::report::{BoundReport, CoverageReport, PropertyReport, ScenarioReport, Verdict};
 use self::supervisor::Supervision;
 use crate::conformance::{ConformanceReport, check_conformance};
@@ -270,7 +269,7 @@ impl Checker {
     ) -> SearchOptions {
         let defaults = SearchOptions::default();
         let (schedule_count, step_limit) = scenario.random_schedules.unwrap_or((1_000, 2_000));
-        let reductions = arguments.get_reductions();
+        let reductions = arguments::get_reductions(arguments);
         let create_checkpoint = |directory: &PathBuf| {
             let settings = format!(
                 "{} {engine:?} {reductions:?} {:?} {:?}",
@@ -307,7 +306,7 @@ impl Checker {
             })
         };
         SearchOptions {
-            thread_count: arguments.get_thread_count(),
+            thread_count: arguments::get_thread_count(arguments),
             reductions,
             cache_bytes: arguments.cache.unwrap_or(memory_bytes / 2),
             depth_limit: arguments

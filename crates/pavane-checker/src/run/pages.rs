@@ -6,12 +6,9 @@ use std::path::{Path, PathBuf};
 use pavane_html::{Coverage, Execution, ScenarioCoverage, SourceEdit, Sources};
 use similar::{Algorithm, DiffTag, capture_diff_slices};
 
+use super::SOURCE_PATH_VARIABLE;
 use super::{CheckArguments, ReplayArguments, ScenarioReport, Verdict, get_trace_directory};
 use crate::trace::{Replay, ReplayEnd};
-
-/// The variable that lists, like `PATH`, the directories that `file!()` is relative to. The first
-/// that has a file provides it, so the patched files of a mutation can hide the originals.
-pub const SOURCE_PATH_VARIABLE: &str = "PAVANE_SOURCE_PATH";
 
 /// Reads those of `files` that exist.
 pub(super) fn load_sources<'a>(files: impl Iterator<Item = &'a str>) -> Sources {

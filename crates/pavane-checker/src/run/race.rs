@@ -74,7 +74,8 @@ impl Strategy<'_> {
         let mut companion = self.clone();
         let (arguments, memory_bytes) = (&mut companion.arguments, self.memory_bytes);
         let thread_divisor = if self.needs_quiescence() { 4 } else { 2 };
-        arguments.threads = Some(arguments.get_thread_count().div_ceil(thread_divisor) as u16);
+        arguments.threads =
+            Some(super::arguments::get_thread_count(arguments).div_ceil(thread_divisor) as u16);
         arguments.cache = Some(arguments.cache.unwrap_or(memory_bytes / 2) / 2);
         arguments.quiet = true;
         companion.memory_bytes = memory_bytes / 10 * 9;

@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use pavane_arguments::Suite;
 use pavane_core::exposure::hide_exposure;
 use pavane_core::host_call::{HostCall, HostCallEvent};
 use pavane_core::{Call, NodeKind, ParameterValue, Parameters, Recovery};
-use serde::{Deserialize, Serialize};
 
 pub use self::linearizability::SequentialModel;
 pub use self::monitors::Observation;
@@ -30,31 +30,6 @@ pub const UNLIMITED: usize = usize::MAX;
 pub(crate) const SYMMETRIC_VARIANT_INDEX: u16 = u16::MAX;
 /// Set in the index of a variant after the first if it has independent timing values too.
 pub(crate) const INDEPENDENT_SAMPLES_BIT: u16 = 1 << 15;
-
-/// When a scenario runs. Each suite includes those before it.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Serialize,
-    Deserialize,
-    clap::ValueEnum,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum Suite {
-    /// After every edit.
-    #[default]
-    Quick,
-    /// Before a release.
-    Nightly,
-    /// Scenarios that may not finish in a night.
-    Extended,
-}
 
 /// The disk with which a node restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

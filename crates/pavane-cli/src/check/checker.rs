@@ -168,7 +168,7 @@ impl<'a> Checker<'a> {
         let source_directories = patched_sources.chain([self.package.workspace_root.clone()]);
         // A directory with a colon in its name cannot be listed; the checker then searches upwards.
         if let Ok(source_path) = std::env::join_paths(source_directories) {
-            command.env(pavane_checker::run::SOURCE_PATH_VARIABLE, source_path);
+            command.env(pavane_arguments::SOURCE_PATH_VARIABLE, source_path);
         }
         if std::env::var_os("PAVANE_TRACE_DIRECTORY").is_none() {
             command.env(

@@ -24,7 +24,7 @@ pub use mutation_test::list_scenario_names;
 #[group(skip)]
 pub struct CheckArguments {
     #[command(flatten)]
-    checker: Forwarded<pavane_checker::CheckArguments>,
+    checker: Forwarded<pavane_arguments::CheckArguments>,
     /// Verifies that each mutation in mutations.toml is caught, and that its trace replays
     /// identically. --suite and --scenario select mutations by their scenario
     #[arg(long, conflicts_with = "mutation")]
@@ -39,7 +39,7 @@ pub struct CheckArguments {
 #[group(skip)]
 pub struct ReplayArguments {
     #[command(flatten)]
-    checker: Forwarded<pavane_checker::ReplayArguments>,
+    checker: Forwarded<pavane_arguments::ReplayArguments>,
     #[command(flatten)]
     package: PackageArguments,
 }

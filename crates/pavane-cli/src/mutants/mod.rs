@@ -19,7 +19,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pavane_checker::CheckArguments;
+use pavane_arguments::CheckArguments;
 use serde::Deserialize;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
@@ -70,7 +70,7 @@ pub struct MutantsArguments {
     scenario: Vec<String>,
     /// Runs this suite and those before it [default: quick]
     #[arg(long, value_enum)]
-    suite: Option<pavane_checker::scenario::Suite>,
+    suite: Option<pavane_arguments::Suite>,
     /// The number of mutants that are tested at once, each on one thread [default: all cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,

@@ -19,3 +19,11 @@ ran for over a minute. Those results are now final.
 
 A stateful search whose cache is full continues without reaching the memory limit, so a decoupled one that has stopped beside it
 waits until it ends. Decoupled search still decides no deadlock.
+
+## Random schedules from the first second
+
+They used to start after 20 s and end after 1,000 schedules, so a search that could not finish also missed bugs that a few thousand schedules find. They now run until the searches end, on an eighth of the
+threads' time, and sleep between schedules if that is less than one thread. They have their own machine, so an omission in one of their continuations cannot make a complete search incomplete.
+
+Half of the schedules choose one group, and restart its nodes right after their steps, with a period of 1 to 32 steps. Other groups restart only when nothing else is left. Restarts spread evenly mostly hit
+nodes that had stored nothing, or the proposer, which ends the request. A first version restarted the group *only* after a step, in three of four schedules. It missed a test's bug that needs a failover before the leader's first step.

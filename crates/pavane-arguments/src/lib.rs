@@ -195,16 +195,6 @@ pub struct ReplayArguments {
 }
 
 impl CheckArguments {
-    /// Returns these arguments with the part of the time limit that remains since `start`.
-    pub fn deduct_time(&self, start: std::time::Instant) -> Self {
-        Self {
-            time_limit: self
-                .time_limit
-                .map(|limit| limit.saturating_sub(start.elapsed())),
-            ..self.clone()
-        }
-    }
-
     /// Parses a number of bytes, such as `512M`.
     pub fn parse_size(text: &str) -> Result<usize, String> {
         let digit_count = text.bytes().take_while(u8::is_ascii_digit).count();

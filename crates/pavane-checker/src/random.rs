@@ -6,7 +6,9 @@
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -20,8 +22,10 @@ use crate::violation::Violation;
 
 /// The interned bytes at which a worker starts a new transition layer.
 const LAYER_BYTE_LIMIT: usize = 64 << 20;
+const SLEEP_INTERVAL: Duration = Duration::from_millis(10);
 /// Mandatory steps, then starts, timeouts, abandonments, restarts, and other faults.
 const CLASS_COUNT: usize = 6;
+const RESTART_CLASS: usize = 4;
 
 /// The result of one schedule.
 #[derive(Default)]
@@ -56,6 +60,43 @@ impl Epoch {
     }
 }
 
+/// Orders the steps of one class.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    High,
+    Normal,
+    Low,
+}
+
+/// When and where one schedule restarts nodes. Most bugs of recovery need a restart of a certain node soon after
+/// it has stored or promised something, while the other nodes keep running.
+struct RestartBias {
+    /// Only the nodes of this group restart early. The others restart when nothing else is left.
+    group: usize,
+    /// One in this many of those nodes' steps is followed by a restart.
+    period: u32,
+}
+
+impl RestartBias {
+    /// Returns a bias for half of the schedules, if `state` allows a restart.
+    fn draw_bias(
+        random: &mut ChaCha8Rng,
+        transitions: &Transitions,
+        state: &GlobalState,
+    ) -> Option<Self> {
+        let can_restart = |&node: &usize| {
+            let mut actions = transitions.get_details(state.nodes[node]).actions.iter();
+            actions.any(|action| action.kind == ActionKind::Restart)
+        };
+        let nodes = Vec::from_iter((0..state.nodes.len()).filter(can_restart));
+        let &node = nodes.choose(random)?;
+        random.random_ratio(1, 2).then(|| Self {
+            group: transitions.get_layout().nodes[node].group,
+            period: draw_period(random, 32),
+        })
+    }
+}
+
 /// Draws a number from `1..=maximum` whose logarithm is about uniform.
 fn draw_period(random: &mut ChaCha8Rng, maximum: usize) -> u32 {
     let bound = 2u32 << random.random_range(0..maximum.clamp(2, 1 << 20).ilog2());
@@ -75,7 +116,7 @@ fn get_class(transitions: &Transitions, state: &GlobalState, enabled: &EnabledSt
         ActionKind::Start { .. } | ActionKind::Hinted => 1,
         ActionKind::Timeout => 2,
         ActionKind::Abandon | ActionKind::Collect => 3,
-        ActionKind::Restart | ActionKind::Backup => 4,
+        ActionKind::Restart | ActionKind::Backup => RESTART_CLASS,
     }
 }
 
@@ -126,14 +167,21 @@ fn run_steps(
     random.set_stream(index);
     let periods = [(); CLASS_COUNT].map(|()| 4 * draw_period(&mut random, options.depth_limit / 8));
     let epoch_length = 4 * draw_period(&mut random, options.depth_limit / 8);
-    let mut epoch = Epoch::new(&mut random);
+    let (mut epoch, nodes) = (Epoch::new(&mut random), &transitions.get_layout().nodes);
+    let bias = RestartBias::draw_bias(&mut random, transitions, &state);
     while schedule.steps.len() < options.depth_limit && options.progress.get_stop_reason().is_none()
     {
         if random.random_ratio(1, epoch_length) {
             epoch = Epoch::new(&mut random);
         }
         let step_seed: u64 = random.random();
-        let mut best = [None::<((bool, u64), EnabledStep<'_>)>; CLASS_COUNT];
+        let last_node = schedule.steps.last().map(|step| step.node);
+        let restart_node = bias.as_ref().and_then(|bias| {
+            last_node.filter(|&node| {
+                nodes[node as usize].group == bias.group && random.random_ratio(1, bias.period)
+            })
+        });
+        let mut best = [None::<((Priority, u64), EnabledStep<'_>)>; CLASS_COUNT];
         let cutoffs = semantics.visit_inputs(
             &state,
             |_| true,
@@ -144,8 +192,16 @@ fn run_steps(
                 } else {
                     step_seed
                 };
-                let is_slow = class == 0 && epoch.is_slow(enabled.step.node as usize);
-                let rank = (is_slow, rank_step(transitions, enabled.step, seed));
+                let node = enabled.step.node;
+                let priority = match (class, &bias) {
+                    (0, _) if epoch.is_slow(node as usize) => Priority::Low,
+                    (RESTART_CLASS, _) if restart_node == Some(node) => Priority::High,
+                    (RESTART_CLASS, Some(bias)) if nodes[node as usize].group != bias.group => {
+                        Priority::Low
+                    }
+                    _ => Priority::Normal,
+                };
+                let rank = (priority, rank_step(transitions, enabled.step, seed));
                 if best[class].is_none_or(|(best_rank, _)| rank < best_rank) {
                     best[class] = Some((rank, enabled));
                 }
@@ -153,10 +209,12 @@ fn run_steps(
         );
         schedule.counts.record_cutoffs(cutoffs);
         // While only slow nodes can step, time passes, so the optional steps get a fair chance.
-        let is_idle = best[0].is_none_or(|((is_slow, _), _)| is_slow);
-        let draw_delay = |class: usize| match class {
-            0 if is_idle => random.random_range(0..4 * u64::from(periods[1]) * 1024),
-            0 => 1024,
+        let is_idle = best[0].is_none_or(|((priority, _), _)| priority == Priority::Low);
+        let draw_delay = |class: usize| match (class, best[class].map(|best| best.0.0)) {
+            (0, _) if is_idle => random.random_range(0..4 * u64::from(periods[1]) * 1024),
+            (0, _) => 1024,
+            (_, Some(Priority::High)) => 0,
+            (_, Some(Priority::Low)) => u64::MAX,
             _ => random.random_range(0..u64::from(periods[class]) * 1024),
         };
         let delays = std::array::from_fn::<_, CLASS_COUNT, _>(draw_delay);
@@ -189,7 +247,7 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
     let (next_index, failed_index) = (AtomicU64::new(0), AtomicU64::new(u64::MAX));
     let (totals, peak) = (Mutex::new(Exploration::default()), Mutex::new((0, 0)));
     let run_worker = || {
-        let mut layer = transitions.create_empty_copy();
+        let (mut layer, mut idle_time) = (transitions.create_empty_copy(), Duration::ZERO);
         loop {
             let index = next_index.fetch_add(1, Ordering::Relaxed);
             let end = options
@@ -198,6 +256,7 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
             if index >= end || options.progress.get_stop_reason().is_some() {
                 return transitions.import_coverage(&layer);
             }
+            let start = Instant::now();
             let schedule = run_schedule(&layer, options, index);
             if schedule.violation.is_some() {
                 failed_index.fetch_min(index, Ordering::Relaxed);
@@ -218,6 +277,14 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
             if layer.count_state_bytes() > LAYER_BYTE_LIMIT {
                 transitions.import_coverage(&layer);
                 layer = transitions.create_empty_copy();
+            }
+            idle_time += start.elapsed().mul_f64(options.idle_ratio);
+            while idle_time >= SLEEP_INTERVAL
+                && failed_index.load(Ordering::Relaxed) == u64::MAX
+                && options.progress.get_stop_reason().is_none()
+            {
+                std::thread::sleep(SLEEP_INTERVAL);
+                idle_time -= SLEEP_INTERVAL;
             }
         }
     };

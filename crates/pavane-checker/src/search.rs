@@ -165,6 +165,8 @@ pub struct SearchOptions {
     pub seed: u64,
     /// The number of schedules of the random engine.
     pub schedule_count: u64,
+    /// The time for which a thread of the random engine sleeps after a schedule, over that of the schedule.
+    pub idle_ratio: f64,
     /// Checks in every state that the fault-free continuation answers the requests.
     pub checks_livelock: bool,
     /// Continues after a violation and fills [`Exploration::outcomes`], for differential tests.
@@ -196,6 +198,7 @@ impl Default for SearchOptions {
             silent_run_limit: 128,
             seed: 0,
             schedule_count: 1_000,
+            idle_ratio: 0.0,
             checks_livelock: false,
             collects_outcomes: false,
             checkpoint: None,

@@ -100,6 +100,8 @@ pub struct Observations {
     pub sites: Vec<(&'static ProcedureInfo, u32)>,
     /// The number of options of each choice, in order.
     pub option_counts: Vec<usize>,
+    /// The number of further sequences of choices that this one represents under [`crate::MemberClasses`].
+    pub omitted_choice_count: u64,
     /// Whether a gather stored a reply, and its predicate would have ended it with fewer replies.
     pub has_ordered_reply: bool,
     /// The `Debug` text of each emitted event.
@@ -178,6 +180,7 @@ pub(crate) struct Environment {
     pub disk: Option<Box<dyn Disk>>,
     pub entry_reads: EntryReads,
     pub is_voting: Option<bool>,
+    pub member_classes: crate::MemberClasses,
     pub interruption: Option<&'static str>,
     /// The last `Output::Watermark` that the node has returned.
     pub watermark: crate::Watermark,
@@ -230,6 +233,7 @@ impl Environment {
             disk: None,
             entry_reads: EntryReads::default(),
             is_voting: None,
+            member_classes: Default::default(),
             interruption: None,
             protocol_name: "",
             watermark: Default::default(),

@@ -8,6 +8,7 @@ mod pages;
 mod process;
 mod race;
 mod report;
+mod setup_ends;
 mod setups;
 mod strategy;
 mod supervisor;
@@ -37,6 +38,7 @@ use crate::transitions::Transitions;
 use crate::violation::{Violation, ViolationKind};
 
 const CONFORMANCE_SCHEDULE_COUNT: u64 = 200;
+const DEFAULT_SCHEDULE_COUNT: u64 = 1_000;
 const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replay repeats each step this often, so that a nondeterministic one almost surely differs.
 const REPLAY_REPEAT_COUNT: usize = 24;
@@ -198,7 +200,7 @@ impl Checker {
         let protocol_fingerprint = format!("{:016x}", machine.compute_protocol_fingerprint());
         // The user may edit the files during the search.
         let sources = pages::load_sources(machine.list_sites().iter().map(|site| site.file));
-        let finding = self.search_leader_changes(scenario, &machine, arguments);
+        let finding = self.search_leader_changes(scenario, &machine, arguments, start);
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
         report
@@ -219,6 +221,7 @@ impl Checker {
                     seed: arguments.seed,
                     variant_index: finding.scenario.variant_index,
                     setup_choices: finding.scenario.setup_choices.clone(),
+                    setup_members: finding.scenario.setup_members,
                     has_leader_notices: finding.scenario.has_leader_notices,
                     allows_deadlock: finding.scenario.allows_deadlock,
                     collection_limit: finding.scenario.limits.collections,
@@ -268,7 +271,9 @@ impl Checker {
         memory_bytes: usize,
     ) -> SearchOptions {
         let defaults = SearchOptions::default();
-        let (schedule_count, step_limit) = scenario.random_schedules.unwrap_or((1_000, 2_000));
+        let (schedule_count, step_limit) = scenario
+            .random_schedules
+            .unwrap_or((DEFAULT_SCHEDULE_COUNT as usize, 2_000));
         let reductions = arguments::get_reductions(arguments);
         let create_checkpoint = |directory: &PathBuf| {
             let settings = format!(
@@ -346,6 +351,7 @@ impl Checker {
         scenario.variant_index = trace.variant_index;
         scenario.has_leader_notices = trace.has_leader_notices;
         scenario.setup_choices.clone_from(&trace.setup_choices);
+        scenario.setup_members = trace.setup_members;
         scenario.omits_retries = trace.model_version < 2;
         scenario.has_legacy_model = trace.model_version < 3;
         scenario.allows_deadlock |= trace.allows_deadlock && trace.variant_index > 0;

@@ -4,16 +4,17 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use super::Verdict;
 use super::strategy::{Finding, Strategy};
+use super::{DEFAULT_SCHEDULE_COUNT, Verdict};
 use crate::search::Engine;
 use crate::violation::ViolationKind;
 
-/// The stateful engine runs alone for this long, or for this many states.
+/// Decoupled search starts after this time, or this many states of the stateful engine. Random schedules start
+/// after half the time.
 const HEAD_START: Duration = Duration::from_secs(2);
 const HEAD_START_STATE_COUNT: u64 = 3_000_000;
-/// Random schedules can only find a violation, so they wait this many times as long.
-const RANDOM_DELAY_FACTOR: u32 = 10;
+/// Random schedules can only find a violation, so they get this share of the threads' time.
+const RANDOM_SHARE: f64 = 0.125;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The state that a race shares with the supervisor of one engine.
@@ -42,6 +43,13 @@ impl Strategy<'_> {
                 break;
             }
             match find_index(&findings) {
+                Some(index)
+                    if engine == Engine::Random
+                        && findings[index].report.execution_count
+                            < Some(DEFAULT_SCHEDULE_COUNT) =>
+                {
+                    findings[index] = self.run_engine(engine)
+                }
                 Some(index) if !findings[index].has_exceeded_shared_memory => {}
                 Some(index) => findings[index] = self.run_engine(engine),
                 None => findings.push(self.run_engine(engine)),
@@ -83,6 +91,22 @@ impl Strategy<'_> {
         companion
     }
 
+    /// Runs random schedules beside the searches, until those end. They have a machine of their own, so that
+    /// what they read or omit does not change the result of a search.
+    fn sample_schedules(&self) -> Finding {
+        let machine = (self.checker).create_machine(self.scenario, &self.arguments.volatile_field);
+        let machine = machine.expect("the searches have the same scenario") as _;
+        let mut sampler = Strategy {
+            machine: &machine,
+            ..self.clone()
+        };
+        let core_count = super::arguments::get_thread_count(&self.arguments) as f64 * RANDOM_SHARE;
+        sampler.arguments.threads = Some(core_count.ceil() as u16);
+        sampler.arguments.schedules.get_or_insert(u64::MAX);
+        sampler.idle_ratio = core_count.ceil() / core_count - 1.0;
+        sampler.run_engine(Engine::Random)
+    }
+
     /// Runs the stateful engine, and starts the others if it takes long. Returns all their findings.
     fn run_side_by_side(&self) -> Vec<Finding> {
         let (start, arguments) = (Instant::now(), &self.arguments);
@@ -93,40 +117,43 @@ impl Strategy<'_> {
             ..self.clone()
         };
         let companion = self.create_companion();
+        let mut sampler = self.create_companion();
+        sampler.arguments.threads = arguments.threads;
         let (sender, receiver) = mpsc::channel();
         std::thread::scope(|scope| {
             let start_engine = |engine| {
-                let strategy = if engine == Engine::Stateful {
-                    &stateful
-                } else {
-                    &companion
-                };
+                let (stateful, companion, sampler) = (&stateful, &companion, &sampler);
                 let sender = sender.clone();
-                let run = std::panic::AssertUnwindSafe(move || strategy.run_engine(engine));
+                let run = std::panic::AssertUnwindSafe(move || match engine {
+                    Engine::Stateful => stateful.run_engine(engine),
+                    Engine::Random => sampler.sample_schedules(),
+                    _ => companion.run_engine(engine),
+                });
                 let run_thread = move || _ = sender.send(std::panic::catch_unwind(run));
                 crate::search::unwrap_thread(
                     std::thread::Builder::new().spawn_scoped(scope, run_thread),
                 );
             };
             let cancel_engines = || {
-                for strategy in [&stateful, &companion] {
+                for strategy in [&stateful, &companion, &sampler] {
                     strategy.control.is_cancelled.store(true, Ordering::Relaxed);
                 }
             };
             start_engine(Engine::Stateful);
             let mut waiting = vec![
-                (Engine::Random, RANDOM_DELAY_FACTOR),
-                (Engine::Decoupled, 1),
+                (Engine::Random, delay / 2, u64::MAX),
+                (Engine::Decoupled, delay, state_limit),
             ];
             let (mut findings, mut started_count) = (Vec::new(), 1);
+            let mut search_count = 1;
             while findings.len() < started_count {
                 let state_count = stateful.control.state_count.load(Ordering::Relaxed);
-                if let Some((engine, _)) = waiting.pop_if(|&mut (_, factor)| {
-                    start.elapsed() >= delay * factor
-                        || state_count >= state_limit.saturating_mul(factor.into())
+                for (engine, ..) in waiting.extract_if(.., |&mut (_, delay, state_limit)| {
+                    start.elapsed() >= delay || state_count >= state_limit
                 }) {
                     start_engine(engine);
                     started_count += 1;
+                    search_count += usize::from(engine != Engine::Random);
                 }
                 let Ok(result) = receiver.recv_timeout(POLL_INTERVAL) else {
                     continue;
@@ -136,7 +163,8 @@ impl Strategy<'_> {
                     std::panic::resume_unwind(panic)
                 });
                 finding.has_exceeded_shared_memory &= started_count > 1;
-                if self.is_decisive(&finding) {
+                search_count -= usize::from(finding.report.engine != Engine::Random);
+                if self.is_decisive(&finding) || search_count == 0 {
                     cancel_engines();
                     waiting.clear();
                 } else if finding.report.result == Verdict::Passed
@@ -173,12 +201,15 @@ impl Strategy<'_> {
         }
         for Finding { report: other, .. } in findings {
             let (report, engine) = (&mut finding.report, format!("{:?}", other.engine));
-            report.notes.push(format!(
-                "the {} engine stopped after {} states: {}",
-                engine.to_lowercase(),
-                other.state_count,
-                other.incomplete_reason.unwrap_or_default()
-            ));
+            report.notes.push(match other.execution_count {
+                Some(count) => format!("{count} random schedules have found no violation"),
+                None => format!(
+                    "the {} engine stopped after {} states: {}",
+                    engine.to_lowercase(),
+                    other.state_count,
+                    other.incomplete_reason.unwrap_or_default()
+                ),
+            });
             match (&mut report.diagnosis, other.diagnosis) {
                 (Some(diagnosis), Some(other)) => diagnosis.add_causes(other.causes),
                 (diagnosis @ None, other) => *diagnosis = other,

@@ -4,72 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use pavane_core::encode;
-use xxhash_rust::xxh3::xxh3_128;
-
+use super::setup_ends::{SetupEnd, SetupEnds, list_setup_ends};
 use super::strategy::Finding;
 use super::supervisor::Supervision;
 use super::{CheckArguments, Checker, ScenarioReport, Verdict};
-use crate::machine::InitialState;
 use crate::scenario::Scenario;
-use crate::search::{Engine, Progress};
-use crate::system::{SystemMachine, advance_choices, start_setup};
-use crate::transitions::Transitions;
-use crate::violation::Violation;
-
-/// The most outcomes of steps in a setup, beside the first of each. With more, the result is incomplete.
-const BRANCH_LIMIT: usize = 4_096;
-
-/// The choices of a run, with its result if it has finished.
-type SetupEnd = (Vec<usize>, Option<Result<InitialState, Violation>>);
-
-/// Lists the distinct ends of the setup, or only a run that fails. Returns `None` at a limit.
-fn list_setup_ends(
-    machine: &SystemMachine,
-    transitions: &Transitions,
-    progress: &Progress,
-) -> Option<Vec<SetupEnd>> {
-    let first_run = match transitions
-        .run_guarded(0, |_| start_setup(machine))
-        .flatten()
-    {
-        Ok(run) => run,
-        Err(violation) => return Some(vec![(Vec::new(), Some(Err(violation)))]),
-    };
-    // Each run, with the fingerprints along it.
-    let mut pending = vec![(first_run, Vec::new())];
-    let (mut ends, mut fingerprints, mut branch_count) = (Vec::new(), BTreeSet::new(), 0);
-    while let Some((run, path)) = pending.pop() {
-        if run.has_ended() {
-            ends.push((run.choices.clone(), Some(Ok(run.into_initial_state()))));
-            continue;
-        }
-        let mut round_choices = Vec::new();
-        loop {
-            let mut next = run.clone();
-            next.choices.extend(&round_choices);
-            let key = xxh3_128(&encode(&(path.len(), &next.choices)));
-            if let Err(violation) = transitions.run_guarded(key, |_| next.run_round()).flatten() {
-                return Some(vec![(next.choices, Some(Err(violation)))]);
-            }
-            next.choices.resize(next.option_counts.len(), 0);
-            let has_branch =
-                advance_choices(&mut round_choices, &next.option_counts[run.choices.len()..]);
-            // A run that repeats its own state continues, and fails as endless.
-            let fingerprint = next.compute_fingerprint();
-            if fingerprints.insert(fingerprint) || path.contains(&fingerprint) {
-                pending.push((next, [&path[..], &[fingerprint]].concat()));
-            }
-            branch_count += usize::from(has_branch);
-            if branch_count > BRANCH_LIMIT || progress.get_stop_reason().is_some() {
-                return None;
-            } else if !has_branch {
-                break;
-            }
-        }
-    }
-    Some(ends)
-}
+use crate::search::Engine;
+use crate::system::bounds::Bound;
+use crate::system::{SETUP_BRANCH_LIMIT, SystemMachine};
 
 fn is_final(finding: &Finding) -> bool {
     finding.has_violation() || finding.report.result == Verdict::Incomplete
@@ -84,6 +26,9 @@ fn merge_reports(finding: &mut Finding, earlier: &ScenarioReport) {
     let report = &mut finding.report;
     report.state_count += earlier.state_count;
     report.transition_count += earlier.transition_count;
+    report.execution_count = (report.execution_count.into_iter())
+        .chain(earlier.execution_count)
+        .reduce(|left, right| left + right);
     report.depth = report.depth.max(earlier.depth);
     report.collision_probability += earlier.collision_probability;
     for bound in &earlier.bounds {
@@ -103,6 +48,13 @@ fn merge_reports(finding: &mut Finding, earlier: &ScenarioReport) {
     }
 }
 
+/// Whether the searches of `machine`, with `report`, also decide each renaming of its initial state.
+fn covers_renamings(machine: &SystemMachine, report: &ScenarioReport) -> bool {
+    let bounds = &machine.applied_bounds;
+    let has_ranks = bounds.has_bound(Bound::Ranks) && report.has_checked_quiescence;
+    report.reductions.contains(&"symmetry") && !has_ranks && !bounds.has_bound(Bound::MemberNames)
+}
+
 impl Checker {
     /// Searches `scenario` with its budgets, and then with the notices of new leaders in place of the default
     /// budget of timeouts. One search with both would have the product of their states.
@@ -111,9 +63,16 @@ impl Checker {
         scenario: &Scenario,
         machine: &Arc<SystemMachine>,
         arguments: &CheckArguments,
+        start: Instant,
     ) -> Finding {
-        let start = Instant::now();
-        let earlier = self.search_setups(scenario, machine, arguments);
+        let mut earlier_arguments = arguments.clone();
+        // Random schedules can use any time, so the two models share it.
+        if machine.needs_leader_notices()
+            && arguments.engine.or(scenario.engine) == Some(Engine::Random)
+        {
+            earlier_arguments.time_limit = arguments.time_limit.map(|limit| limit / 2);
+        }
+        let earlier = self.search_setups(scenario, machine, &earlier_arguments, start);
         let is_sample = earlier.report.engine == Engine::Random && !earlier.has_violation();
         if !machine.needs_leader_notices() || is_final(&earlier) && !is_sample {
             return earlier;
@@ -125,7 +84,7 @@ impl Checker {
         };
         let machine = (self.create_machine(&scenario, &arguments.volatile_field))
             .expect("notices need no budget");
-        let mut finding = self.search_setups(&scenario, &machine, &arguments.deduct_time(start));
+        let mut finding = self.search_setups(&scenario, &machine, arguments, start);
         merge_reports(&mut finding, &earlier.report);
         finding
     }
@@ -136,28 +95,15 @@ impl Checker {
         scenario: &Scenario,
         setup_machine: &Arc<SystemMachine>,
         arguments: &CheckArguments,
+        start: Instant,
     ) -> Finding {
         // Random schedules never pass.
         if scenario.setup.is_empty() || arguments.engine.or(scenario.engine) == Some(Engine::Random)
         {
-            return self.search_variants(scenario, setup_machine, arguments);
+            return self.search_variants(scenario, setup_machine, arguments, start);
         }
-        let start = Instant::now();
-        let search_end = |(setup_choices, state): SetupEnd, earlier_coverage| {
-            let scenario = Scenario {
-                setup_choices,
-                earlier_coverage,
-                ..scenario.clone()
-            };
-            let machine = (self.create_machine(&scenario, &arguments.volatile_field))
-                .expect("the choices of its setup do not invalidate a scenario");
-            state
-                .into_iter()
-                .for_each(|state| _ = machine.store_initial_state(state));
-            machine.import_setup_records(setup_machine);
-            self.search_variants(&scenario, &machine, &arguments.deduct_time(start))
-        };
         let supervision = Supervision {
+            start,
             time_limit: arguments.time_limit,
             memory_bytes: arguments
                 .memory
@@ -169,20 +115,47 @@ impl Checker {
             list_setup_ends(&machine, transitions, &progress)
         });
         let ends = ends.ok().flatten();
-        let is_truncated = ends.is_none();
-        let mut ends = ends.into_iter().flatten();
-        let mut finding = search_end(
-            ends.next().unwrap_or_default(),
-            scenario.earlier_coverage.clone(),
-        );
-        while let Some(choices) = ends.next().filter(|_| !is_final(&finding)) {
-            let earlier = finding.report;
-            finding = search_end(choices, finding.coverage);
-            merge_reports(&mut finding, &earlier);
+        let mut is_truncated = ends.is_none();
+        let SetupEnds {
+            ends,
+            has_omitted_renamings,
+        } = ends.unwrap_or_else(|| SetupEnds::from_end(SetupEnd::default()));
+        let (mut finding, mut decided_orbits) = (None::<Finding>, BTreeSet::new());
+        for end in ends {
+            if end
+                .orbit
+                .is_some_and(|orbit| decided_orbits.contains(&orbit))
+            {
+                continue;
+            }
+            let coverage = finding.as_ref().map(|earlier| &earlier.coverage);
+            let scenario = Scenario {
+                setup_choices: end.choices,
+                setup_members: end.members,
+                earlier_coverage: coverage.unwrap_or(&scenario.earlier_coverage).clone(),
+                ..scenario.clone()
+            };
+            let machine = (self.create_machine(&scenario, &arguments.volatile_field))
+                .expect("the choices of its setup do not invalidate a scenario");
+            (end.state.into_iter()).for_each(|state| _ = machine.store_initial_state(state));
+            machine.import_setup_records(setup_machine);
+            let mut next = self.search_variants(&scenario, &machine, arguments, start);
+            if covers_renamings(&machine, &next.report) {
+                decided_orbits.extend(end.orbit);
+            } else {
+                is_truncated |= has_omitted_renamings && !is_final(&next);
+            }
+            if let Some(earlier) = &finding {
+                merge_reports(&mut next, &earlier.report);
+            }
+            if is_final(finding.insert(next)) {
+                break;
+            }
         }
-        if is_truncated && !is_final(&finding) {
+        let mut finding = finding.expect("a setup has an end");
+        if is_truncated && !finding.has_violation() {
             finding.report.set_incomplete(format!(
-                "the choices and durations in the setup have more sequences of outcomes than {BRANCH_LIMIT}, or than \
+                "the choices and durations in the setup have more sequences of outcomes than {SETUP_BRANCH_LIMIT}, or than \
                  the limits of time and memory allow; make fewer choices there, or let a client send that request"
             ));
         }

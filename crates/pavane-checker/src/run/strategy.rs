@@ -59,9 +59,12 @@ pub(super) struct Strategy<'a> {
     pub scenario: &'a Scenario,
     pub machine: &'a Arc<dyn Machine>,
     pub arguments: CheckArguments,
+    /// The start of the scenario's first search, from which the time limit counts.
     pub start: Instant,
     pub memory_bytes: usize,
     pub control: Arc<RaceControl>,
+    /// See [`SearchOptions::idle_ratio`].
+    pub idle_ratio: f64,
 }
 
 impl Checker {
@@ -71,8 +74,8 @@ impl Checker {
         scenario: &Scenario,
         machine: &Arc<SystemMachine>,
         arguments: &CheckArguments,
+        start: Instant,
     ) -> Finding {
-        let start = Instant::now();
         let mut finding = self.search_machine(scenario, &(machine.clone() as _), arguments, start);
         let report = &finding.report;
         let has_ended = match &report.violation {
@@ -137,6 +140,7 @@ impl Checker {
             start,
             memory_bytes: arguments.memory.unwrap_or_else(get_default_memory_bytes),
             control: Arc::default(),
+            idle_ratio: 0.0,
         };
         let limited_engine = scenario.state_limit.map(|_| Engine::Stateful);
         let mut finding = match arguments.engine.or(scenario.engine).or(limited_engine) {
@@ -193,9 +197,10 @@ impl Strategy<'_> {
             repeat_count: 1,
             control: self.control.clone(),
         };
-        let options =
-            self.checker
-                .create_options(&scenario, engine, arguments, supervision.memory_bytes);
+        let options = SearchOptions {
+            idle_ratio: self.idle_ratio,
+            ..(self.checker).create_options(&scenario, engine, arguments, supervision.memory_bytes)
+        };
         let result = supervision.run_job(self.machine, move |transitions, progress| {
             run_search(
                 transitions,

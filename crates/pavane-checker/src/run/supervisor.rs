@@ -68,7 +68,7 @@ impl Supervision {
         machine: &Arc<dyn Machine>,
         job: impl Fn(&Transitions, Arc<Progress>) -> R + Send + Sync + 'static,
     ) -> Result<R, Arc<Progress>> {
-        let (job, watchdog, start) = (Arc::new(job), Arc::<Watchdog>::default(), self.start);
+        let (job, watchdog) = (Arc::new(job), Arc::<Watchdog>::default());
         loop {
             let (progress, (sender, receiver)) = (
                 Arc::new(Progress::with_state_limit(self.state_limit)),
@@ -81,7 +81,7 @@ impl Supervision {
             let builder = std::thread::Builder::new().stack_size(STACK_BYTES);
             let thread = builder.spawn(move || _ = sender.send(job(&transitions, job_progress)));
             let thread = crate::search::unwrap_thread(thread);
-            let mut display = ProgressDisplay::new(self.progress_label.as_deref(), start);
+            let mut display = ProgressDisplay::new(self.progress_label.as_deref());
             let mut stop_time = None;
             loop {
                 match receiver.recv_timeout(POLL_INTERVAL) {
@@ -141,8 +141,7 @@ impl Supervision {
         if let Some(limit) = time_limit {
             progress.request_stop(format!(
                 "the time limit of {} s was reached",
-                // Earlier searches of the scenario have used a part of it.
-                (limit.as_secs_f64() * 10.0).ceil() / 10.0
+                limit.as_secs_f64()
             ));
         }
         // The margin covers the growth until the workers stop, and the report.
@@ -181,11 +180,11 @@ struct ProgressDisplay<'a> {
 }
 
 impl<'a> ProgressDisplay<'a> {
-    fn new(label: Option<&'a str>, start: Instant) -> Self {
+    fn new(label: Option<&'a str>) -> Self {
         let is_terminal = std::io::stderr().is_terminal();
         Self {
             label,
-            start,
+            start: Instant::now(),
             last_shown: Instant::now(),
             is_terminal,
             has_shown: false,

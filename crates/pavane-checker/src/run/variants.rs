@@ -189,9 +189,9 @@ impl Checker {
         scenario: &Scenario,
         machine: &Arc<SystemMachine>,
         arguments: &CheckArguments,
+        start: Instant,
     ) -> Finding {
-        let start = Instant::now();
-        let mut finding = self.search_scenario(scenario, machine, arguments);
+        let mut finding = self.search_scenario(scenario, machine, arguments, start);
         let (bounds, report) = (&machine.applied_bounds, finding.report.clone());
         let mut variants = Variants {
             scenario,
@@ -256,7 +256,7 @@ impl Checker {
                 ..scenario.clone()
             };
             let is_symmetric = variant.variant_index == SYMMETRIC_VARIANT_INDEX;
-            let mut arguments = arguments.deduct_time(start);
+            let mut arguments = arguments.clone();
             (arguments.disable).extend((!is_symmetric).then_some(Reduction::Symmetry));
             arguments.checkpoint = arguments.checkpoint.filter(|_| is_required && !is_small);
             if is_sampled {
@@ -267,7 +267,7 @@ impl Checker {
             }
             let variant_machine = (self.create_machine(&variant, &arguments.volatile_field))
                 .expect("a variant has the nodes and budgets of its scenario");
-            let mut other = self.search_scenario(&variant, &variant_machine, &arguments);
+            let mut other = self.search_scenario(&variant, &variant_machine, &arguments, start);
             if other.has_violation() || is_required && other.report.result == Verdict::Incomplete {
                 let reason = other.report.incomplete_reason.as_mut();
                 if let Some(reason) = reason.filter(|_| is_default) {

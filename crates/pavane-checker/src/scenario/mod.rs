@@ -202,6 +202,7 @@ pub struct Scenario {
     pub(crate) variant_index: u16,
     /// The outcome that a machine takes at each step of the setup that has several.
     pub(crate) setup_choices: Vec<usize>,
+    pub(crate) setup_members: crate::system::SetupMembers,
     /// Whether a new leader sends notices, in place of the default budget of timeouts.
     pub(crate) has_leader_notices: bool,
     /// What the searches from other ends of the setup have reached.
@@ -298,12 +299,12 @@ impl Scenario {
     }
 
     /// Runs the replicated role of the kind without the log. Each of its groups must have one node. A restart
-    /// of that node is a failover, after which the deposed leader still runs. The default is 1 failover.
+    /// of that node is a failover, after which each deposed leader still runs. The default is 1 failover.
     pub fn run_unreplicated(mut self, kind_name: &str) -> Self {
         self.unreplicated_kinds.push(kind_name.to_owned());
         self.assume_contract(format!(
             "the log of `{kind_name}` makes its replicated role behave as one role that crashes \
-             and restarts with its disk intact, beside at most one deposed leader"
+             and restarts with its disk intact, in a higher term, beside its deposed leaders"
         ))
     }
 

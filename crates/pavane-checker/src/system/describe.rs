@@ -109,13 +109,15 @@ impl SystemMachine {
                 let (mut lines, header) =
                     self.read_node(index, state, |header, node| (node.describe_state(), header));
                 lines.push(("restart_count".to_owned(), header.restart_count.to_string()));
-                if let Some(deposed) = super::failover::find_deposed_leader(state) {
-                    let fields =
-                        self.read_node(index, &deposed.state, |_, node| node.describe_state());
+                for deposed in super::failover::list_deposed_leaders(state) {
+                    let (fields, term) = self.read_node(index, &deposed.state, |header, node| {
+                        let term = self.compute_nonce(index, header.restart_count);
+                        (node.describe_state(), term)
+                    });
                     lines.extend(
-                        fields
-                            .into_iter()
-                            .map(|(name, value)| (format!("(deposed) {name}"), value)),
+                        fields.into_iter().map(|(name, value)| {
+                            (format!("(deposed in term {term}) {name}"), value)
+                        }),
                     );
                 }
                 lines

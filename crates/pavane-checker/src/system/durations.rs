@@ -383,7 +383,7 @@ impl SystemMachine {
         }
         let (source, target) = (&sources[process_index], &targets[process_index]);
         if let NodeInput::Message(bytes) = input
-            && super::failover::find_deposed_leader(source).is_some()
+            && !super::failover::list_deposed_leaders(source).is_empty()
             && self.classify_envelope(index, source, bytes) != crate::machine::Readiness::Ready
         {
             return ArmedTimers::default();

@@ -317,10 +317,12 @@ impl SystemMachine {
         for process in &mut header.old_processes {
             *process = self.canonicalize_state(index, process);
         }
-        if let Leadership::Successor(deposed) = &mut header.leadership {
-            deposed.state = self.canonicalize_state(index, &deposed.state);
-            self.canonicalize_messages(&mut deposed.received);
-            self.canonicalize_messages(&mut deposed.late_copies);
+        if let Leadership::Successor(leaders) = &mut header.leadership {
+            for deposed in leaders {
+                deposed.state = self.canonicalize_state(index, &deposed.state);
+                self.canonicalize_messages(&mut deposed.received);
+                self.canonicalize_messages(&mut deposed.late_copies);
+            }
         }
         self.canonicalize_messages(&mut header.unlimited_messages);
         header.durations.sort_keys();

@@ -37,6 +37,13 @@ impl SystemMachine {
         self.plan.needs_leader_notices
     }
 
+    /// Whether node `index` runs a replicated role without its log.
+    pub(super) fn is_unreplicated(&self, index: usize) -> bool {
+        let membership = &self.plan.membership;
+        let kind = membership.list_groups()[self.plan.layout.nodes[index].group].kind;
+        kind.is_replicated() && !membership.is_replication_enabled()
+    }
+
     /// Returns the term in which node `index` runs its replicated role, with or without the log.
     pub(super) fn find_term(
         &self,
@@ -44,10 +51,8 @@ impl SystemMachine {
         header: &StateHeader,
         node: &CheckedNode,
     ) -> Option<u64> {
-        let membership = &self.plan.membership;
-        let kind = membership.list_groups()[self.plan.layout.nodes[index].group].kind;
-        match kind.is_replicated() && !membership.is_replication_enabled() {
-            true => Some(u64::from(header.restart_count) + 1),
+        match self.is_unreplicated(index) {
+            true => Some(self.compute_nonce(index, header.restart_count)),
             false => node.get_leadership(),
         }
     }

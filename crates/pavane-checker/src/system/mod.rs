@@ -45,7 +45,8 @@ pub(crate) use self::drift::{DriftLimit, TimerChange};
 pub(crate) use self::durations::{DurationRanges, DurationTable};
 use self::encoding::{ClientRequest, Envelope, ProcessKind, StateHeader, Transmission};
 use self::plan::Plan;
-pub(crate) use self::setup::{compute_setup_refusal_site, start_setup};
+pub use self::setup::SetupMembers;
+pub(crate) use self::setup::{SETUP_BRANCH_LIMIT, compute_setup_refusal_site, start_setup};
 pub(crate) use self::timing::{RANKED_PLACEMENT, advance_choices};
 use crate::machine::*;
 use crate::scenario::{
@@ -553,7 +554,8 @@ impl Machine for SystemMachine {
         if let Some(text) = self.describe_old_action(index, state, action) {
             return text;
         }
-        if let Some((deposed, action)) = self.find_deposed_action(index, state, action) {
+        if let Some((leader_index, action)) = self.find_deposed_action(index, state, action) {
+            let deposed = failover::list_deposed_leaders(state).swap_remove(leader_index);
             let text = match action {
                 failover::DeposedAction::Own(action) => {
                     self.describe_action(index, &deposed.state, action)

@@ -1,18 +1,21 @@
 //! Starts the nodes and runs the setup of a scenario, in one order and with each sequence of outcomes.
 
+mod choices;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::MutexGuard;
 
 use pavane_core::{ActionKind, decode, encode};
 
+pub(crate) use self::choices::SETUP_BRANCH_LIMIT;
+pub use self::choices::SetupMembers;
+use self::choices::{StepCache, select_outcomes};
 use super::SystemMachine;
 use super::encoding::{ClientRequest, Envelope, StateHeader};
 use super::old_disks::attach_setup_disks;
-use super::outcomes::hash_effect;
 use super::plan::{ProcedureKey, get_procedure_key};
 use super::steps::NodeAction;
-use super::timing::RANKED_PLACEMENT;
 use crate::machine::{InitialState, Machine, NodeInput, Outcome, Readiness, ViewPropertyKind};
 use crate::scenario::{Goal, Occurrence, SetupStep};
 use crate::violation::{Violation, ViolationKind};
@@ -73,6 +76,14 @@ pub(crate) struct SetupRun<'a> {
     pub choices: Vec<usize>,
     /// The number of outcomes of each such step so far.
     pub option_counts: Vec<usize>,
+    members: SetupMembers,
+    /// About the number of runs with all members that this one represents. It is 1 only if it omits none.
+    pub weight: u64,
+    /// Whether a step has read the id or the order of an interchangeable node.
+    pub has_exposed_members: bool,
+    /// Whether a step has more than [`SETUP_BRANCH_LIMIT`] sequences of choices.
+    pub is_truncated: bool,
+    step_cache: StepCache,
 }
 
 /// Returns the coverage site of a step that refuses the request at `request_index` of the setup.
@@ -98,7 +109,13 @@ fn run_twice(run_step: impl Fn() -> Vec<Outcome>) -> Vec<Outcome> {
 
 /// Runs the setup with the choices of its scenario.
 pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialState, Violation> {
-    let mut run = start_setup(machine)?;
+    let scenario = &machine.scenario;
+    // Each first outcome is the same with all members, which can be too many to enumerate.
+    let members = match scenario.setup_members {
+        SetupMembers::All if scenario.setup_choices.is_empty() => SetupMembers::First,
+        members => members,
+    };
+    let mut run = start_setup(machine, members)?;
     while !run.has_ended() {
         run.run_round()?;
     }
@@ -106,7 +123,10 @@ pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialSta
 }
 
 /// Starts the nodes.
-pub(crate) fn start_setup(machine: &SystemMachine) -> Result<SetupRun<'_>, Violation> {
+pub(crate) fn start_setup(
+    machine: &SystemMachine,
+    members: SetupMembers,
+) -> Result<SetupRun<'_>, Violation> {
     let (scenario, plan) = (&machine.scenario, &machine.plan);
     let node_count = plan.layout.nodes.len();
     let monitors = scenario
@@ -131,6 +151,11 @@ pub(crate) fn start_setup(machine: &SystemMachine) -> Result<SetupRun<'_>, Viola
         remaining_steps: STEP_LIMIT_PER_NODE * node_count,
         choices: scenario.setup_choices.clone(),
         option_counts: Vec::new(),
+        members,
+        weight: 1,
+        has_exposed_members: false,
+        is_truncated: false,
+        step_cache: StepCache::default(),
     };
     for node in 0..node_count {
         let outcomes = run_twice(|| machine.start_node(node));
@@ -138,7 +163,7 @@ pub(crate) fn start_setup(machine: &SystemMachine) -> Result<SetupRun<'_>, Viola
             let message = "an `on start` procedure makes a choice or keeps a random duration in its first step; put a `yield` before it";
             return Err(create_error(message.to_owned()));
         }
-        run.apply_outcomes(node, outcomes)?;
+        run.apply_outcomes(node, &select_outcomes(outcomes))?;
     }
     // Otherwise the search begins in this state.
     if !scenario.setup.is_empty() {
@@ -231,8 +256,8 @@ impl SetupRun<'_> {
         }
     }
 
-    /// Takes the chosen outcome among those that a node without faults has.
-    fn apply_outcomes(&mut self, node: usize, mut outcomes: Vec<Outcome>) -> Result<(), Violation> {
+    /// Takes the chosen one of `outcomes`.
+    fn apply_outcomes(&mut self, node: usize, outcomes: &[Outcome]) -> Result<(), Violation> {
         let in_setup = |violation: Violation| {
             let name = &self.machine.plan.layout.nodes[node].name;
             Violation::new(
@@ -240,11 +265,6 @@ impl SetupRun<'_> {
                 format!("{} (at {name}, before the search)", violation.message),
             )
         };
-        outcomes.retain(|outcome| outcome.excluded_placements & RANKED_PLACEMENT == 0);
-        if outcomes.len() > 1 {
-            let mut effects = BTreeSet::new();
-            outcomes.retain(|outcome| effects.insert(hash_effect(outcome)));
-        }
         let mut index = 0;
         if outcomes.len() > 1 {
             // The choices of a trace may be those of other code.
@@ -254,7 +274,7 @@ impl SetupRun<'_> {
                 .map_or(0, |choice| choice % outcomes.len());
             self.option_counts.push(outcomes.len());
         }
-        let mut outcome = outcomes.swap_remove(index);
+        let mut outcome = outcomes[index].clone();
         if self.machine.plan.layout.has_clock {
             // The setup runs in one order, which must not order its timers.
             (outcome.events).retain(|event| !matches!(decode(event), Ok(Occurrence::Timers(_))));
@@ -292,8 +312,11 @@ impl SetupRun<'_> {
     }
 
     fn run_input(&mut self, node: usize, input: NodeInput<'_>) -> Result<(), Violation> {
-        let outcomes = run_twice(|| self.machine.run_step(node, &self.state.nodes[node], input));
-        self.apply_outcomes(node, outcomes)?;
+        let step = self.get_step(node, input);
+        self.weight = self.weight.saturating_mul(step.weight);
+        self.has_exposed_members |= step.has_exposed_members;
+        self.is_truncated |= step.is_truncated;
+        self.apply_outcomes(node, &step.outcomes)?;
         self.check_nodes(node..node + 1)
     }
 

@@ -56,6 +56,8 @@ pub(super) struct StepBuilder<'a> {
     pub(super) recovery_index: usize,
     pub(super) recoveries: Vec<Recovery>,
     transmission: Transmission,
+    /// Ends the enumeration of the step's choices.
+    pub(super) is_last_choice: bool,
 }
 
 impl SystemMachine {
@@ -147,13 +149,26 @@ impl SystemMachine {
         state: &[u8],
         input: NodeInput<'_>,
     ) -> Vec<Outcome> {
+        self.execute_step(index, state, input, |step, node| {
+            step.run_input(node, input)
+        })
+    }
+
+    /// Lists the outcomes of `input`, which `run` passes to the node unless a fault intervenes.
+    pub(super) fn execute_step(
+        &self,
+        index: usize,
+        state: &[u8],
+        input: NodeInput<'_>,
+        run: impl Fn(&mut StepBuilder<'_>, &mut CheckedNode),
+    ) -> Vec<Outcome> {
         let losable_request = self.find_losable_request(input);
         let refused_request = (losable_request.as_ref())
             .filter(|request| !self.can_accept_request(index, state, request));
         let mut outcomes =
             self.list_outcomes(index, state, input, |step, node| match refused_request {
                 Some(request) => step.repeat_request(request),
-                None => step.run_input(node, input),
+                None => run(step, node),
             });
         self.resolve_unlimited_messages(state, input, &mut outcomes);
         let count_restarts = |state: &[u8]| StateHeader::split_state(state).0.restart_count;
@@ -241,6 +256,7 @@ impl SystemMachine {
             recovery_index: 0,
             recoveries: Vec::new(),
             transmission: Transmission::First,
+            is_last_choice: false,
         };
         node.set_tracing(self.is_tracing);
         if self.plan.layout.has_clock || self.plan.has_durations {
@@ -265,7 +281,10 @@ impl SystemMachine {
         });
         let is_current_process =
             !step.is_deposed() && step.header.process_kind != ProcessKind::Replaced;
-        let (observations, mut outcome) = (node.take_observations(), step.outcome);
+        let (mut observations, mut outcome) = (node.take_observations(), step.outcome);
+        if step.is_last_choice {
+            observations.option_counts.clear();
+        }
         outcome.is_partial &=
             !step.has_output && observations.sites.is_empty() && !observations.has_ordered_reply;
         outcome.sites.extend(

@@ -149,8 +149,9 @@ impl SystemMachine {
         for (list, message) in &node.messages {
             (content.parts).push(create_message_part(&encode(&(path, list)), message));
         }
-        let deposed = super::failover::find_deposed_leader(state).map(|deposed| deposed.state);
-        for (number, process) in header.old_processes.iter().chain(&deposed).enumerate() {
+        let leaders = header.leadership.into_deposed_leaders();
+        let deposed = leaders.iter().map(|deposed| &deposed.state);
+        for (number, process) in header.old_processes.iter().chain(deposed).enumerate() {
             self.add_process_content(index, process, &encode(&(path, number)), content);
         }
     }

@@ -13,12 +13,12 @@ pub use self::minimize::minimize_counterexample;
 pub use self::replay::{Replay, ReplayEnd, replay_leniently, replay_steps};
 use crate::machine::Item;
 use crate::semantics::{GlobalState, Input, Semantics, Step};
-use crate::system::DurationRanges;
+use crate::system::{DurationRanges, SetupMembers};
 use crate::transitions::Transitions;
 use crate::violation::Violation;
 
 /// The version of the trace format. Earlier versions hashed messages or states differently.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 /// The value of [`Trace::model_version`] in new traces.
 pub const MODEL_VERSION: u16 = 3;
 
@@ -45,6 +45,9 @@ pub struct Trace {
     /// The outcome of each step of the setup that has several. Further steps take their first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub setup_choices: Vec<usize>,
+    /// The members among which the setup has made those choices.
+    #[serde(default)]
+    pub setup_members: SetupMembers,
     /// Whether new leaders sent notices in that search.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_leader_notices: bool,

@@ -50,11 +50,18 @@ impl Context<'_> {
     }
 
     /// Returns the term in which a replicated role runs, or `None` in a role on the node's own disk.
-    /// A check without the log has no terms, so only a scenario with the log explores its use.
     #[doc(hidden)]
     pub fn get_term(&self) -> Option<u64> {
-        let group_index = self.services.member.get_group_index();
-        group_index.map(|_| self.services.nonce)
+        let (environment, membership) = (&self.environment, &self.environment.config.membership);
+        let is_unreplicated = environment.is_checked()
+            && !membership.is_replication_enabled()
+            && (membership.list_groups()[environment.group_index].kind).is_replicated();
+        if is_unreplicated {
+            // Only the variants of a search skip terms, as elections do.
+            environment.record_read(|reads| reads.has_nonce = true);
+        }
+        (is_unreplicated || self.services.member.get_group_index().is_some())
+            .then_some(self.services.nonce)
     }
 
     fn find_members<R: Role>(&self) -> Option<&MemberSet> {
@@ -132,7 +139,10 @@ impl Context<'_> {
 
     /// Like [`Self::choose`], among `members`.
     pub fn choose_member(&mut self, members: &MemberSet) -> Member {
-        members.get_at(self.choose(members.len()))
+        if self.environment.member_classes.classes.is_empty() || members.is_empty() {
+            return members.get_at(self.choose(members.len()));
+        }
+        self.environment.choose_representative(members)
     }
 
     /// Returns a random duration between `minimum` and `maximum`, for use as a timeout only. The

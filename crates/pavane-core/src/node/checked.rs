@@ -240,7 +240,13 @@ impl CheckedNode {
     /// Sets the options that the choices of the next input take, and clears the observations.
     pub fn set_choices(&mut self, choices: &[usize]) {
         choices.clone_into(&mut self.0.environment.choices);
+        self.0.environment.member_classes.classes.clear();
         self.take_observations();
+    }
+
+    /// Restricts each `Context::choose_member` until the next [`Self::set_choices`].
+    pub fn set_member_classes(&mut self, classes: crate::MemberClasses) {
+        self.0.environment.member_classes = classes;
     }
 
     /// Makes a choice among `option_count` options, at least one, as the next one of the current input.

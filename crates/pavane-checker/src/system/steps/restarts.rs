@@ -1,9 +1,11 @@
 //! The steps that start a node, or end one of its processes.
 
 use pavane_core::{CheckedNode, Member, RecoveryId, Refusal, RefusalKind, encode};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::StepBuilder;
 use crate::scenario::Disk;
+use crate::system::SystemMachine;
 use crate::system::describe::get_crash_point_id;
 use crate::system::encoding::{Envelope, ProcessKind, StateHeader, Transmission};
 use crate::system::failover::{DeposedLeader, Leadership};
@@ -13,6 +15,9 @@ use crate::system::old_disks::encode_blank_disk;
 const BASE_TIME_MS: u64 = 1_767_225_600_000;
 /// The differences between two starts of a node: a day, none, the least, a second, and a clock that was set back.
 const START_INTERVALS_MS: [i64; 5] = [86_400_000, 0, 1, 1_000, -3_600_000];
+
+/// The greatest difference between two consecutive terms in a variant.
+const TERM_INCREMENT_LIMIT: u64 = 1_000;
 
 /// Returns the [`Recovery::start_time_ms`](pavane_core::Recovery::start_time_ms) of node `index` after
 /// `restart_count` restarts. The main search has 0, which keeps the nodes symmetric.
@@ -28,8 +33,26 @@ fn compute_start_time_ms(variant_index: u16, index: usize, restart_count: u64) -
     })
 }
 
+impl SystemMachine {
+    /// Returns the boot nonce of node `index` after `restart_count` restarts. That of a replicated role is its
+    /// term, which a log raises by any amount unless it has lost its disks.
+    pub(in crate::system) fn compute_nonce(&self, index: usize, restart_count: u32) -> u64 {
+        let variant_index = self.scenario.get_asymmetric_variant_index();
+        let draw_number = |count: u32| xxh3_64(&encode(&(variant_index, index, u64::from(count))));
+        if variant_index == 0 {
+            u64::from(restart_count) + 1
+        } else if self.is_unreplicated(index) && !self.plan.get_group(index).1.can_lose_disk() {
+            let increments =
+                (0..=restart_count).map(|count| 1 + draw_number(count) % TERM_INCREMENT_LIMIT);
+            increments.sum()
+        } else {
+            draw_number(restart_count)
+        }
+    }
+}
+
 impl StepBuilder<'_> {
-    /// Keeps the state of `node` as the deposed leader, if its restart is a failover.
+    /// Keeps the state of `node` as a deposed leader, if its restart is a failover.
     pub(super) fn depose_leader(&mut self, node: &mut CheckedNode) {
         if self.machine.has_failovers(Member::from_node(self.index)) {
             let header = StateHeader {
@@ -37,11 +60,13 @@ impl StepBuilder<'_> {
                 leadership: Leadership::Deposed,
                 ..StateHeader::default()
             };
-            self.header.leadership = Leadership::Successor(DeposedLeader {
+            let mut leaders = std::mem::take(&mut self.header.leadership).into_deposed_leaders();
+            leaders.push(DeposedLeader {
                 state: header.encode_state(node),
                 received: Vec::new(),
                 late_copies: Vec::new(),
             });
+            self.header.leadership = Leadership::Successor(leaders);
         }
     }
 
@@ -110,10 +135,7 @@ impl StepBuilder<'_> {
         self.repeat_local_messages(node);
         let restart_count = u64::from(self.header.restart_count);
         let variant_index = self.machine.scenario.get_asymmetric_variant_index();
-        let compute_nonce = |restart_count: u64| match variant_index {
-            0 => restart_count + 1,
-            index => xxhash_rust::xxh3::xxh3_64(&encode(&(index, self.index, restart_count))),
-        };
+        let compute_nonce = |count: u64| self.machine.compute_nonce(self.index, count as u32);
         self.recoveries = self.machine.list_recoveries(self.index, &self.header, kind);
         let recovery = self.recoveries.get(self.recovery_index);
         let mut recovery = *recovery.expect("the function of `map_recoveries` returns a recovery");

@@ -202,24 +202,6 @@ pub(crate) struct Environment {
     scratch: Vec<u8>,
 }
 
-struct ArenaWriter<'a>(&'a mut BytesMut);
-
-impl io::Write for ArenaWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_all(bytes).map(|()| bytes.len())
-    }
-
-    #[inline(always)]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.0.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 impl Environment {
     pub fn new(config: NodeConfig) -> Self {
         Self {
@@ -394,19 +376,6 @@ impl Environment {
         self.scratch.clear();
         crate::encode_into(value, &mut self.scratch);
         self.take_payload()
-    }
-
-    /// Like [`Self::encode_payload`], with one copy less, for a value that is mostly long slices.
-    #[inline]
-    pub fn encode_response<T: borsh::BorshSerialize + ?Sized>(&mut self, value: &T) -> Bytes {
-        if self.arena.capacity() < MAX_ARENA_PAYLOAD_BYTES {
-            self.renew_arena();
-        }
-        crate::encode_into(value, &mut ArenaWriter(&mut self.arena));
-        match self.arena.len() {
-            ..=MAX_ARENA_PAYLOAD_BYTES => self.arena.split().freeze(),
-            _ => std::mem::take(&mut self.arena).freeze(),
-        }
     }
 
     /// Returns to the start of the arena, which is likely in the cache, if no payload uses it.

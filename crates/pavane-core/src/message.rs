@@ -132,4 +132,6 @@ pub enum Output {
     Event(Event),
     /// The watermark of the following responses. A checked node has none.
     Watermark(crate::Watermark),
+    /// Several successful responses of [`Responder`](crate::Responder)s. A checked node has none.
+    Responses(crate::ResponseBatch),
 }

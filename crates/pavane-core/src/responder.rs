@@ -1,6 +1,7 @@
 //! Requests that outlive their frames, so that one step can answer many of them.
 
 use crate::credits::{Credits, Permits};
+use crate::response_batch::append_response;
 use crate::{BootNonce, Context, Data, Output, PartId, Refusal, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -32,8 +33,7 @@ impl<T: Data> Responder<T> {
     /// If the request was answered before, or another role received it.
     pub fn respond(self, result: &T, context: &mut Context) {
         context.verify_value(result);
-        let payload = context.environment.encode_payload(result);
-        self.send_result(Ok(payload), context);
+        self.send_value(result, context);
     }
 
     /// Like [`Self::respond`], for a `view` that borrows its parts and has the encoding of a `T`. The
@@ -43,8 +43,7 @@ impl<T: Data> Responder<T> {
         if context.environment.is_checked() {
             Self::verify_encoding(&crate::encode(view));
         }
-        let payload = context.environment.encode_response(view);
-        self.send_result(Ok(payload), context);
+        self.send_value(view, context);
     }
 
     /// Like [`Self::respond_with_view`], for the `encoding` of a `T`, which is not copied.
@@ -86,31 +85,52 @@ impl<T: Data> Responder<T> {
     }
 
     #[inline]
+    fn send_value(self, value: &(impl BorshSerialize + ?Sized), context: &mut Context) {
+        if let Some(token) = self.take_token(context)
+            && (context.environment.is_checked()
+                || !append_response(&mut context.services.outputs, token, value))
+        {
+            let result = Ok(context.environment.encode_payload(value));
+            (context.services.outputs).push(Output::Response { token, result });
+        }
+    }
+
     fn send_result(self, result: Result<Bytes, Refusal>, context: &mut Context) {
+        if let Some(token) = self.take_token(context) {
+            (context.services.outputs).push(Output::Response { token, result });
+        }
+    }
+
+    /// Ends the request, and returns its token unless it had ended before.
+    #[inline]
+    fn take_token(self, context: &mut Context) -> Option<u64> {
+        let services = &mut *context.services;
+        let is_current = self.origin == BootNonce::new(services.member, services.nonce);
+        let token = is_current.then(|| {
+            (services.deferred).take_token(self.part, self.counter, &mut services.credits)
+        });
+        token
+            .flatten()
+            .or_else(|| self.take_uncounted_token(is_current, context))
+    }
+
+    #[cold]
+    fn take_uncounted_token(self, is_current: bool, context: &mut Context) -> Option<u64> {
         let name = context.part.procedure.name;
-        if self.origin != BootNonce::new(context.services.member, context.services.nonce) {
-            return assert!(
+        if !is_current {
+            assert!(
                 self.origin.get_member() == context.get_member(),
                 "`{name}` answers a request that another member received"
             );
+            return None;
         }
-        let services = &mut *context.services;
-        let token = (services
-            .deferred
-            .take_token(self.part, self.counter, &mut services.credits))
-        .or_else(|| {
-            services
-                .deferred
-                .uncounted
-                .remove(&(self.part, self.counter))
-        });
-        let Some(token) = token else {
-            return assert!(
-                services.deferred.may_have_expired(self.part, self.counter),
-                "`{name}` answers a request a second time, or one that another role received"
-            );
-        };
-        services.outputs.push(Output::Response { token, result });
+        let deferred = &mut context.services.deferred;
+        let token = deferred.uncounted.remove(&(self.part, self.counter));
+        assert!(
+            token.is_some() || deferred.may_have_expired(self.part, self.counter),
+            "`{name}` answers a request a second time, or one that another role received"
+        );
+        token
     }
 }
 

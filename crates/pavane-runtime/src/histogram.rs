@@ -25,6 +25,11 @@ impl Default for Histogram {
 impl Histogram {
     #[inline]
     pub fn record_duration(&mut self, duration: Duration) {
+        self.record_durations(duration, 1);
+    }
+
+    #[inline]
+    pub fn record_durations(&mut self, duration: Duration, count: u64) {
         let duration_ns = duration.as_nanos() as u64;
         let half_count = duration_ns.saturating_sub(1) / (FIRST_BOUND_NS / 2);
         // As in a float, the exponent and the next bit are the index.
@@ -32,8 +37,8 @@ impl Histogram {
             None | Some(0) => 0,
             Some(exponent) => 2 * u64::from(exponent) + (half_count >> (exponent - 1)) - 3,
         };
-        self.counts[BOUND_COUNT.min(index as usize)] += 1;
-        self.total_us += duration_ns / 1_000;
+        self.counts[BOUND_COUNT.min(index as usize)] += count;
+        self.total_us += count * (duration_ns / 1_000);
     }
 
     /// Lists the inclusive upper bound of each bucket in seconds, and its own count.

@@ -4,6 +4,7 @@
 //! carry packets: a little-endian `u32` length, a tag, Borsh-encoded fields and a payload. A batch
 //! is the packets of one write.
 
+mod calls;
 mod version;
 
 use std::io;
@@ -13,6 +14,9 @@ use pavane_core::{Call, Header, Refusal, RefusalKind, Watermark, encode_into};
 
 use crate::config::ClusterId;
 use crate::network::Announcement;
+pub(crate) use calls::{
+    RESPONSE_HEADER_BYTES, encode_request_with, encode_response, split_request, split_response,
+};
 pub(crate) use version::MAGIC;
 pub use version::WireVersions;
 

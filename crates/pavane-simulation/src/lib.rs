@@ -165,6 +165,7 @@ impl Simulation {
                     }
                     Output::Watermark(watermark) => machine.watermark = watermark,
                     Output::Event(_) => {}
+                    Output::Responses(_) => unreachable!("`run_tick` splits batches"),
                 }
             }
         }

@@ -190,6 +190,8 @@ impl Machine {
             self.sync_start = now;
             self.write_count += 1;
         }
-        std::iter::from_fn(|| node.poll_output()).collect()
+        std::iter::from_fn(|| node.poll_output())
+            .flat_map(Output::split_responses)
+            .collect()
     }
 }

@@ -15,7 +15,7 @@ pub const SAMPLE: &[u8] = include_bytes!("format_sample.bin");
 pub const CONTENTS_HASH: u64 = 16_107_279_145_396_454_111;
 
 /// Declares that the [`SOURCES`] with this hash read all stored data as the earlier releases did.
-pub const COMPATIBLE_SOURCE_HASH: u64 = 13_500_938_431_657_019_887;
+pub const COMPATIBLE_SOURCE_HASH: u64 = 1_564_471_464_163_974_614;
 
 /// Every other file of this crate, apart from its tests.
 pub const SOURCES: &[&str] = &[
@@ -55,6 +55,7 @@ pub const SOURCES: &[&str] = &[
     include_str!("shard_map.rs"),
     include_str!("transfer.rs"),
     include_str!("types.rs"),
+    include_str!("views.rs"),
     include_str!("undo.rs"),
 ];
 

@@ -35,6 +35,7 @@ mod tests;
 mod transfer;
 mod types;
 mod undo;
+mod views;
 
 pub use archive::{Archive, ArchiveLimits, ArchiveReader, ArchiveWriter, EarlyBlock, LogState};
 pub use attempt::{Action, Attempt, Header, Part};
@@ -55,6 +56,7 @@ pub use types::{
     ClientId, Commit, Condition, Item, Key, LEASE_PREFIX, LogEntry, LogFragment, MOVE_CLIENT_ID,
     Outcome, RefusalReason, Value, Write, get_lease_key,
 };
+pub use views::{CommitView, ConditionView, WriteView};
 
 use global_order::{Decision, Run, TransactionId};
 use key_table::KeyTable;

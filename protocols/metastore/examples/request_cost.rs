@@ -119,6 +119,12 @@ impl Cluster {
                     self.client_output.extend_from_slice(&result.unwrap());
                     self.response_count += 1;
                 }
+                Output::Responses(batch) => {
+                    for (_, payload) in batch.iter_responses() {
+                        self.client_output.extend_from_slice(payload);
+                        self.response_count += 1;
+                    }
+                }
                 Output::Event(_) | Output::Watermark(_) => {}
             }
         }

@@ -88,10 +88,9 @@ pub(crate) fn count_read_bytes(keys: &[Key]) -> usize {
     keys.iter().map(|key| key.len() + 4).sum()
 }
 
-/// Returns about the size of the request of `commit`.
+/// Returns the size of the request of `commit`.
 pub(crate) fn count_request_bytes(commit: &Commit) -> usize {
-    let key_count = commit.conditions.len() + commit.writes.len();
-    commit.count_bytes() + commit.client_id.len() + 20 + 13 * key_count
+    pavane::borsh::object_length(commit).expect("a commit has an encoding")
 }
 
 /// Returns whether a request waits for the cluster, given the load of each pool.
@@ -304,7 +303,7 @@ impl Gateway {
         context: &mut Context,
     ) -> Result<(), Refusal> {
         validate_key(key)?;
-        self.verify_shards([key], context)?;
+        self.verify_shards([&**key], context)?;
         let (shard, pool) = (self.find_group(key), LEASE_REQUESTS[kind as usize]);
         let count = (self.get_instance_limit().count).div_ceil(LEASE_DIVISORS[kind as usize]);
         if !context.has_credit(pool, create_limit(count, READ_BYTE_WEIGHT), shard) {

@@ -143,7 +143,7 @@ impl LargeCommits {
         route: &Route,
     ) -> Option<u64> {
         let (shards, commit) = match route {
-            Route::OneShard(shard, commit) => (std::slice::from_ref(shard), commit),
+            Route::OneShard(shard, commit) => (std::slice::from_ref(shard), commit.as_deref()?),
             Route::SeveralShards(shards, commit) => (&shards[..], commit),
         };
         if commit.count_bytes() < MIN_LARGE_BYTES {

@@ -3,7 +3,7 @@
 use lease::{LEASE_PREFIX, Transfer};
 pub use metastore_api::limits::*;
 use pavane::prelude::*;
-use two_phase_commit::{Commit, Key, Write};
+use two_phase_commit::{CommitView, Key};
 
 /// Client ids that start with this belong to the store's own commits.
 const RESERVED_CLIENT_PREFIX: &[u8] = b"!";
@@ -32,15 +32,20 @@ pub(crate) fn validate_watermark_count(count: usize) -> Result<(), Refusal> {
     check_limit("the number of watermarks", count, MAX_WATERMARK_COUNT)
 }
 
+#[inline]
 pub(crate) fn validate_key(key: &[u8]) -> Result<(), Refusal> {
     check_limit("the length of a key in bytes", key.len(), MAX_KEY_BYTES)
 }
 
-pub(crate) fn validate_keys(keys: &[Key]) -> Result<(), Refusal> {
+#[inline]
+pub(crate) fn validate_keys<'a>(
+    mut keys: impl ExactSizeIterator<Item = &'a [u8]>,
+) -> Result<(), Refusal> {
     check_limit("the number of keys", keys.len(), MAX_KEY_COUNT)?;
-    keys.iter().try_for_each(|key| validate_key(key))
+    keys.try_for_each(validate_key)
 }
 
+#[inline]
 fn validate_client_id(client_id: &[u8]) -> Result<(), Refusal> {
     if client_id.is_empty() || client_id.starts_with(RESERVED_CLIENT_PREFIX) {
         return Err(refuse_as_invalid(
@@ -54,30 +59,36 @@ fn validate_client_id(client_id: &[u8]) -> Result<(), Refusal> {
     )
 }
 
-pub(crate) fn validate_commit(commit: &Commit) -> Result<(), Refusal> {
-    validate_client_id(&commit.client_id)?;
-    check_limit(
-        "the number of conditions",
-        commit.conditions.len(),
-        MAX_KEY_COUNT,
-    )?;
-    check_limit("the number of writes", commit.writes.len(), MAX_KEY_COUNT)?;
-    commit.iter_keys().try_for_each(|key| validate_key(key))?;
-    for Write { key, value } in &commit.writes {
+#[inline]
+pub(crate) fn validate_commit(commit: &CommitView) -> Result<(), Refusal> {
+    validate_client_id(commit.client_id)?;
+    let (conditions, writes) = (commit.iter_conditions(), commit.iter_writes());
+    check_limit("the number of conditions", conditions.len(), MAX_KEY_COUNT)?;
+    check_limit("the number of writes", writes.len(), MAX_KEY_COUNT)?;
+    let mut byte_count = 0;
+    for write in writes {
+        let value_bytes = write.value.map_or(0, <[u8]>::len);
+        validate_key(write.key)?;
         check_limit(
             "the length of a value in bytes",
-            value.as_ref().map_or(0, |value| value.len()),
+            value_bytes,
             MAX_VALUE_BYTES,
         )?;
-        if key.starts_with(LEASE_PREFIX.as_bytes()) {
+        if write.key.starts_with(LEASE_PREFIX.as_bytes()) {
             return Err(refuse_as_invalid(format!(
-                "key {key:?} is a lease, which only the lease requests can write"
+                "key {:?} is a lease, which only the lease requests can write",
+                Key::from(write.key)
             )));
         }
+        byte_count += write.key.len() + value_bytes;
+    }
+    for condition in conditions {
+        validate_key(condition.key)?;
+        byte_count += condition.key.len();
     }
     check_limit(
         "the total length of the keys and values in bytes",
-        commit.count_bytes(),
+        byte_count,
         MAX_COMMIT_BYTES,
     )
 }
@@ -107,6 +118,12 @@ pub(crate) fn validate_transfer(transfer: &Transfer) -> Result<(), Refusal> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use pavane::Viewable;
+    use two_phase_commit::{Commit, Write};
+
+    fn validate_commit(commit: &Commit) -> Result<(), Refusal> {
+        super::validate_commit(&Commit::create_view(&pavane::encode(commit)).unwrap())
+    }
 
     fn create_commit(write_count: usize, key_length: usize, value_length: usize) -> Commit {
         let write = Write {

@@ -2,46 +2,39 @@
 //!
 //! Requests that have lost a message stay together, so a failover costs a message for each batch. Those
 //! that a shard has blocked continue alone, so that none waits for another's lock. A retry has either reads
-//! or commits.
+//! or commits, and merges no reads.
 
 use crate::batch::Requests;
 use crate::rerouting::MisroutedRequest;
-use pavane::Member;
-use std::collections::VecDeque;
-use std::mem::take;
-use two_phase_commit::{Batch, BatchReply, Coordinator, Failures, Outcome, Reply};
+use crate::{CommitResponse, ReadResponse};
+use pavane::{Member, Responder};
+use std::{collections::VecDeque, mem::take};
+use two_phase_commit::{
+    Batch, BatchReply, Coordinator, Failures, MIN_LARGE_VALUE_BYTES, Outcome, Reply,
+};
+
+/// The large values that a reply gives to the merged reads of a batch, beyond the first read of each key.
+const MAX_COPIED_BYTES: usize = 64 << 10;
 
 impl Requests {
-    /// Returns a retry without requests, which follows `failures`.
-    fn create_retry(&self, failures: Failures) -> Self {
-        Self {
+    /// Returns a retry of `reads` and `commits`, which were removed from `self`, that follows `failures`.
+    fn create_retry(
+        &self,
+        failures: Failures,
+        reads: impl IntoIterator<Item = (usize, Responder<ReadResponse>)>,
+        commits: impl IntoIterator<Item = (usize, Responder<CommitResponse>)>,
+    ) -> Self {
+        let mut retry = Self {
             batch: Batch::create_waiting(failures),
             failures,
             may_have_committed: self.may_have_committed,
             ..Self::default()
+        };
+        for (index, responder) in reads {
+            retry.add_read(self.batch.keys.get_encoding(index), responder);
         }
-    }
-
-    /// Moves the reads whose indices are selected into a retry.
-    fn extract_reads(&mut self, failures: Failures, is_selected: impl Fn(usize) -> bool) -> Self {
-        let mut retry = self.create_retry(failures);
-        for (index, responder) in take(&mut self.reads) {
-            match is_selected(index) {
-                true => retry.add_read(take(&mut self.batch.keys[index]), responder),
-                false => self.reads.push_back((index, responder)),
-            }
-        }
-        retry
-    }
-
-    /// The same for commits.
-    fn extract_commits(&mut self, failures: Failures, is_selected: impl Fn(usize) -> bool) -> Self {
-        let mut retry = self.create_retry(failures);
-        for (index, responder) in take(&mut self.commits) {
-            match is_selected(index) {
-                true => retry.add_commit(take(&mut self.batch.commits[index]), responder),
-                false => self.commits.push_back((index, responder)),
-            }
+        for (index, responder) in commits {
+            retry.add_commit(self.batch.commits.get_encoding(index), responder);
         }
         retry
     }
@@ -64,41 +57,28 @@ impl Requests {
         (group, reply): (Member, Option<&BatchReply>),
         coordinator: &Coordinator,
     ) -> Vec<MisroutedRequest> {
+        let (keys, commits) = (&self.batch.keys, &self.batch.commits);
         let has_foreign_key = reply.is_some_and(|reply| reply.has_foreign_key);
-        let is_read_misrouted = |&index: &usize| {
+        let is_read_misrouted = |index: usize| {
             reply.is_none_or(|reply| reply.reads[index].is_none())
-                && (has_foreign_key || coordinator.has_key_moved(group, &self.batch.keys[index]))
+                && (has_foreign_key || coordinator.has_key_moved(group, keys.get_view(index)))
         };
-        let is_commit_misrouted = |&index: &usize| match reply
+        let is_commit_misrouted = |index: usize| match reply
             .and_then(|reply| reply.commits[index])
             .map(|answer| answer.reply)
         {
             None | Some(Reply::TimedOut) => {
-                coordinator.has_commit_moved(group, &self.batch.commits[index])
+                !coordinator.moved_shards.is_empty()
+                    && coordinator.has_commit_moved(group, &commits.decode_item(index))
             }
             Some(reply) => reply == Reply::Finished(Outcome::WRONG_GROUP),
         };
-        let read_indices = self.reads.iter().map(|request| request.0);
-        let read_indices = Vec::from_iter(read_indices.filter(is_read_misrouted));
-        let commit_indices = self.commits.iter().map(|request| request.0);
-        let commit_indices = Vec::from_iter(commit_indices.filter(is_commit_misrouted));
-        if read_indices.is_empty() && commit_indices.is_empty() {
-            return Vec::new();
-        }
-        let reads = self.extract_reads(self.failures, |index| read_indices.contains(&index));
-        let commits = self.extract_commits(self.failures, |index| commit_indices.contains(&index));
+        let reads = take_selected(&mut self.reads, is_read_misrouted).into_iter();
         let reads = reads
-            .batch
-            .keys
-            .into_iter()
-            .zip(reads.reads)
-            .map(|(key, request)| MisroutedRequest::Read(key, request.1));
-        let commits = commits
-            .batch
-            .commits
-            .into_iter()
-            .zip(commits.commits)
-            .map(|(commit, request)| MisroutedRequest::Commit(commit, request.1));
+            .map(|(index, responder)| MisroutedRequest::Read(keys.decode_item(index), responder));
+        let commits = (take_selected(&mut self.commits, is_commit_misrouted).into_iter()).map(
+            |(index, responder)| MisroutedRequest::Commit(commits.decode_item(index), responder),
+        );
         reads.chain(commits).collect()
     }
 
@@ -106,37 +86,58 @@ impl Requests {
     pub(crate) fn take_blocked_requests(&mut self, reply: &BatchReply) -> VecDeque<Self> {
         self.may_have_committed |= reply.is_admitted;
         let mut retries = VecDeque::new();
-        if reply.has_foreign_key {
-            // `take_misrouted_requests` has removed the reads.
-        } else if reply.read_mark.is_some() {
+        let reads = take_selected(&mut self.reads, |index| reply.reads[index].is_none());
+        if reply.read_mark.is_some() && !reads.is_empty() {
             // They wait for the same transactions, so a hot key costs no frame or message for each read.
-            retries
-                .push_back(self.extract_reads(self.failures, |index| reply.reads[index].is_none()));
+            retries.push_back(self.create_retry(self.failures, reads, []));
             retries[0].batch.read_mark = reply.read_mark;
         } else {
-            let failures = if reply.reads.len() == 1 {
-                self.count_attempt(true, false)
-            } else {
-                self.failures
+            let failures = match reply.reads.len() {
+                1 => self.count_attempt(true, false),
+                _ => self.failures,
             };
             retries.extend(
-                list_blocked_indices(&reply.reads)
-                    .map(|blocked| self.extract_reads(failures, |index| index == blocked)),
+                reads
+                    .into_iter()
+                    .map(|read| self.create_retry(failures, [read], [])),
             );
         }
+        let commits = take_selected(&mut self.commits, |index| reply.commits[index].is_none());
         retries.extend(
-            list_blocked_indices(&reply.commits)
-                .map(|blocked| self.extract_commits(self.failures, |index| index == blocked)),
+            commits
+                .into_iter()
+                .map(|commit| self.create_retry(self.failures, [], [commit])),
         );
-        retries.retain(|retry| !retry.is_answered());
+        retries.extend(self.take_excess_reads(reply));
         retries
+    }
+
+    /// Removes the merged reads beyond [`MAX_COPIED_BYTES`], so that the shard's limits on large values apply to them.
+    fn take_excess_reads(&mut self, reply: &BatchReply) -> Option<Self> {
+        if self.reads.len() <= 1 || reply.values.len() < MIN_LARGE_VALUE_BYTES {
+            return None;
+        }
+        let (mut next_index, mut copied_bytes) = (0, 0);
+        let reads = take_selected(&mut self.reads, |index| {
+            // The first reads of the keys are in the order of the keys.
+            if index >= next_index {
+                next_index = index + 1;
+                return false;
+            }
+            let value = (reply.reads[index].as_ref()).and_then(|result| reply.get_value(result));
+            let large_value = value.filter(|value| value.len() >= MIN_LARGE_VALUE_BYTES);
+            copied_bytes += large_value.map_or(0, <[u8]>::len);
+            large_value.is_some() && copied_bytes > MAX_COPIED_BYTES
+        });
+        (!reads.is_empty()).then(|| self.create_retry(self.failures, reads, []))
     }
 
     /// Removes the commits of [`BatchReply::prepared`], in its order.
     pub(crate) fn take_prepared_commits(&mut self, reply: &BatchReply) -> Self {
-        self.extract_commits(self.failures, |index| {
+        let commits = take_selected(&mut self.commits, |index| {
             reply.commits[index].is_some_and(|answer| answer.reply == Reply::Prepared)
-        })
+        });
+        self.create_retry(self.failures, [], commits)
     }
 
     /// Removes all requests. `reply` is `None` if it was lost.
@@ -149,12 +150,14 @@ impl Requests {
             answer.is_some_and(|answer| matches!(answer.reply, Reply::TimedOut | Reply::Busy))
         };
         let may_have_effect = !self.commits.iter().all(|request| is_rejected(request.0));
-        let reads = self.extract_reads(self.count_attempt(reply.is_some(), false), |_| true);
+        let (reads, commits) = (take(&mut self.reads), take(&mut self.commits));
+        let reads = self.create_retry(self.count_attempt(reply.is_some(), false), reads, []);
         self.may_have_committed |= may_have_effect;
-        let commits = self
-            .extract_commits(self.count_attempt(reply.is_some(), may_have_effect), |_| {
-                true
-            });
+        let commits = self.create_retry(
+            self.count_attempt(reply.is_some(), may_have_effect),
+            [],
+            commits,
+        );
         VecDeque::from_iter(
             [reads, commits]
                 .into_iter()
@@ -163,6 +166,11 @@ impl Requests {
     }
 }
 
-fn list_blocked_indices<T>(answers: &[Option<T>]) -> impl Iterator<Item = usize> {
-    (0..answers.len()).filter(|&index| answers[index].is_none())
+/// Removes the `requests` whose indices are selected.
+#[inline]
+fn take_selected<T>(
+    requests: &mut Vec<(usize, T)>,
+    mut is_selected: impl FnMut(usize) -> bool,
+) -> Vec<(usize, T)> {
+    Vec::from_iter(requests.extract_if(.., |request| is_selected(request.0)))
 }

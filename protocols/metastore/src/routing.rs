@@ -1,6 +1,7 @@
 //! Which groups a request goes to.
 
-use crate::admission::{RequestKind, count_read_bytes, count_request_bytes};
+use crate::admission::{RequestKind, count_read_bytes};
+use crate::large_commits::MIN_LARGE_BYTES;
 use crate::limits::{validate_commit, validate_keys};
 use crate::{Gateway, Shard};
 use pavane::prelude::*;
@@ -26,13 +27,14 @@ impl Shard {
 /// A commit, with its shards.
 #[pavane::data]
 pub(crate) enum Route {
-    OneShard(Member, Commit),
+    /// A small commit stays in the parameters of its request. A large one may have to wait.
+    OneShard(Member, Option<Box<Commit>>),
     SeveralShards(Vec<Member>, Commit),
 }
 
-/// The keys of a read, with the shard of a single one.
+/// The shard of a read of one key, or the keys of any other.
 pub(crate) enum ReadRoute {
-    OneKey(Member, Key),
+    OneKey(Member),
     SeveralKeys(Vec<Key>),
 }
 
@@ -56,9 +58,10 @@ impl Gateway {
     }
 
     /// Refuses a request for `keys` if the sequencer or one of their shards waits for an operator.
+    #[inline]
     pub(crate) fn verify_shards<'a>(
         &self,
-        keys: impl IntoIterator<Item = &'a Key>,
+        keys: impl IntoIterator<Item = &'a [u8]>,
         context: &Context,
     ) -> Result<(), Refusal> {
         let subscriber = &self.coordinator.subscriber;
@@ -69,39 +72,41 @@ impl Gateway {
         subscriber.verify_health(|shard| shards.contains(shard), context)
     }
 
-    /// Validates `commit`, and acquires its permits.
-    pub(crate) fn admit_commit(
-        &self,
-        commit: Commit,
-        context: &mut Context,
-    ) -> Result<Route, Refusal> {
-        validate_commit(&commit)?;
-        self.verify_shards(commit.iter_keys(), context)?;
-        let first_key = commit.iter_keys().next().map_or(&[][..], |key| key);
-        let (home, byte_count) = (self.find_group(first_key), count_request_bytes(&commit));
-        let is_at_home = |key: &Key| **key == *first_key || self.find_group(key) == home;
-        if commit.iter_keys().skip(1).all(is_at_home) {
+    /// Validates the running `commit` request, and acquires its permits.
+    #[inline]
+    pub(crate) fn admit_commit(&self, context: &mut Context) -> Result<Route, Refusal> {
+        let (view, byte_count) = (
+            context.view_parameters::<Commit>()?,
+            context.get_parameters().len(),
+        );
+        validate_commit(&view)?;
+        self.verify_shards(view.iter_keys(), context)?;
+        let mut keys = view.iter_keys();
+        let first_key = keys.next().unwrap_or_default();
+        let home = self.find_group(first_key);
+        if keys.all(|key| key == first_key || self.find_group(key) == home) {
             self.admit_request(RequestKind::Commit, &[home], byte_count, context)?;
+            let commit = (byte_count >= MIN_LARGE_BYTES).then(|| decode_parameters(context));
             return Ok(Route::OneShard(home, commit));
         }
+        let commit: Commit = decode_parameters(context);
         let shards = self.list_groups(commit.iter_keys());
         self.admit_request(RequestKind::Commit, &shards, byte_count, context)?;
         Ok(Route::SeveralShards(shards, commit))
     }
 
-    /// Validates a read of `keys`, and acquires its permits.
-    pub(crate) fn admit_read(
-        &self,
-        mut keys: Vec<Key>,
-        context: &mut Context,
-    ) -> Result<ReadRoute, Refusal> {
-        validate_keys(&keys)?;
-        self.verify_shards(&keys, context)?;
-        if let [key] = &keys[..] {
+    /// Validates the running `read` request, and acquires its permits.
+    #[inline]
+    pub(crate) fn admit_read(&self, context: &mut Context) -> Result<ReadRoute, Refusal> {
+        let mut views = context.view_parameters::<Vec<Key>>()?;
+        validate_keys(views.clone())?;
+        self.verify_shards(views.clone(), context)?;
+        if let (1, Some(key)) = (views.len(), views.next()) {
             let shard = self.find_group(key);
             self.admit_request(RequestKind::KeyRead, &[shard], key.len(), context)?;
-            return Ok(ReadRoute::OneKey(shard, keys.swap_remove(0)));
+            return Ok(ReadRoute::OneKey(shard));
         }
+        let keys: Vec<Key> = decode_parameters(context);
         let shards = self.list_groups(keys.iter());
         self.admit_request(
             RequestKind::SnapshotRead,
@@ -111,4 +116,8 @@ impl Gateway {
         )?;
         Ok(ReadRoute::SeveralKeys(keys))
     }
+}
+
+fn decode_parameters<T: pavane::Data>(context: &Context) -> T {
+    pavane::decode(context.get_parameters()).expect("parameters that have a view decode")
 }

@@ -107,7 +107,7 @@ impl Instruction {
             return Err(refuse_as_invalid("the topology has no storage node"));
         }
         let keys: Vec<Key> = names.iter().map(|name| get_lease_key(name)).collect();
-        validate_keys(&keys)?;
+        validate_keys(keys.iter().map(|key| &**key))?;
         validate_duration("ttl_ms", ttl_ms)?;
         validate_duration("handoff_interval_ms", handoff_interval_ms.unwrap_or(ttl_ms))?;
         Ok(Self::Assign(

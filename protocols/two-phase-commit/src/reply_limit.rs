@@ -11,7 +11,7 @@ const INTERVALS_PER_SECOND: u32 = 20;
 pub(crate) const REPLY_INTERVAL: Duration =
     Duration::from_millis(1000 / INTERVALS_PER_SECOND as u64);
 /// A shorter value or page is neither counted nor delayed.
-const MIN_LARGE_BYTES: usize = 4 << 10;
+pub const MIN_LARGE_VALUE_BYTES: usize = 4 << 10;
 
 impl Participant {
     fn get_reply_limit(&self) -> usize {
@@ -30,13 +30,13 @@ impl Participant {
 
     /// Counts a value or a page of `byte_count` bytes.
     pub fn count_reply(&mut self, byte_count: usize) {
-        if byte_count >= MIN_LARGE_BYTES {
+        if byte_count >= MIN_LARGE_VALUE_BYTES {
             self.reply_bytes += byte_count;
         }
     }
 
     pub(crate) fn has_large_value(&self, key: &[u8]) -> bool {
-        self.store.get_entry(key).value.len() >= MIN_LARGE_BYTES
+        self.store.get_entry(key).value.len() >= MIN_LARGE_VALUE_BYTES
     }
 
     /// Whether the limit keeps the shard from reading all of `keys`.

@@ -635,6 +635,7 @@ impl StepBuilder<'_> {
                 self.observe_occurrence(&Occurrence::Event(event));
             }
             Output::Watermark(_) => {}
+            Output::Responses(_) => unreachable!("a checked node has no batch of responses"),
         }
     }
 

@@ -20,6 +20,11 @@ pub(crate) fn check_attributes(choreography: &Choreography, diagnostics: &mut Di
                 }
                 crate::project::MASK_ATTRIBUTE => attribute.parse_args::<syn::LitInt>().is_ok(),
                 "derive" | "serde" => defines_request,
+                "encoded" => {
+                    matches!(procedure.trigger, Trigger::Request)
+                        && !procedure.is_durable
+                        && matches!(attribute.meta, Meta::Path(_))
+                }
                 "key" => matches!(procedure.trigger, Trigger::Call),
                 _ => false,
             };
@@ -70,7 +75,7 @@ fn report_attribute(attribute: &Attribute, target: &str, diagnostics: &mut Diagn
     let hint = match attribute.path().is_ident("cfg") {
         true => "put the item into a `choreography!` of its own, with `#[cfg]` before that block",
         false => {
-            "a procedure takes `allow`, `warn`, `deny`, `await_labels`, `never_shed` and `resume_legacy_frames`; a `procedure` also `key`, and a request `derive` and `serde`"
+            "a procedure takes `allow`, `warn`, `deny`, `await_labels`, `never_shed` and `resume_legacy_frames`; a `procedure` also `key`, and a request `derive`, `serde` and, unless it is durable, `encoded`"
         }
     };
     diagnostics

@@ -149,7 +149,8 @@ impl Checker<'_> {
             }
             let name = self.declare_name(binding, None);
             self.procedure[Procedure::ROOT_BODY].participants.push(name);
-            for parameter in &participant.parameters {
+            let is_encoded = self.procedure.has_attribute("encoded");
+            for parameter in participant.parameters.iter().filter(|_| !is_encoded) {
                 let variable = self.declare_variable(&parameter.variable, name);
                 let parameters = &mut self.procedure[Procedure::ROOT_BODY].parameters;
                 parameters.extend(variable);

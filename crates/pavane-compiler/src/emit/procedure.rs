@@ -600,7 +600,12 @@ impl PartEmitter<'_> {
                     parameters.iter().map(|parameter| &parameter.ident),
                 );
                 default_limit = code!(#DEFAULT_REQUEST_LIMIT);
-                decoding = code!(let #name::Request { #(#idents),* } = pavane_core::decode_request(input)?;);
+                decoding = match self.procedure.has_attribute("encoded") {
+                    true => code!(_ = input;),
+                    false => {
+                        code!(let #name::Request { #(#idents),* } = pavane_core::decode_request(input)?;)
+                    }
+                };
                 code!(Request(pavane_core::RequestInfo::of::<#name::Request>()))
             }
             Trigger::Timer { .. } => {

@@ -25,6 +25,8 @@ pub struct Context<'a> {
     pub(crate) port: Option<&'a mut ReplicatedStateMachine>,
     pub(crate) part: &'static PartInfo,
     pub(crate) frame: FrameId,
+    /// Present in the first step of a volatile request.
+    pub(crate) parameters: Option<&'a [u8]>,
 }
 
 impl Context<'_> {

@@ -213,7 +213,7 @@ impl RoleExecutor {
                     token: None,
                     trigger_index: None,
                 };
-                let result = self.run_first_step(step_context, start, create_wake(&message));
+                let result = self.run_first_step(step_context, start, create_wake(&message), None);
                 return result.map_err(create_rejection);
             }
             None => self

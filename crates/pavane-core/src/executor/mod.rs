@@ -52,6 +52,7 @@ impl StepContext<'_> {
             port: self.port.as_deref_mut(),
             part,
             frame,
+            parameters: None,
         }
     }
 }

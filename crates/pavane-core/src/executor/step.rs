@@ -77,11 +77,13 @@ impl RoleExecutor {
         step_context: &mut StepContext,
         mut start: FrameStart,
         wake: Wake,
+        parameters: Option<&[u8]>,
     ) -> io::Result<()> {
         let (id, part) = (start.id, start.part);
         self.has_stepped = true;
         self.services.begin_step(start.token);
         let mut context = step_context.create_context(&mut self.services, part, id);
+        context.parameters = parameters;
         context.trace_wake(wake);
         let wait = start
             .frame

@@ -216,7 +216,12 @@ impl RoleExecutor {
             trigger_index: Some(index as u16),
         };
         if !part.procedure.is_durable {
-            return self.run_first_step(step_context, start, Wake::Continue);
+            return self.run_first_step(
+                step_context,
+                start,
+                Wake::Continue,
+                token.map(|_| arguments),
+            );
         }
         let slot = self.insert_frame(start);
         self.wake_frame(step_context, slot, Wake::Continue);
@@ -260,10 +265,7 @@ impl RoleExecutor {
             let Err(error) = self.start_instance(step_context, index, payload, Some(token)) else {
                 return;
             };
-            Refusal::new(
-                RefusalKind::Invalid,
-                format!("malformed parameters of `{name}`: {error}"),
-            )
+            crate::view::refuse_as_malformed(name, &error)
         };
         // These refusals promise nothing about the state, so they need not wait for a sync.
         self.log.released.push_back(Output::Response {

@@ -415,9 +415,12 @@ impl RoleExecutor {
             .held
             .list_outputs()
             .chain(&self.services.outputs)
-            .filter_map(|output| match output {
-                Output::Response { token, .. } => Some(*token),
-                _ => None,
+            .flat_map(|output| match output {
+                Output::Response { token, .. } => vec![*token],
+                Output::Responses(batch) => {
+                    Vec::from_iter(batch.iter_responses().map(|response| response.0))
+                }
+                _ => Vec::new(),
             });
         let deferred_requests = self.services.deferred.list_requests();
         let mut tokens: Vec<_> = held_tokens

@@ -119,6 +119,7 @@ implement_generics! {
     "Max" => <T> Max<T>;
     "Min" => <T> Min<T>;
     "Joined" => <T> Joined<T>;
+    "EncodedList" => <T> crate::EncodedList<T>;
     "Replies" => <T> Replies<T>;
     "Responder" => <; T> Responder<T>;
     "Timers" => <K> Timers<K>;

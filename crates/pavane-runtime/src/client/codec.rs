@@ -13,7 +13,7 @@ use pavane_core::{Call, Refusal, Watermark, encode_into};
 use crate::config::ClusterId;
 use crate::wire::{
     MAX_PAYLOAD_BYTES, PREAMBLE, Packet, ProcedureId, TIMEOUT_VERSION, WireError,
-    create_shed_refusal, decode_packet, encode_packet, encode_packet_with, hash_client_name,
+    create_shed_refusal, decode_packet, encode_packet, hash_client_name, split_response,
 };
 
 /// The payload of a client's `Hello`. The connections with one value have one share of an overloaded node.
@@ -57,14 +57,7 @@ pub fn encode_request_with<C: Call>(
     id: u64,
     write_parameters: impl FnOnce(&mut Vec<u8>),
 ) {
-    encode_packet_with(
-        output,
-        &Packet::Request {
-            id,
-            procedure: ProcedureId::of::<C>(),
-        },
-        write_parameters,
-    );
+    crate::wire::encode_request_with(output, id, ProcedureId::of::<C>(), write_parameters);
 }
 
 /// Splits the first response off `input`, or returns `None` if it is incomplete. In both cases
@@ -115,7 +108,21 @@ impl Session {
     }
 
     /// Like [`decode_response`], and records the packets before that response.
+    #[inline]
     pub fn decode_response<'a>(
+        &mut self,
+        input: &mut &'a [u8],
+    ) -> Result<Option<Response<'a>>, WireError> {
+        match split_response(input) {
+            Some((id, payload)) => Ok(Some(Response {
+                id,
+                result: Ok(payload),
+            })),
+            None => self.decode_packets(input),
+        }
+    }
+
+    fn decode_packets<'a>(
         &mut self,
         input: &mut &'a [u8],
     ) -> Result<Option<Response<'a>>, WireError> {

@@ -29,6 +29,7 @@ pub(super) struct ProcedureMetrics {
 }
 
 impl ProcedureMetrics {
+    #[inline]
     pub fn record_outcome(&mut self, refusal: Option<RefusalKind>) {
         let index = match refusal {
             None => 0,

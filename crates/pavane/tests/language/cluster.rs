@@ -97,6 +97,11 @@ impl Cluster {
                 match output {
                     Output::Message(message) => self.in_flight.push_back(message),
                     Output::Response { result, .. } => self.responses.push(result),
+                    Output::Responses(batch) => (self.responses).extend(
+                        batch
+                            .iter_responses()
+                            .map(|response| Ok(response.1.to_vec().into())),
+                    ),
                     Output::Event(_) | Output::Watermark(_) => {}
                 }
             }

@@ -89,6 +89,19 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let mut successor = create_commit(3, &[0], &[0]);
     successor.conditions[0].version = Some(2);
     vec![
+        // Any two of the reads may share a batch, and one follows the acknowledgement of a put.
+        create_filled_store("merged-reads", 1)
+            .add_request("gateway", create_read(&[0]))
+            .add_request(
+                "gateway",
+                read::Request {
+                    keys: vec![create_tagged_commit(0).writes.remove(0).key],
+                },
+            )
+            .add_client(create_client(
+                create_commit(2, &[], &[0]),
+                create_read(&[0]),
+            )),
         // The shard may not have applied the transaction whose version the condition names.
         create_filled_store("condition-after-transaction", 1)
             .add_client(create_client(create_commit(2, &[], &[0, 1]), successor)),

@@ -49,12 +49,100 @@ fn end_turn(gateway: &mut Node) -> usize {
 }
 
 #[test]
-fn requests_of_one_turn_share_messages_of_up_to_64() {
+fn requests_of_one_turn_share_messages_of_up_to_256() {
     let mut gateway = start_gateway();
-    for (pair_count, expected) in [(1, 1), (32, 1), (33, 2)] {
+    for (pair_count, expected) in [(1, 1), (128, 1), (129, 2)] {
         (0..pair_count).for_each(|request_id| send_put_and_read(&mut gateway, request_id));
         assert_eq!(end_turn(&mut gateway), expected, "{pair_count} pairs");
     }
+}
+
+#[test]
+fn reads_of_one_key_share_its_entry_only_in_an_unsent_batch() {
+    let mut gateway = start_gateway();
+    let mut measure_message = |keys: &[&str]| {
+        for &key in keys {
+            send_request(
+                &mut gateway,
+                &read::Request {
+                    keys: vec![key.into()],
+                },
+            );
+        }
+        gateway.run_ready();
+        match gateway.poll_output() {
+            Some(Output::Message(message)) => message.payload.len(),
+            output => panic!("{output:?} is no batch"),
+        }
+    };
+    let length = measure_message(&["a", "b"]);
+    assert_eq!(measure_message(&["a", "b", "a", "a", "b"]), length);
+    assert!(measure_message(&["a", "b", "c"]) > length);
+}
+
+/// Of 100 keys, some share their byte of the hash. The copies of the large values exceed what one reply gives.
+#[test]
+fn merged_reads_get_the_values_of_their_own_keys() {
+    for (key_count, value_bytes) in [(100, 8), (3, 100 << 10)] {
+        let mut cluster = Cluster::start(0, &[]);
+        let create_pair = |index: u64| {
+            (
+                format!("{{tag}}{index}"),
+                format!("{index:08}").repeat(value_bytes / 8),
+            )
+        };
+        for index in 0..key_count {
+            let (key, value) = create_pair(index);
+            cluster
+                .call(&create_put(index + 1, &[(&key, &value)]))
+                .unwrap();
+        }
+        let pairs = (0..8 * key_count).map(|index| create_pair(index * 7 % key_count));
+        let reads = Vec::from_iter(pairs.map(|(key, value)| {
+            let request = read::Request {
+                keys: vec![key.clone().into()],
+            };
+            (
+                Simulation::send_request(&mut cluster, GATEWAYS[0], &request),
+                key,
+                value,
+            )
+        }));
+        for (token, key, value) in reads {
+            let item = cluster
+                .wait_for_response::<read::Request>(token)
+                .unwrap()
+                .items
+                .remove(0);
+            assert!((item.key, item.value) == (key.into(), Some(value.into())));
+        }
+    }
+}
+
+#[test]
+fn malformed_parameters_are_refused_without_an_effect() {
+    let mut cluster = Cluster::start(0, &[]);
+    let request = read::Request {
+        keys: vec!["a".into()],
+    };
+    for (name, bytes) in [
+        ("commit", encode(&create_put(1, &[("a", "1")]))),
+        ("read", encode(&request)),
+    ] {
+        for payload in [&bytes[..bytes.len() - 1], &[&bytes[..], &[0]].concat(), &[]] {
+            let token = cluster.send_payload(GATEWAYS[0], name, payload);
+            let refusal = cluster
+                .wait_for_response::<read::Request>(token)
+                .unwrap_err();
+            assert!(
+                refusal
+                    .message
+                    .starts_with(&format!("malformed parameters of `{name}`")),
+                "{refusal}"
+            );
+        }
+    }
+    assert_eq!(cluster.call(&request).unwrap().items[0].value, None);
 }
 
 #[test]

@@ -46,8 +46,8 @@ impl<Id: Copy + PartialEq> ResponseTiming<Id> {
     }
 
     #[inline]
-    pub fn record_response(&mut self, latency: Duration) {
-        if !self.lateness.record_latency(latency) {
+    pub fn record_responses(&mut self, latency: Duration, count: u64) {
+        if !self.lateness.record_latency(latency, count) {
             return;
         }
         self.has_late_response = true;
@@ -89,14 +89,14 @@ struct LatencyQuantile {
 impl LatencyQuantile {
     /// Returns whether `latency` exceeds the estimate, and moves the estimate toward it.
     #[inline]
-    fn record_latency(&mut self, latency: Duration) -> bool {
+    fn record_latency(&mut self, latency: Duration, count: u64) -> bool {
         let latency_ns = latency.as_nanos() as u64;
         let is_late = latency_ns > self.threshold_ns;
-        let step_ns = self.threshold_ns.div_ceil(STEP_DIVISOR.into());
+        let step_ns = (self.threshold_ns * count).div_ceil(STEP_DIVISOR.into());
         self.threshold_ns = match is_late {
             true if self.threshold_ns == 0 => latency_ns,
             true => self.threshold_ns + step_ns * u64::from(EARLY_COUNT),
-            false => self.threshold_ns - step_ns,
+            false => self.threshold_ns.saturating_sub(step_ns),
         };
         is_late
     }
@@ -121,7 +121,7 @@ mod tests {
             let slow = (0..slow_count).map(|index| (0, 30 + index));
             for (peer, latency_ms) in (1..10).map(|peer| (peer, 10)).chain(slow) {
                 timing.current_peer = Some(peer);
-                timing.record_response(Duration::from_millis(latency_ms));
+                timing.record_responses(Duration::from_millis(latency_ms), 1);
             }
             let now = Duration::from_millis(time_ms);
             if now >= timing.get_due_time(INTERVAL) {
@@ -150,7 +150,7 @@ mod tests {
         let mut lateness = LatencyQuantile::default();
         for unit_us in [10, 500, 50] {
             let mut record_index = |index: u64| {
-                lateness.record_latency(Duration::from_micros((index * 37 % 100 + 1) * unit_us))
+                lateness.record_latency(Duration::from_micros((index * 37 % 100 + 1) * unit_us), 1)
             };
             (0..100_000).for_each(|index| _ = record_index(index));
             let late_indices = Vec::from_iter((0..1_000).filter(|&index| record_index(index)));

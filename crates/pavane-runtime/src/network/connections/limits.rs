@@ -235,6 +235,26 @@ impl Connections {
         byte_count < MIN_REFUSED_BYTES || self.reserve_long_output(id, byte_count)
     }
 
+    /// Counts a request of the typed client `id` as answered, and returns the output for its response of `byte_count`
+    /// bytes. It returns `None`, without an effect, if the response is long, `id` has more than
+    /// `max_queued_bytes` of output, or is closing.
+    #[inline]
+    pub fn begin_response(
+        &mut self,
+        id: ConnectionId,
+        (byte_count, max_queued_bytes): (usize, usize),
+        watermark: pavane_core::Watermark,
+    ) -> Option<&mut Vec<u8>> {
+        let connection = find_slot(&mut self.slots, id).filter(|connection| {
+            connection.protocol == Protocol::Client
+                && byte_count < MIN_REFUSED_BYTES
+                && connection.channel.get_queued_bytes() <= max_queued_bytes
+        })?;
+        connection.pending_count -= 1;
+        connection.announce_watermark(watermark);
+        Some(self.prepare_output(id)?.get_output())
+    }
+
     fn reserve_long_output(&mut self, id: ConnectionId, byte_count: usize) -> bool {
         // The rest of the limit is for short responses. One response may be larger than the limit.
         let max_bytes = self.limits.max_output_bytes;

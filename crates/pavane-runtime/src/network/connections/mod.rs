@@ -40,6 +40,7 @@ use super::surplus::SurplusReplicas;
 use crate::channel::Channel;
 use crate::config::Settings;
 use crate::histogram::Histogram;
+use crate::wire::{Packet, encode_packet};
 
 const LISTENER_TOKEN: Token = Token(usize::MAX);
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
@@ -92,7 +93,7 @@ pub(crate) struct Connection {
     /// The requests that await a response.
     pub pending_count: u32,
     /// The last one that was sent to a typed client.
-    pub watermark: Watermark,
+    watermark: Watermark,
     /// Whether the poller has reported the end of the input.
     pub is_input_closed: bool,
     /// Whether reading waits for a response or for the output to drain.
@@ -108,6 +109,21 @@ pub(crate) struct Connection {
     /// Whether a flush waits for a detached write.
     is_flush_deferred: bool,
     is_write_blocked: bool,
+}
+
+impl Connection {
+    /// Appends `watermark` to the output, unless it is that of the previous response.
+    #[inline]
+    pub fn announce_watermark(&mut self, watermark: Watermark) {
+        if self.watermark != watermark {
+            self.watermark = watermark;
+            encode_packet(
+                self.channel.get_output(),
+                &Packet::Watermark(watermark),
+                &[],
+            );
+        }
+    }
 }
 
 /// A connection that has ended.
@@ -262,6 +278,7 @@ impl Connections {
         self.pacer.get_interval()
     }
 
+    #[inline]
     pub fn find_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
         find_slot(&mut self.slots, id)
     }
@@ -277,6 +294,7 @@ impl Connections {
     }
 
     /// Returns the channel of `id` for appending output, and schedules its flush.
+    #[inline]
     pub fn prepare_output(&mut self, id: ConnectionId) -> Option<&mut Channel> {
         let connection = find_slot(&mut self.slots, id)?;
         if !connection.is_flush_queued && !connection.is_write_blocked {
@@ -465,6 +483,7 @@ impl Connections {
     }
 }
 
+#[inline]
 fn find_slot(slots: &mut Slab<Connection>, id: ConnectionId) -> Option<&mut Connection> {
     slots
         .get_mut(id.key as usize)

@@ -14,7 +14,7 @@ use crate::server::Server;
 use crate::server::input::READ_BUDGET;
 use crate::wire::{
     MAX_REQUEST_BYTES, Packet, TIMEOUT_VERSION, WireError, create_shed_refusal, decode_packet,
-    encode_packet,
+    encode_packet, split_request,
 };
 
 /// The parameter bytes of the requests in progress, past which requests are refused.
@@ -273,8 +273,8 @@ impl Server {
         let connection = batch.connection;
         let (admission_result, mut has_request) =
             (self.connections.admit_client(connection), false);
-        while let Some((packet, payload)) = decode_packet(input, MAX_REQUEST_BYTES)? {
-            if let Packet::Request { id, procedure } = packet {
+        loop {
+            if let Some((id, procedure, payload)) = split_request(input) {
                 has_request = true;
                 let result = match &admission_result {
                     Ok(()) => self.clients.find_procedure(procedure),
@@ -290,6 +290,9 @@ impl Server {
                 }
                 continue;
             }
+            let Some((packet, payload)) = decode_packet(input, MAX_REQUEST_BYTES)? else {
+                break;
+            };
             self.record_starts(batch);
             match packet {
                 Packet::Timeout { timeout_ms } => {

@@ -21,6 +21,10 @@ pub struct PackageArguments {
     /// The cargo profile
     #[arg(long, value_name = "NAME", default_value = "release")]
     pub profile: String,
+    /// For development: compiles the protocol for nodes incrementally, as for the checker. A rebuild is
+    /// several times faster, and the nodes are slower
+    #[arg(long)]
+    pub incremental: bool,
 }
 
 /// A library crate with a `choreography!` at its root.
@@ -33,6 +37,9 @@ pub struct ProtocolPackage {
     pub member_directories: Vec<PathBuf>,
     pub target_directory: PathBuf,
     pub profile: String,
+    /// Whether the local crates of nodes are compiled incrementally. Off by default, since the nodes are slower
+    /// (journal/build-cost.md).
+    pub is_incremental: bool,
     /// Whether a build is one of `pavane mutants`. It prints nothing, and returns the errors of rustc as `CompileErrors`.
     pub has_generated_mutants: bool,
 }
@@ -223,6 +230,7 @@ impl PackageArguments {
                 .collect(),
             target_directory: metadata.target_directory.clone().into(),
             profile: self.profile.clone(),
+            is_incremental: self.incremental,
             has_generated_mutants: false,
         };
         Ok(selected.into_iter().map(convert_package).collect())

@@ -12,6 +12,7 @@ use serde_json::Value;
 use signal_hook::consts::SIGTERM;
 use tempfile::TempDir;
 
+use super::early_search::EarlySearch;
 use super::flags::Flags;
 use crate::files::{copy_executable, create_directory, read_bytes, update_file};
 use crate::harness::{Overlay, build_checker};
@@ -113,12 +114,33 @@ impl<'a> Checker<'a> {
         Ok(checker)
     }
 
-    fn build_executable(
-        package: &'a ProtocolPackage,
-        overlay: &Overlay,
-        is_private: bool,
-        needs_source_hash: bool,
-    ) -> Result<Self> {
+    /// Builds the checker and runs `check`. The search starts before the inspection of the call graph.
+    pub fn build_and_check(package: &'a ProtocolPackage, flags: &Flags) -> Result<Verdict> {
+        let mut search = None;
+        let checker = Self::create_directory(package, false)?;
+        let build = build_checker(package, &Overlay::new(), &checker.path, false, |path| {
+            // These write files, which the inspection could not withhold.
+            if !["checkpoint", "coverage"]
+                .iter()
+                .any(|name| flags.has_flag(name))
+            {
+                let early_checker = Self::create_directory(package, true)?;
+                copy_executable(path, &early_checker.path)?;
+                search = Some((
+                    EarlySearch::start(early_checker.create_command("check", flags))?,
+                    early_checker,
+                ));
+            }
+            Ok(())
+        })?;
+        match search.take().filter(|_| build.is_early_executable_final) {
+            Some((search, _checker)) => Ok(Verdict::from_status(search.release_output()?)),
+            None => checker.replace_process("check", flags),
+        }
+    }
+
+    /// Returns a checker whose executable has yet to be built.
+    fn create_directory(package: &'a ProtocolPackage, is_private: bool) -> Result<Self> {
         let output_directory = package.get_output_directory();
         create_directory(&output_directory)?;
         let private_directory = is_private
@@ -129,21 +151,37 @@ impl<'a> Checker<'a> {
             .map_or(output_directory.join(&package.profile), |directory| {
                 directory.path().to_owned()
             });
-        let path = directory.join(EXECUTABLE_NAME);
-        let source_hash = build_checker(package, overlay, &path, needs_source_hash)?;
+        Ok(Self {
+            package,
+            path: directory.join(EXECUTABLE_NAME),
+            private_directory,
+            source_hash: None,
+        })
+    }
+
+    fn build_executable(
+        package: &'a ProtocolPackage,
+        overlay: &Overlay,
+        is_private: bool,
+        needs_source_hash: bool,
+    ) -> Result<Self> {
+        let mut checker = Self::create_directory(package, is_private)?;
+        checker.source_hash =
+            build_checker(package, overlay, &checker.path, needs_source_hash, |_| {
+                Ok(())
+            })?
+            .source_hash;
         // The HTML pages show the patched text, under the path that `file!()` gives.
         for (source_path, text) in overlay {
             let relative_path = source_path
                 .strip_prefix(&package.workspace_root)
                 .or_else(|_| source_path.strip_prefix("/"))?;
-            update_file(&directory.join("sources").join(relative_path), text)?;
+            update_file(
+                &checker.path.with_file_name("sources").join(relative_path),
+                text,
+            )?;
         }
-        Ok(Self {
-            package,
-            path,
-            private_directory,
-            source_hash,
-        })
+        Ok(checker)
     }
 
     /// Returns a hash of the inputs of the checker and of its mutations, which is equal on all machines.

@@ -1,6 +1,7 @@
 //! `pavane check` and `pavane replay`.
 
 mod checker;
+mod early_search;
 mod flags;
 mod mutation_file;
 mod mutation_test;
@@ -88,7 +89,7 @@ pub fn run_check(arguments: CheckArguments) -> Result<Verdict> {
         arguments.package.select_packages()?
     };
     match &packages[..] {
-        [package] => Checker::build(package, &Overlay::new())?.replace_process("check", &flags),
+        [package] => Checker::build_and_check(package, &flags),
         _ => check_packages(&packages, &flags),
     }
 }

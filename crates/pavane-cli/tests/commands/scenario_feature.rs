@@ -32,6 +32,11 @@ fn nodes_omit_the_scenarios_and_a_host_may_have_them() {
     let run_build = |arguments| project.run_pavane(arguments, 0).parse_json();
     let build_id = run_build("build --json")["build_id"].clone();
 
+    assert_eq!(
+        run_build("build --json --incremental")["build_id"],
+        build_id
+    );
+
     // The host enables the protocol's default features.
     project.replace_text(
         "Cargo.toml",

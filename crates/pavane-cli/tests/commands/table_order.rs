@@ -59,7 +59,11 @@ fn assert_verdicts(project: &Project, source: &str, lookup: &str, iterations: &[
     let check_expression = |expression, exit_code| {
         let source = source.replace("EXPRESSION", expression);
         fs::write(project.directory.join("src/lib.rs"), source).unwrap();
-        project.run_pavane("check --threads 2", exit_code).stderr
+        let output = project.run_pavane("check --threads 2", exit_code);
+        // The search runs beside the inspection, which must withhold or discard its report.
+        assert_eq!(output.stdout.contains("1 passed"), exit_code == 0);
+        assert_eq!(output.stdout.is_empty(), exit_code != 0);
+        output.stderr
     };
     check_expression(lookup, 0);
     for expression in iterations {
@@ -122,8 +126,10 @@ fn the_order_is_rejected_inside_a_crate_that_is_not_local() {
     );
     let source = source.replace("EXPRESSION", "id_set::is_full(&vec![1])");
     fs::write(project.directory.join("src/lib.rs"), source).unwrap();
+    let report = project.run_pavane("check --threads 2", 3).stdout;
+    assert!(!report.contains("1 passed"), "{report}");
     assert_contains(
-        &project.run_pavane("check --threads 2", 3).stdout,
+        &report,
         "`id_set::is_full` of the package `id-set`, which reads the capacity",
     );
     project.replace_text(

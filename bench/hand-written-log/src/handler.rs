@@ -102,7 +102,10 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     protocol: PROTOCOL_NAME,
     name: "handler",
     file: file!(),
+    declared_versions: pavane_core::VersionRange::ALL,
+    versions: pavane_core::VersionRange::ALL,
     fingerprint: 0,
+    previous_fingerprint: 0,
     schema: SchemaHash::new(|_| ()),
     result_schema: SchemaHash::new(|_| ()),
     is_durable: false,
@@ -111,6 +114,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     spawned_procedures: &[],
     has_returns: false,
     is_recurring: false,
+    is_upgrade: false,
     is_never_shed: false,
     has_several_names: true,
     callees: &[],
@@ -119,6 +123,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     sites: &[SiteInfo {
         kind: SiteKind::Statement,
         line: line!(),
+        hash: 0,
         text: "handler",
     }],
 };

@@ -192,7 +192,9 @@ impl Protocol for HandWrittenLog {
         roles: &[],
         requests: &[],
         uses: &[],
+        version: 1,
         procedures: &[],
+        earlier_procedures: &[],
         projection_json: "null",
     };
 

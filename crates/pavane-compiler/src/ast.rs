@@ -1,5 +1,6 @@
 //! The syntax tree of a choreography. Local code, types and patterns stay `syn` values.
 
+pub use crate::versions::{Numbering, Versions};
 use proc_macro2::Span;
 use syn::{Attribute, Expr, Ident, Lifetime, Pat, Path, Type};
 
@@ -10,6 +11,8 @@ pub struct Choreography {
     pub attributes: Vec<Attribute>,
     /// The name in `protocol Name;`.
     pub name: Ident,
+    /// The argument of `#[version(N)]`, or 1.
+    pub version: u16,
     /// The paths in `use protocol path;`.
     pub used_protocols: Vec<Path>,
     /// The paths in `use role path;`.
@@ -53,6 +56,8 @@ pub enum Cardinality {
 pub struct Field {
     /// The attributes, which the generated field receives.
     pub attributes: Vec<Attribute>,
+    /// The versions that store the field.
+    pub versions: Versions,
     /// The keyword before the name.
     pub kind: FieldKind,
     /// The name of the field.
@@ -101,6 +106,10 @@ pub struct HostedRole {
 pub struct Procedure {
     /// The attributes before the header.
     pub attributes: Vec<Attribute>,
+    /// The versions in which instances start.
+    pub versions: Versions,
+    /// Whether the header has `on upgrade`, which is a [`Trigger::Start`] that fires once.
+    pub is_upgrade: bool,
     /// Whether `durable` precedes the header.
     pub is_durable: bool,
     /// What starts an instance.
@@ -206,6 +215,8 @@ pub struct Block {
 pub struct Statement {
     /// The span of the first token.
     pub span: Span,
+    /// The versions of the instances that run it.
+    pub versions: Versions,
     /// The statement.
     pub kind: StatementKind,
     /// The span of a `?` after local code, a `let` or a `call`.

@@ -87,6 +87,25 @@ impl Diagnostics {
         }
     }
 
+    /// Adds the diagnostics of each version. One that only some versions have names the first of them.
+    pub(crate) fn add_versions(&mut self, versions: Vec<(u16, Self)>) {
+        let mut occurrences = std::collections::BTreeMap::new();
+        let version_count = versions.len();
+        for (version, diagnostics) in versions {
+            self.error_count += diagnostics.error_count;
+            for item in diagnostics.into_sorted() {
+                let key = (item.span.start(), item.message.clone());
+                occurrences.entry(key).or_insert((item, version, 0)).2 += 1;
+            }
+        }
+        for (mut item, version, count) in occurrences.into_values() {
+            if count < version_count {
+                item.message = format!("in version {version}, {}", item.message);
+            }
+            self.items.push(item);
+        }
+    }
+
     /// Returns the number of errors so far.
     pub fn get_error_count(&self) -> usize {
         self.error_count

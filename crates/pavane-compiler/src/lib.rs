@@ -3,6 +3,7 @@
 //! | Module | From | To |
 //! |---|---|---|
 //! | [`parse`] | Tokens | [`ast`] |
+//! | `versions` | [`ast`] | The same, once for each version that its marks distinguish |
 //! | `check` | [`ast`] | `program`: resolved names, and actions of one name each |
 //! | `project` | `program` | One state machine for each name |
 //! | `emit` | State machines | Rust |
@@ -22,8 +23,9 @@ pub mod parse;
 mod program;
 mod project;
 mod source_text;
+mod versions;
 
-pub use emit::{deny_unknown_fields, derive_schema, has_encoded_type};
+pub use emit::{deny_unknown_fields, derive_schema, expand_marks, has_encoded_type};
 pub use program::MAX_PART_COUNT;
 pub use project::MAX_PROJECTION_STEP_COUNT;
 
@@ -77,37 +79,62 @@ pub fn compile_requests(tokens: TokenStream) -> TokenStream {
         .collect()
 }
 
+/// Checks and projects the procedures of `choreography` that exist in `version`.
+fn project_version(
+    choreography: &ast::Choreography,
+    roles: &check::Roles,
+    version: u16,
+    diagnostics: &mut Diagnostics,
+) -> Vec<project::Projection> {
+    let selection = versions::select_version(choreography, version);
+    let mut procedures = Vec::new();
+    for source in &selection.procedures {
+        let error_count = diagnostics.get_error_count();
+        let procedure = check::check_procedure(source, &selection, roles, diagnostics);
+        check::check_marked_fields(&procedure, &selection, version, diagnostics);
+        if diagnostics.get_error_count() == error_count {
+            procedures.push(procedure);
+        }
+    }
+    check::find_key_types(&mut procedures, diagnostics);
+    project::find_inner_timeouts(&mut procedures);
+    project::find_external_callees(&mut procedures);
+    let project = |procedure| project::project_procedure(&procedures, procedure, diagnostics);
+    procedures.iter().filter_map(project).collect()
+}
+
 /// Compiles the contents of a `choreography!` block.
 pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilation {
     let mut diagnostics = Diagnostics::default();
     let (mut items, mut projection) = Default::default();
-    if let Some(choreography) = parse::parse_choreography(tokens, &mut diagnostics) {
+    if let Some(mut choreography) = parse::parse_choreography(tokens, &mut diagnostics) {
         // A statement that did not parse is missing, so checking would report its variables too.
         let has_valid_syntax = diagnostics.get_error_count() == 0;
         let roles = check::check_items(&choreography, &mut diagnostics);
         check::check_attributes(&choreography, &mut diagnostics);
-        let mut procedures = Vec::new();
-        for source in choreography.procedures.iter().filter(|_| has_valid_syntax) {
-            let error_count = diagnostics.get_error_count();
-            let procedure = check::check_procedure(source, &choreography, &roles, &mut diagnostics);
-            if diagnostics.get_error_count() == error_count {
-                procedures.push(procedure);
-            }
+        let ranges = versions::list_version_ranges(&mut choreography, &mut diagnostics);
+        let mut versions = Vec::new();
+        for &range in ranges.iter().filter(|_| has_valid_syntax) {
+            let mut own = Diagnostics::default();
+            let projections = project_version(&choreography, &roles, range.first, &mut own);
+            versions.push((range, projections, own));
         }
-        check::find_key_types(&mut procedures, &mut diagnostics);
-        project::find_inner_timeouts(&mut procedures);
-        project::find_external_callees(&mut procedures);
-        let mut projections = Vec::from_iter(procedures.iter().filter_map(|procedure| {
-            project::project_procedure(&procedures, procedure, &mut diagnostics)
-        }));
+        diagnostics.add_versions(Vec::from_iter(
+            (versions.iter_mut()).map(|(range, _, own)| (range.first, std::mem::take(own))),
+        ));
         if diagnostics.get_error_count() > 0 {
-            projections.clear();
+            versions.clear();
         }
         let mut attributes = choreography.attributes.iter();
         let is_broadcast = options.broadcast_labels
             || attributes.any(|attribute| attribute.path().is_ident(BROADCAST_ATTRIBUTE));
-        projection = describe::describe_projections(&choreography, &projections);
+        let latest = versions.last().map_or(&[][..], |version| &version.1);
+        projection = describe::describe_projections(&choreography, latest);
         let json = serde_json::Value::to_string(&projection);
+        let projections = versions.into_iter().flat_map(|(range, projections, _)| {
+            (projections.into_iter()).map(move |projection| (range, projection))
+        });
+        let mut projections = Vec::from_iter(projections);
         items =
             emit::emit_choreography(&choreography, &roles, &mut projections, &json, is_broadcast);
     }

@@ -1,8 +1,8 @@
 //! The ids by which messages find roles, parts and frames.
 
-use crate::{Member, MemberSet};
+use crate::{ClusterVersion, Member, MemberSet};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{cmp::Ordering, fmt, hash::Hash, hash::Hasher};
+use std::{cmp::Ordering, fmt, hash::Hash, hash::Hasher, io};
 use xxhash_rust::{const_xxh3, xxh3};
 
 const fn hash_name(name: &str) -> u32 {
@@ -54,16 +54,51 @@ impl PartId {
 }
 
 /// The address of a frame within a member. The members of a group name share one address.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct FrameId {
     /// The member that started the instance.
     pub origin: Member,
     /// The boot nonce of `origin`, or its term if it is replicated.
     pub nonce: u64,
-    /// Numbers the instances of the procedure under `nonce`, below one flag bit and a trigger tag.
+    /// Numbers the instances of the procedure under `nonce`, below flag bits and a trigger tag.
     pub counter: u64,
     /// A hash of the procedure, calls, loop indices and name, above two flag bits.
     pub path: u64,
+    /// The version at which the instance started. All of its frames and messages have that one.
+    pub version: ClusterVersion,
+}
+
+/// The encoding omits [`ClusterVersion::INITIAL`].
+impl BorshSerialize for FrameId {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let has_version = !self.version.is_initial();
+        let counter = self.counter | (Self::ENCODED_VERSION_BIT * u64::from(has_version));
+        (self.origin, self.nonce, counter, self.path).serialize(writer)?;
+        match has_version {
+            true => self.version.serialize(writer),
+            false => Ok(()),
+        }
+    }
+}
+
+impl BorshDeserialize for FrameId {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (origin, nonce, counter, path) = <(_, _, u64, _)>::deserialize_reader(reader)?;
+        let version = match counter & Self::ENCODED_VERSION_BIT {
+            0 => ClusterVersion::INITIAL,
+            _ => ClusterVersion::deserialize_reader(reader)?,
+        };
+        let counter = counter & !Self::ENCODED_VERSION_BIT;
+        Ok(Self {
+            origin,
+            nonce,
+            counter,
+            path,
+            version,
+        })
+    }
 }
 
 impl FrameId {
@@ -73,8 +108,12 @@ impl FrameId {
     /// Set in the `counter` of each durable instance that version 0.5.0 or a later one starts.
     const VERSIONED_CALLS_BIT: u64 = 1 << 63;
     /// In the `counter` of a durable instance that a timer or condition has started, a nonzero hash of its procedure.
-    const TRIGGER_TAG_MASK: u64 = !Self::VERSIONED_CALLS_BIT & !Self::NUMBER_MASK;
-    const NUMBER_MASK: u64 = (1 << 47) - 1;
+    const TRIGGER_TAG_MASK: u64 = 0xFFFF << 47;
+    /// Set in the encoding of `counter` if that of `version` follows.
+    const ENCODED_VERSION_BIT: u64 = 1 << 46;
+    /// Set in the `counter` of each durable instance that a release after 0.7.0 starts.
+    const STABLE_CALLS_BIT: u64 = 1 << 45;
+    const NUMBER_MASK: u64 = Self::STABLE_CALLS_BIT - 1;
 
     pub(crate) fn create_root(
         origin: Member,
@@ -83,12 +122,14 @@ impl FrameId {
         part: PartId,
         is_durable: bool,
     ) -> Self {
+        let flags = (Self::VERSIONED_CALLS_BIT | Self::STABLE_CALLS_BIT) * u64::from(is_durable);
         let path = xxh3::xxh3_64(&part.0.to_le_bytes()) & !Self::FLAG_MASK | u64::from(is_durable);
         Self {
             origin,
             nonce,
-            counter: counter | (Self::VERSIONED_CALLS_BIT * u64::from(is_durable)),
+            counter: counter & Self::NUMBER_MASK | flags,
             path,
+            version: ClusterVersion::INITIAL,
         }
     }
 
@@ -104,7 +145,7 @@ impl FrameId {
 
     /// Returns the tag for this root address, which a timer or condition has started.
     pub(crate) fn compute_trigger_tag(self) -> u64 {
-        (self.path & Self::TRIGGER_TAG_MASK).max(Self::NUMBER_MASK + 1)
+        (self.path & Self::TRIGGER_TAG_MASK).max(1 << Self::TRIGGER_TAG_MASK.trailing_zeros())
     }
 
     pub(crate) fn add_trigger_tag(mut self, tag: u64) -> Self {
@@ -112,15 +153,16 @@ impl FrameId {
         self
     }
 
-    /// Returns the site of a call with several names, for [`Self::derive_child`]. `versioned_site`
-    /// depends on the caller's fingerprint, so that the callees of two versions of a caller never
-    /// take each other's messages. A stored instance of a version before 0.5.0 keeps `ordinal`.
+    /// Returns the site of a call with several names, for [`Self::derive_child`]. `site` depends on the
+    /// caller's fingerprint, so that the callees of two variants of a caller never take each other's messages.
+    /// A stored instance of a release before 0.5.0 keeps `ordinal`, and one up to 0.7.0 `previous_site`.
     #[doc(hidden)]
     #[inline]
-    pub fn select_call_site(self, ordinal: u32, versioned_site: u32) -> u32 {
-        match self.is_durable() && self.counter & Self::VERSIONED_CALLS_BIT == 0 {
-            true => ordinal,
-            false => versioned_site,
+    pub fn select_call_site(self, [ordinal, previous_site, site]: [u32; 3]) -> u32 {
+        match self.is_durable() {
+            true if self.counter & Self::VERSIONED_CALLS_BIT == 0 => ordinal,
+            true if self.counter & Self::STABLE_CALLS_BIT == 0 => previous_site,
+            _ => site,
         }
     }
 
@@ -182,7 +224,7 @@ impl Hash for FrameId {
 
 impl Ord for FrameId {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.to_tuple().cmp(&other.to_tuple())
+        (self.to_tuple(), self.version).cmp(&(other.to_tuple(), other.version))
     }
 }
 

@@ -171,6 +171,8 @@ pub(crate) struct Environment {
     pub settings: Settings,
     pub group_index: usize,
     /// The start of the turn.
+    /// The latest cluster version that the node knows to be enabled.
+    pub version: crate::ClusterVersion,
     pub now: Duration,
     /// See [`crate::Setup::Clock`].
     pub clock: Option<Box<dyn Fn() -> Duration>>,
@@ -207,6 +209,7 @@ impl Environment {
         Self {
             settings: Settings::new(&config.parameters, config.mode),
             group_index: config.membership.get_group_index(config.node_index),
+            version: config.membership.build_version,
             now: Duration::ZERO,
             clock: None,
             pacing: Pacing::default(),

@@ -22,6 +22,8 @@ pub struct Membership {
     families: Families,
     is_replication_enabled: bool,
     build: BuildIdentity,
+    /// The latest version that the build supports.
+    pub(crate) build_version: crate::ClusterVersion,
 }
 
 impl Membership {
@@ -84,6 +86,7 @@ impl Membership {
             families,
             is_replication_enabled,
             build: system.get_build(),
+            build_version: system.get_version(),
         })
     }
 

@@ -3,8 +3,8 @@
 //! A *part* is the projection of one procedure to one name. A *frame* is a running part.
 
 use crate::{
-    Codec, Condition, Context, JoinFunction, KeyType, Member, PartId, RequestInfo, RoleId,
-    SchemaHash, TimerSource,
+    ClusterVersion, Codec, Condition, Context, JoinFunction, KeyType, Member, PartId, RequestInfo,
+    RoleId, SchemaHash, TimerSource, VersionRange,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{any::Any, fmt::Debug, io, time::Duration};
@@ -181,11 +181,13 @@ pub struct SiteInfo {
     pub kind: SiteKind,
     /// The line in [`ProcedureInfo::file`], from 1.
     pub line: u32,
+    /// A hash of what the fingerprint covers of the statement, or 0.
+    pub hash: u16,
     /// The start of the source text.
     pub text: &'static str,
 }
 
-/// The description of a procedure. It references no code.
+/// The description of a procedure, or of one variant of a procedure with marks. It references no code.
 #[derive(Debug)]
 pub struct ProcedureInfo {
     /// The name of the protocol.
@@ -194,8 +196,14 @@ pub struct ProcedureInfo {
     pub name: &'static str,
     /// The source file, as `file!()` gives it.
     pub file: &'static str,
+    /// The versions in which the procedure exists.
+    pub declared_versions: VersionRange,
+    /// Those whose instances run this variant.
+    pub versions: VersionRange,
     /// A hash of the program points, the spelling of the types, and the code that gives them a meaning.
     pub fingerprint: u64,
+    /// The fingerprint that releases 0.3.0 to 0.7.0 stored, which also covers log lines.
+    pub previous_fingerprint: u64,
     /// A hash of the structure of the types that its messages and frames hold.
     pub schema: SchemaHash,
     /// A hash of the structure of the type that it returns to a `call`.
@@ -204,6 +212,8 @@ pub struct ProcedureInfo {
     pub is_durable: bool,
     /// Whether a condition or timer starts its instances.
     pub is_recurring: bool,
+    /// Whether it has `on upgrade`, so that its [`TriggerKind::Start`] fires only at a member's first start in its versions.
+    pub is_upgrade: bool,
     /// Whether it has `#[never_shed]`, so that an overloaded role still takes its messages.
     pub is_never_shed: bool,
     /// Whether it has more than one name. Their nodes must then run one version of it, even if only its
@@ -242,10 +252,27 @@ impl ProcedureInfo {
         format!("{}::{}", self.protocol, self.name)
     }
 
-    /// Returns the id by which messages and stored frames refer to the part with [`PartInfo::id`] `id`.
+    /// Returns the id by which the messages and stored frames of `version` refer to the part with
+    /// [`PartInfo::id`] `id`.
     #[inline]
-    pub fn get_wire_id(&self, id: PartId) -> PartId {
-        id.add_schema(self.schema.get() ^ self.fingerprint)
+    pub fn get_wire_id(&self, id: PartId, version: ClusterVersion) -> PartId {
+        id.add_schema(self.get_hash(version))
+    }
+
+    /// Returns a hash of the fingerprint, and of the types as `version` encodes them.
+    #[inline]
+    pub fn get_hash(&self, version: ClusterVersion) -> u64 {
+        self.schema.get_in_version(version) ^ self.fingerprint
+    }
+
+    /// Returns whether instances of `version` can run any variant of the procedure.
+    pub fn exists_in(&self, version: ClusterVersion) -> bool {
+        self.declared_versions.contains(version)
+    }
+
+    /// Returns whether its code or its types differ between versions.
+    pub(crate) fn has_marks(&self) -> bool {
+        self.versions != VersionRange::ALL || !self.schema.get_marks().is_empty()
     }
 }
 
@@ -357,19 +384,40 @@ pub struct PartInfo {
 }
 
 impl PartInfo {
-    /// Returns the id by which messages and stored frames refer to the part.
+    /// Returns the id by which the messages and stored frames of the latest version refer to the part.
     pub fn get_wire_id(&self) -> PartId {
-        self.procedure.get_wire_id(self.id)
+        self.procedure.get_wire_id(self.id, ClusterVersion::LATEST)
     }
 
-    /// Lists the ids that the part accepts. Version 0.1.0 stored and sent [`Self::id`], 0.2.0 added
-    /// the schema, and 0.3.0 the fingerprint. The others are those that `legacy_types` declares.
-    pub fn list_accepted_ids(&self) -> impl Iterator<Item = PartId> {
-        let (wire_id, schema) = (self.get_wire_id(), &self.procedure.schema);
-        let differences = schema.list_legacy_differences();
-        [wire_id, self.id.add_schema(schema.get()), self.id]
-            .into_iter()
-            .chain(differences.map(move |difference| wire_id.add_schema(difference)))
+    /// Lists the ids that the part has in `version`. Release 0.1.0 stored and sent [`Self::id`], 0.2.0 added
+    /// the schema, and 0.3.0 the previous fingerprint. The others are those that `legacy_types` declares.
+    pub fn list_accepted_ids(&self, version: ClusterVersion) -> impl Iterator<Item = PartId> {
+        let procedure = self.procedure;
+        let typed_id = self.id.add_schema(procedure.schema.get_in_version(version));
+        let previous_id = typed_id.add_schema(procedure.previous_fingerprint);
+        let differences = procedure.schema.list_legacy_differences();
+        [
+            typed_id.add_schema(procedure.fingerprint),
+            previous_id,
+            typed_id,
+            self.id,
+        ]
+        .into_iter()
+        .chain(differences.map(move |difference| previous_id.add_schema(difference)))
+    }
+
+    /// Returns whether a message or stored frame with `id`, of an instance of `version`, belongs to this part.
+    #[inline]
+    pub(crate) fn accepts_id(&self, id: PartId, version: ClusterVersion) -> bool {
+        self.procedure.versions.contains(version)
+            && self.list_accepted_ids(version).any(|own| own == id)
+    }
+
+    /// Returns whether both parts have one position in variants of one procedure.
+    pub(crate) fn is_variant_of(&self, other: &Self) -> bool {
+        let (own, procedure) = (self.procedure, other.procedure);
+        self.id.0 as u8 == other.id.0 as u8
+            && (own.protocol, own.name) == (procedure.protocol, procedure.name)
     }
 }
 

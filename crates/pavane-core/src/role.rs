@@ -144,8 +144,12 @@ pub struct ProtocolInfo {
     pub requests: &'static [(&'static str, RoleId)],
     /// The `use protocol` items.
     pub uses: &'static [ProtocolInfo],
-    /// The procedures.
+    /// The argument of `#[version(N)]`, or 1.
+    pub version: u16,
+    /// The procedures, as they are in the latest version.
     pub procedures: &'static [&'static ProcedureInfo],
+    /// The variants that only instances of earlier versions run.
+    pub earlier_procedures: &'static [&'static ProcedureInfo],
     /// The projection as JSON, in the format of `pavane-compiler`.
     pub projection_json: &'static str,
 }

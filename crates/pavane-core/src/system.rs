@@ -1,7 +1,11 @@
 //! Node kinds, and the system that they form.
 
 use crate::settings::Settings;
-use crate::{Parameters, PartId, PartInfo, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
+use crate::version::Marks;
+use crate::{
+    ClusterVersion, Parameters, PartId, PartInfo, ProcedureInfo, Protocol, ProtocolInfo, Role,
+    RoleInfo, RoleState,
+};
 use std::collections::BTreeSet;
 
 /// One role of a `node` item, without its code.
@@ -38,9 +42,18 @@ impl KindInfo {
 pub struct RoleProgram {
     /// The role.
     pub role: HostedRole,
-    /// The parts of the role and of the roles that it includes.
+    /// The parts of the role and of the roles that it includes, in the latest version.
     pub parts: Vec<&'static PartInfo>,
+    /// Those that only instances of earlier versions run.
+    pub(crate) earlier_parts: Vec<&'static PartInfo>,
     pub(crate) create: fn(&Parameters) -> Box<dyn RoleState>,
+}
+
+impl RoleProgram {
+    /// Lists the parts of all versions.
+    pub fn list_all_parts(&self) -> impl Iterator<Item = &'static PartInfo> {
+        self.parts.iter().chain(&self.earlier_parts).copied()
+    }
 }
 
 /// A `node` item, with its code.
@@ -67,6 +80,8 @@ impl NodeKind {
         R::register_parts::<P>(&mut parts);
         let mut seen = BTreeSet::new();
         parts.retain(|&part| seen.insert(std::ptr::from_ref(part)));
+        let is_latest = |part: &&PartInfo| part.procedure.versions.contains(ClusterVersion::LATEST);
+        let (parts, earlier_parts) = parts.into_iter().partition(is_latest);
         let role = HostedRole {
             info: R::INFO,
             is_replicated,
@@ -74,6 +89,7 @@ impl NodeKind {
         self.programs.push(RoleProgram {
             role,
             parts,
+            earlier_parts,
             create: |parameters| Box::new(R::create(parameters)),
         });
         self
@@ -103,13 +119,27 @@ impl NodeKind {
                 }
             });
         }
-        let mut parts = others.iter().flat_map(|program| &program.parts);
+        let mut parts = others.iter().flat_map(|program| program.list_all_parts());
         let durable_names = system.list_durable_procedures();
         role_names.len() > replicated.len()
             || parts.any(|part| durable_names.contains(&part.procedure.format_name()))
     }
 
-    /// Lists the parts of all roles.
+    /// Lists [`ClusterVersion::INITIAL`], and each version in which the kind's storage or a procedure of
+    /// `system` changes, in ascending order.
+    pub fn list_distinct_versions(&self, system: &System) -> Vec<ClusterVersion> {
+        let mut marks = Marks::default();
+        for procedure in system.list_all_procedures() {
+            marks.add_range(procedure.versions);
+            marks.add_marks(procedure.schema.get_marks());
+        }
+        for (_, _, schema) in self.list_schemas(ClusterVersion::LATEST) {
+            marks.add_marks(schema.get_marks());
+        }
+        marks.list_versions()
+    }
+
+    /// Lists the parts of all roles, in the latest version.
     pub fn list_parts(&self) -> impl Iterator<Item = &'static PartInfo> {
         self.programs
             .iter()
@@ -149,11 +179,31 @@ impl System {
         protocols
     }
 
+    /// Returns the latest version that this build supports.
+    pub fn get_version(&self) -> ClusterVersion {
+        let numbers = self
+            .list_protocols()
+            .into_iter()
+            .map(|protocol| protocol.version);
+        ClusterVersion::new(numbers.fold(1, u16::max), ClusterVersion::PAVANE_NUMBER)
+    }
+
+    /// Lists each variant of each procedure.
+    pub fn list_all_procedures(&self) -> impl Iterator<Item = &'static ProcedureInfo> + use<> {
+        let protocols = self.list_protocols().into_iter();
+        protocols.flat_map(|protocol| {
+            protocol
+                .procedures
+                .iter()
+                .chain(protocol.earlier_procedures)
+                .copied()
+        })
+    }
+
     /// Lists the procedures that are declared durable or called with a `key`, and all that they call, as
     /// `Protocol::procedure`.
     pub fn list_durable_procedures(&self) -> BTreeSet<String> {
-        let protocols = self.list_protocols().into_iter();
-        let procedures = Vec::from_iter(protocols.flat_map(|protocol| protocol.procedures));
+        let procedures = Vec::from_iter(self.list_all_procedures());
         let mut names = BTreeSet::new();
         loop {
             let previous_count = names.len();
@@ -172,9 +222,7 @@ impl System {
 
     /// Lists the procedures that are durable, or can start a durable instance through calls and spawns.
     pub fn list_durable_origins(&self) -> Vec<&'static crate::ProcedureInfo> {
-        let protocols = self.list_protocols().into_iter();
-        let mut others =
-            Vec::from_iter(protocols.flat_map(|protocol| protocol.procedures).copied());
+        let mut others = Vec::from_iter(self.list_all_procedures());
         let (mut origins, mut names) = (Vec::new(), BTreeSet::new());
         while let Some(index) = others.iter().position(|procedure| {
             procedure.is_durable

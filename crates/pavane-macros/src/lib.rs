@@ -29,13 +29,17 @@ pub fn requests(input: TokenStream) -> TokenStream {
 /// with which the type refuses unknown fields. `#[pavane::data(volatile)]` omits `Schema`, for a type
 /// that is never stored or sent.
 ///
+/// A field with `#[since(N)]` or `#[until(N)]` is encoded only in those versions of the cluster.
 /// The attributes `#[pavane(added)]`, `#[pavane(renamed_from = "NAME")]` and
 /// `#[pavane(migrate_from = OLD_TYPE)]` open stored data of an earlier definition.
 /// `#[pavane(encode_as = TYPE)]` encodes the type through another one. See `docs/reference/library.md`.
 #[proc_macro_attribute]
 pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
     let arguments = proc_macro2::TokenStream::from(arguments);
-    let mut item = proc_macro2::TokenStream::from(item);
+    let item = proc_macro2::TokenStream::from(item);
+    let has_schema =
+        arguments.to_string() != "volatile" && !pavane_compiler::has_encoded_type(item.clone());
+    let (mut item, mark_errors) = pavane_compiler::expand_marks(item, has_schema);
     let (mut error, mut serde) = (None, None);
     let mut schema = Some(quote!(::pavane::Schema));
     if arguments.to_string() == "json" {
@@ -59,6 +63,7 @@ pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
     });
     quote! {
         #error
+        #mark_errors
         #[derive(Clone, Debug, PartialEq, Eq, #schema)]
         #borsh
         #serde

@@ -318,6 +318,7 @@ mod tests {
                     receiver: member,
                     part: pavane_core::PartId(1),
                     frame: pavane_core::FrameId {
+                        version: Default::default(),
                         origin: member,
                         nonce: 1,
                         counter,

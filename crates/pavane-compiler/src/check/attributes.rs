@@ -15,9 +15,7 @@ pub(crate) fn check_attributes(choreography: &Choreography, diagnostics: &mut Di
         for attribute in &procedure.attributes {
             let is_used = match format_tokens(attribute.path()).as_str() {
                 "doc" | "allow" | "warn" | "deny" | "pavane" => true,
-                "await_labels" | "never_shed" | "resume_legacy_frames" => {
-                    matches!(attribute.meta, Meta::Path(_))
-                }
+                "await_labels" | "never_shed" => matches!(attribute.meta, Meta::Path(_)),
                 crate::project::MASK_ATTRIBUTE => attribute.parse_args::<syn::LitInt>().is_ok(),
                 "derive" | "serde" => defines_request,
                 "encoded" => {
@@ -75,7 +73,7 @@ fn report_attribute(attribute: &Attribute, target: &str, diagnostics: &mut Diagn
     let hint = match attribute.path().is_ident("cfg") {
         true => "put the item into a `choreography!` of its own, with `#[cfg]` before that block",
         false => {
-            "a procedure takes `allow`, `warn`, `deny`, `await_labels`, `never_shed` and `resume_legacy_frames`; a `procedure` also `key`, and a request `derive`, `serde` and, unless it is durable, `encoded`"
+            "a procedure takes `allow`, `warn`, `deny`, `await_labels`, `never_shed`, `since` and `until`; a `procedure` also `key`, and a request `derive`, `serde` and, unless it is durable, `encoded`"
         }
     };
     diagnostics

@@ -250,12 +250,9 @@ impl Checker<'_> {
                 self.procedure[body].results.push(variable);
             }
         }
-        // A block may have moved a variable that nothing uses later. Legacy frames hold it nevertheless.
-        let is_legacy = self
-            .procedure
-            .has_attribute(crate::project::LEGACY_ATTRIBUTE);
+        // A block may have moved a variable that nothing uses later.
         for &(body, variable, block_end) in &self.log.changed_variables {
-            if use_ends[variable.0] <= block_end && !is_legacy {
+            if use_ends[variable.0] <= block_end {
                 self.procedure[body].results.retain(|&id| id != variable);
             }
         }

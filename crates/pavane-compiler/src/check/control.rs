@@ -73,6 +73,7 @@ impl Checker<'_> {
                 let kind = StatementKind::Break(None);
                 let exit = ast::Block {
                     statements: vec![ast::Statement {
+                        versions: Default::default(),
                         span,
                         kind,
                         propagation: None,

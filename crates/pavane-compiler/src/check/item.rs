@@ -204,9 +204,14 @@ fn check_header(procedure: &Procedure, diagnostics: &mut Diagnostics) {
         for clause in procedure.guard.iter().chain(&procedure.limit) {
             reject(
                 clause.span(),
-                "`procedure` and `on start` take no `when` or `limit`",
+                "`procedure`, `on start` and `on upgrade` take no `when` or `limit`",
             );
         }
+    }
+    if procedure.is_upgrade && procedure.versions.first == crate::versions::INITIAL_VERSION {
+        let message =
+            "`on upgrade` needs `#[since(N)]`, with the version whose finalization starts it";
+        reject(procedure.name.span(), message);
     }
     if matches!(trigger, Trigger::Condition { .. }) && procedure.guard.is_none() {
         reject(procedure.name.span(), "`on condition` needs `when (guard)`");

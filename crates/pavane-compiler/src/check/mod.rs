@@ -7,6 +7,7 @@ mod communication;
 mod control;
 mod item;
 mod keys;
+mod marked_fields;
 mod pattern;
 mod propagation;
 mod scope;
@@ -14,6 +15,7 @@ mod scope;
 pub(crate) use attributes::{check_attributes, check_declared_attributes, reject_attributes};
 pub(crate) use item::{Roles, check_items};
 pub(crate) use keys::find_key_types;
+pub(crate) use marked_fields::check_marked_fields;
 
 use crate::ast::{self, StatementKind, Trigger};
 use crate::diagnostic::Diagnostics;

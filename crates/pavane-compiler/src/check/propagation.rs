@@ -53,6 +53,7 @@ pub(super) fn expand_propagation(
         expression,
     };
     let create_statement = |kind| Statement {
+        versions: Default::default(),
         span: statement.span,
         kind,
         propagation: None,

@@ -88,7 +88,7 @@ impl PartEmitter<'_> {
                 code!(#calls #note)
             }
             ActionKind::Spawn { path, arguments } => {
-                let child = self.emit_child(vertex, path, 0, code!(()), arguments);
+                let child = self.emit_child(vertex, path, 0, code!(()), arguments, true);
                 code!({ #child #context.spawn(__part, __child); })
             }
             ActionKind::Arm { .. } => {

@@ -26,6 +26,7 @@ impl PartEmitter<'_> {
     }
 
     /// Declares `part` and `child`, the frame of participant `index` of the procedure at `path`.
+    /// A child that `is_instance` has the version of the role, and any other that of its caller.
     pub(super) fn emit_child(
         &self,
         vertex: usize,
@@ -33,6 +34,7 @@ impl PartEmitter<'_> {
         index: usize,
         names: TokenStream,
         arguments: &[Code],
+        is_instance: bool,
     ) -> TokenStream {
         // A variable that is passed as it is gets cloned if it is needed again, and moved otherwise.
         let values = arguments.iter().enumerate().map(|(position, code)| {
@@ -63,25 +65,41 @@ impl PartEmitter<'_> {
         let protocol_message = format!(
             "`{protocol}` needs `use protocol` for the protocol of `{path_text}`, so that its nodes run it"
         );
+        let (context, versions) = (&self.context, &self.parent.versions_constant);
+        let versions_message = format!(
+            "`{path_text}` does not exist in every version that has this statement; give the statement its `#[since]` and `#[until]`"
+        );
+        let version = match is_instance {
+            true => code!(#context.get_role_version()),
+            false => code!(#context.get_instance_version()),
+        };
         quote_spanned! {span=>
+            const _: () = ::core::assert!(#path::VERSIONS.covers(#versions), #versions_message);
             const _: () = ::core::assert!(<#protocol as pavane_core::Protocol>::INFO.contains_protocol(#path::PROTOCOL), #protocol_message);
             const _: () = ::core::assert!(<#role as pavane_core::Role>::INFO.contains_role(#path::#role_constant), #message);
-            let (__part, __child) = #path::#function(#names, #(#values),*);
+            let (__part, __child) = #path::#function(#version, #names, #(#values),*);
         }
     }
 
-    /// Returns the site of the call `ordinal` in this version of the procedure. No ordinal has its top bit.
-    pub(super) fn get_versioned_site(&self, ordinal: u32) -> u32 {
-        (self.projection.fingerprint as u32 ^ ordinal) | 1 << 31
+    /// Lists the sites of the call `ordinal` with several names, as `FrameId::select_call_site` takes them.
+    /// No ordinal has the top bit.
+    pub(super) fn list_call_sites(&self, ordinal: u32) -> [u32; 3] {
+        let mix = |fingerprint: u64| (fingerprint as u32 ^ ordinal) | 1 << 31;
+        let projection = self.projection;
+        [
+            ordinal,
+            mix(projection.previous_fingerprint),
+            mix(projection.fingerprint),
+        ]
     }
 
     /// Returns the site from which the address of the child of `name` in `call` is derived.
     fn emit_call_site(&self, name: NameId, call: &Call) -> TokenStream {
-        let (ordinal, versioned_site) = (call.ordinal, self.get_versioned_site(call.ordinal));
+        let (ordinal, sites) = (call.ordinal, self.list_call_sites(call.ordinal));
         let name = self.emit_fact(Fact::Name(name));
         match call.participants.len() {
             1 => code!(#ordinal),
-            _ => code!(#name.frame.select_call_site(#ordinal, #versioned_site)),
+            _ => code!(#name.frame.select_call_site([#(#sites),*])),
         }
     }
 
@@ -131,6 +149,7 @@ impl PartEmitter<'_> {
             call.index,
             emit_tuple(&names),
             &call.arguments,
+            call.key.is_some(),
         );
         let path = &call.path;
         match &call.key {

@@ -83,8 +83,8 @@ impl PartEmitter<'_> {
         }
         let call_positions = calls.into_iter().map(|(ordinal, (node, participants))| {
             let loops = self.graph.list_frame_loops(node, participants);
-            let versioned_site = self.get_versioned_site(ordinal);
-            self.emit_address_position(code!(#ordinal | #versioned_site), &loops, node, node)
+            let sites = std::collections::BTreeSet::from(self.list_call_sites(ordinal));
+            self.emit_address_position(code!(#(#sites)|*), &loops, node, node)
         });
         let frame_positions = self.part.states.iter().map(|&state| {
             let position = self.list_position(state, &self.list_alternatives(state));

@@ -17,12 +17,14 @@ macro_rules! code {
 
 mod action;
 mod call;
+mod callee;
 mod classify;
 mod expression;
 mod frame;
 mod json;
 mod keepalive;
 mod keys;
+mod marks;
 mod naming;
 mod procedure;
 mod role;
@@ -32,9 +34,10 @@ mod step;
 mod type_check;
 
 pub use json::deny_unknown_fields;
+pub use marks::expand_marks;
 pub use schema::{derive_schema, has_encoded_type};
 
-use crate::ast::Choreography;
+use crate::ast::{Choreography, Trigger, Versions};
 use crate::check::Roles;
 use crate::diagnostic::{Diagnostic, Severity};
 use crate::project::Projection;
@@ -44,30 +47,55 @@ use quote::{ToTokens, quote_spanned};
 use syn::spanned::Spanned;
 use syn::{Attribute, Ident};
 
-/// An attribute of version 0.5.0, whose error names its successor.
-const EDIT_ATTRIBUTE: &str = "compatible_edit";
+/// Returns the variants of each procedure, in source order. Consecutive versions with equal code share a variant.
+fn merge_variants<'a>(
+    choreography: &Choreography,
+    emitters: Vec<ProcedureEmitter<'a>>,
+) -> Vec<Vec<ProcedureEmitter<'a>>> {
+    let mut procedures = Vec::from_iter(choreography.procedures.iter().map(|_| Vec::new()));
+    let describe_code = |emitter: &ProcedureEmitter| {
+        let (code, callee) = (
+            emitter.emit_code(),
+            emit_callee(std::slice::from_ref(emitter)),
+        );
+        code!(#code #callee).to_string()
+    };
+    for emitter in emitters {
+        let name = &emitter.projection.procedure.header.name;
+        let index = (choreography.procedures.iter()).position(|source| source.name == *name);
+        let variants: &mut Vec<ProcedureEmitter> =
+            &mut procedures[index.expect("a projection has a source")];
+        match variants.last_mut() {
+            Some(last) if describe_code(last) == describe_code(&emitter) => {
+                last.versions.last = emitter.versions.last;
+            }
+            _ => variants.push(emitter),
+        }
+    }
+    procedures.retain(|variants| !variants.is_empty());
+    procedures
+}
 
-/// Returns the items of a choreography. `projections` is empty if any procedure has an error.
+fn emit_callee(variants: &[ProcedureEmitter]) -> Option<TokenStream> {
+    let header = &variants[0].projection.procedure.header;
+    matches!(header.trigger, Trigger::Call).then(|| callee::emit_callee(variants))
+}
+
+/// Returns the items of a choreography. `projections` has those of each range of versions, in ascending
+/// order, or none if any procedure has an error.
 pub(crate) fn emit_choreography(
     choreography: &Choreography,
     roles: &Roles,
-    projections: &mut [Projection],
+    projections: &mut [(Versions, Projection)],
     projection_json: &str,
     is_broadcast: bool,
 ) -> TokenStream {
     let name = &choreography.name;
     let mut attributes = choreography.attributes.clone();
-    for own_attribute in [crate::BROADCAST_ATTRIBUTE, EDIT_ATTRIBUTE] {
-        attributes.retain(|attribute| !attribute.path().is_ident(own_attribute));
-    }
-    let edits = (choreography.attributes.iter())
-        .filter(|attribute| attribute.path().is_ident(EDIT_ATTRIBUTE));
-    let attribute_errors = TokenStream::from_iter(edits.map(|attribute| {
-        let message = "`#[compatible_edit]` no longer exists; delete it, and declare a pair of builds with `compatible-builds` in Cargo.toml (docs/operations/upgrade.md)";
-        syn::Error::new_spanned(attribute, message).into_compile_error()
-    }));
+    attributes.retain(|attribute| !attribute.path().is_ident(crate::BROADCAST_ATTRIBUTE));
     let attributes = emit_documented(&attributes, &format!("The protocol `{name}`."));
-    let type_checks = type_check::TypeChecks::new(choreography, projections);
+    let type_checks =
+        type_check::TypeChecks::new(choreography, projections.iter().map(|pair| &pair.1));
     let (own_guards, shared_guard) = type_checks.emit_guards();
     let (role_structs, role_impls): (Vec<_>, Vec<_>) = choreography
         .roles
@@ -84,24 +112,35 @@ pub(crate) fn emit_choreography(
         .iter()
         .filter(|path| path.segments.len() > 1);
 
-    let mut item_names = naming::ItemNames::default();
-    let emitters = projections.iter_mut().map(|projection| {
-        ProcedureEmitter::new(
-            name,
-            projection,
-            &type_checks,
-            &mut item_names,
-            is_broadcast,
-        )
+    let emitters = projections.iter_mut().map(|(versions, projection)| {
+        ProcedureEmitter::new(name, projection, *versions, &type_checks, is_broadcast)
     });
-    let emitters: Vec<_> = emitters.collect();
-    let procedures = emitters.iter().map(ProcedureEmitter::emit_procedure);
-    let infos = emitters.iter().map(|emitter| &emitter.info_static);
+    let mut procedures = merge_variants(choreography, emitters.collect());
+    let mut item_names = naming::ItemNames::default();
+    for emitter in procedures.iter_mut().flatten() {
+        emitter.name_items(&mut item_names);
+    }
+    let callees = Vec::from_iter(
+        procedures
+            .iter()
+            .filter_map(|variants| emit_callee(variants)),
+    );
+    let emitters = Vec::from_iter(procedures.into_iter().flatten());
+    let procedures = emitters
+        .iter()
+        .map(ProcedureEmitter::emit_procedure)
+        .chain(callees);
+    let [earlier_infos, latest_infos] = [false, true].map(|is_latest| {
+        let emitters = emitters.iter();
+        let selected =
+            emitters.filter(move |emitter| emitter.versions.contains(u16::MAX) == is_latest);
+        selected.map(|emitter| &emitter.info_static)
+    });
     let registrations = emitters.iter().map(ProcedureEmitter::emit_registrations);
     let role_infos = role::emit_protocol_roles(choreography, roles, &emitters);
+    let version = choreography.version;
     let (used, name_text) = (&choreography.used_protocols, name.to_string());
     code! {
-        #attribute_errors
         #attributes
         #[derive(Clone, Copy, Debug)]
         pub struct #name;
@@ -125,7 +164,9 @@ pub(crate) fn emit_choreography(
                     declaration: pavane_core::Declaration::of::<Self>(::core::module_path!()),
                     #role_infos
                     uses: &[#(<#used as pavane_core::Protocol>::INFO),*],
-                    procedures: &[#(&#infos),*],
+                    version: #version,
+                    procedures: &[#(&#latest_infos),*],
+                    earlier_procedures: &[#(&#earlier_infos),*],
                     projection_json: #projection_json,
                 };
 
@@ -142,7 +183,7 @@ pub(crate) fn emit_choreography(
 
 /// Returns the items of a `requests!` block.
 pub(crate) fn emit_requests(block: &Choreography) -> TokenStream {
-    let type_checks = type_check::TypeChecks::new(block, &[]);
+    let type_checks = type_check::TypeChecks::new(block, std::iter::empty());
     let (own_guards, _) = type_checks.emit_guards();
     let modules = (block.procedures.iter())
         .map(|source| procedure::emit_interface(block, source, &type_checks));

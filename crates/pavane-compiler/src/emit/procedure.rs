@@ -1,17 +1,16 @@
 //! The static description of a procedure, its trigger, and its interface to clients and callers.
 
-use super::naming::{ItemNames, PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
+use super::naming::{ItemNames, PartEmitter, PartItems, create_ident, name_parts};
 use super::schema::{emit_result_schema_hash, emit_schema_hash, reject_custom_encoding};
 use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
-use crate::ast::{self, Trigger};
+use crate::ast::{self, Trigger, Versions};
 use crate::local_code::{Usage, resolve_as_items};
 use crate::program::{
     Action, ActionKind, Call, ExternalCallees, NameId, Procedure, RegionId, Statement,
 };
 use crate::project::{
-    Fact, Local, Projection, can_hold_removed_timeout, describe_conflict, describe_first_timeout,
-    list_results,
+    Local, Projection, can_hold_removed_timeout, describe_conflict, list_results,
 };
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
@@ -67,7 +66,7 @@ fn emit_region(actions: &[&Action]) -> TokenStream {
     code!(pavane_core::RegionInfo { sites: &[#(#sites),*], callees: &[#(#callees),*] })
 }
 
-fn emit_result_type(header: &ast::Procedure) -> TokenStream {
+pub(super) fn emit_result_type(header: &ast::Procedure) -> TokenStream {
     header
         .result
         .as_ref()
@@ -260,13 +259,8 @@ pub(super) fn list_encoded_types(projection: &Projection) -> impl Iterator<Item 
     BTreeMap::from_iter(by_spelling).into_values()
 }
 
-fn is_own_path(path: &syn::Path, name: &Ident) -> bool {
-    let idents = Vec::from_iter(path.segments.iter().map(|segment| &segment.ident));
-    matches!(idents[..], [module, last] if (module == "self" || module == "crate") && last == name)
-}
-
 /// Returns a constant expression for `own_flags` and the timeout flags that `callees` add.
-fn emit_timeout_flags(own_flags: u8, callees: &ExternalCallees) -> TokenStream {
+pub(super) fn emit_timeout_flags(own_flags: u8, callees: &ExternalCallees) -> TokenStream {
     let terms = callees.iter().map(|((_, index), (path, flags))| {
         let constant = Ident::new(&format!("TIMEOUT_FLAGS_{index}"), super::locate_at(path));
         code!(@path => (#path::#constant, #flags))
@@ -274,11 +268,14 @@ fn emit_timeout_flags(own_flags: u8, callees: &ExternalCallees) -> TokenStream {
     code!(pavane_core::merge_timeout_flags(#own_flags, &[#(#terms),*]))
 }
 
-/// Emits the code of one procedure.
+/// Emits the code of one variant of a procedure.
 pub(super) struct ProcedureEmitter<'a> {
     pub projection: &'a Projection,
     pub parts: Vec<PartItems>,
     pub info_static: Ident,
+    /// The versions of the instances that run this variant, and the constant that holds them.
+    pub versions: Versions,
+    pub versions_constant: Ident,
     /// The names whose identifier an earlier name of the procedure also has.
     pub repeated_names: HashSet<NameId>,
     /// The identifiers of the variables, which no other field of a frame may have.
@@ -294,8 +291,8 @@ impl<'a> ProcedureEmitter<'a> {
     pub fn new(
         protocol: &'a Ident,
         projection: &'a mut Projection,
+        versions: Versions,
         type_checks: &TypeChecks,
-        item_names: &mut ItemNames,
         is_broadcast: bool,
     ) -> Self {
         let header = &projection.procedure.header;
@@ -306,17 +303,14 @@ impl<'a> ProcedureEmitter<'a> {
             emit_result_schema_hash(header.result.as_ref().filter(|_| is_callable), type_checks);
         type_checks.wrap_types(projection);
         let procedure = &projection.procedure;
-        let name = procedure.header.name.unraw().to_string();
         let mut idents = HashSet::new();
         let names = (0..procedure.names.len()).map(NameId);
-        Self {
+        let mut emitter = Self {
             projection,
-            parts: name_parts(projection, item_names),
-            info_static: create_ident(
-                &item_names
-                    .allocate_text(&format!("{name}_procedure_info"))
-                    .to_ascii_uppercase(),
-            ),
+            parts: Vec::new(),
+            info_static: create_ident("INFO"),
+            versions,
+            versions_constant: create_ident("VERSIONS"),
             repeated_names: names
                 .filter(|&name| !idents.insert(&procedure[name].ident))
                 .collect(),
@@ -328,20 +322,42 @@ impl<'a> ProcedureEmitter<'a> {
             protocol,
             schema,
             result_schema,
-        }
+        };
+        emitter.name_items(&mut ItemNames::default());
+        emitter
+    }
+
+    /// Gives the items identifiers that `item_names` does not have yet.
+    pub fn name_items(&mut self, item_names: &mut ItemNames) {
+        self.parts = name_parts(self.projection, item_names);
+        let name = self.projection.procedure.header.name.unraw();
+        [self.info_static, self.versions_constant] = ["info", "versions"].map(|suffix| {
+            let text = item_names.allocate_text(&format!("{name}_procedure_{suffix}"));
+            create_ident(&text.to_ascii_uppercase())
+        });
     }
 
     pub fn emit_procedure(&self) -> TokenStream {
+        let (constant, range) = (&self.versions_constant, self.versions.emit_range());
+        let code = self.emit_code();
+        code!(const #constant: pavane_core::VersionRange = #range; #code)
+    }
+
+    /// Returns the items that do not depend on [`Self::versions`].
+    pub fn emit_code(&self) -> TokenStream {
         let procedure = &self.projection.procedure;
         let (protocol, name) = (
             self.protocol.to_string(),
             procedure.header.name.unraw().to_string(),
         );
         let (fingerprint, is_durable) = (self.projection.fingerprint, procedure.header.is_durable);
-        let sites = procedure.sites.iter().map(|site| {
+        let declared_versions = procedure.header.versions.emit_range();
+        let previous_fingerprint = self.projection.previous_fingerprint;
+        let (versions, is_upgrade) = (&self.versions_constant, procedure.header.is_upgrade);
+        let sites = procedure.sites.iter().zip(&self.projection.site_hashes).map(|(site, hash)| {
             let kind = if site.is_branch { code!(Branch) } else { code!(Statement) };
             let (line, text) = (site.span.start().line as u32, &site.text);
-            code!(pavane_core::SiteInfo { kind: pavane_core::SiteKind::#kind, line: #line, text: #text })
+            code!(pavane_core::SiteInfo { kind: pavane_core::SiteKind::#kind, line: #line, hash: #hash, text: #text })
         });
         let (has_returns, roles) = (
             procedure.has_returns,
@@ -395,7 +411,6 @@ impl<'a> ProcedureEmitter<'a> {
             );
             parts.push(emitter.emit_part());
         }
-        let callee = matches!(procedure.header.trigger, Trigger::Call).then(|| self.emit_callee());
         let (info_static, assertions) = (&self.info_static, self.emit_timeout_assertions());
         let atomicity_assertions = self.emit_atomicity_assertions();
         code! {
@@ -403,11 +418,15 @@ impl<'a> ProcedureEmitter<'a> {
                 protocol: #protocol,
                 name: #name,
                 file: ::core::file!(),
+                declared_versions: #declared_versions,
+                versions: #versions,
                 fingerprint: #fingerprint,
+                previous_fingerprint: #previous_fingerprint,
                 schema: #schema,
                 result_schema: #result_schema,
                 is_durable: #is_durable,
                 is_recurring: #is_recurring,
+                is_upgrade: #is_upgrade,
                 is_never_shed: #is_never_shed,
                 has_several_names: #has_several_names,
                 callees: &[#(#callees),*],
@@ -421,7 +440,6 @@ impl<'a> ProcedureEmitter<'a> {
             };
             #(#ids)*
             #(#parts)*
-            #callee
             #assertions
             #atomicity_assertions
         }
@@ -469,72 +487,6 @@ impl<'a> ProcedureEmitter<'a> {
             }
         });
         registrations.collect()
-    }
-
-    /// Returns what a `call` in any crate uses. Each participant has its own functions, so that an
-    /// executable links only the parts of its roles.
-    fn emit_callee(&self) -> TokenStream {
-        let procedure = &self.projection.procedure;
-        let body = &procedure[Procedure::ROOT_BODY];
-        let participants = body.participants.iter().enumerate().map(|(index, &name)| {
-            let emitter = PartEmitter::new(self, index);
-            let others = body.participants.iter().filter(|&&other| other != name);
-            let others: Vec<_> = others.map(|&other| Local::Fact(Fact::Name(other))).collect();
-            let emit_ident = |&local: &Local| emitter.get_ident(local).into_token_stream();
-            let names = emit_tuple(&others.iter().map(emit_ident).collect::<Vec<_>>());
-            let name_types = emit_tuple(&others.iter().map(|&local| emitter.emit_type(local)).collect::<Vec<_>>());
-            let parameters = body.parameters.iter().map(|&id| &procedure[id]).filter(|variable| variable.owner == name);
-            let (idents, types): (Vec<_>, Vec<_>) = parameters.map(|variable| (&variable.ident, &variable.ty)).unzip();
-            let (role, info, start) = (&procedure[name].role, &emitter.items.info_static, emitter.emit_state(0));
-            let (role_constant, function) = (create_ident(&format!("ROLE_{index}")), create_ident(&format!("create_frame_{index}")));
-            let (own_flags, mut callees) = describe_first_timeout(procedure, name);
-            // A path that names this procedure would make the constant cyclic.
-            callees.retain(|_, (path, _)| !is_own_path(path, &procedure.header.name));
-            let (flags_constant, flags) = (create_ident(&format!("TIMEOUT_FLAGS_{index}")), emit_timeout_flags(own_flags, &callees));
-            let split_info = self.emit_split_info(index, name);
-            code! {
-                pub const #flags_constant: u8 = #flags;
-                #split_info
-                pub const #role_constant: pavane_core::RoleId = <#role as pavane_core::Role>::INFO.id;
-
-                pub fn #function(
-                    #names: #name_types,
-                    #(#idents: #types),*
-                ) -> (&'static pavane_core::PartInfo, ::std::boxed::Box<dyn pavane_core::Frame>) {
-                    (&#info, ::std::boxed::Box::new(#start))
-                }
-            }
-        });
-        let (name, result) = (&procedure.header.name, emit_result_type(&procedure.header));
-        let (protocol, has_key_type) = (self.protocol.to_string(), procedure.key_type.is_some());
-        let (key_type, key_parameter) = match &procedure.key_type {
-            Some(ty) => (ty.to_token_stream(), None),
-            None => (
-                code!(Key),
-                Some(code!(<Key: pavane_core::borsh::BorshSerialize + ?::core::marker::Sized>)),
-            ),
-        };
-        let qualified_name = format!("{}::{}", self.protocol, name.unraw());
-        code! {
-            #[doc(hidden)]
-            #[allow(private_interfaces, clippy::too_many_arguments, clippy::ptr_arg)]
-            impl #name {
-                pub const PROTOCOL: &'static str = #protocol;
-                pub const QUALIFIED_NAME: &'static str = #qualified_name;
-
-                #(#participants)*
-
-                pub const HAS_KEY_TYPE: bool = #has_key_type;
-
-                pub fn encode_key #key_parameter(key: &#key_type, _: &pavane_core::KeyProbe<#key_type>) -> ::std::vec::Vec<u8> {
-                    pavane_core::encode(key)
-                }
-
-                pub fn take_result(payload: &[u8], context: &mut pavane_core::Context) -> ::std::io::Result<#result> {
-                    context.take_result(payload)
-                }
-            }
-        }
     }
 }
 

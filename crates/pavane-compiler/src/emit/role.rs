@@ -23,6 +23,14 @@ fn emit_field_type(field: &Field, roles: &Roles) -> TokenStream {
     }
 }
 
+/// Returns the name of `field` in the role's struct. No code can use a field that a version discards.
+fn get_rust_name(field: &Field) -> syn::Ident {
+    match field.versions.contains(u16::MAX) {
+        true => field.name.clone(),
+        false => quote::format_ident!("__discarded_{}", field.name),
+    }
+}
+
 /// Returns the struct of `role`, and its trait implementations.
 pub(super) fn emit_role(
     role: &Role,
@@ -35,7 +43,7 @@ pub(super) fn emit_role(
         &format!("The state of one member of the role `{name}`."),
     );
     let fields = role.fields.iter().map(|field| {
-        let (name, ty) = (&field.name, emit_field_type(field, roles));
+        let (name, ty) = (&get_rust_name(field), emit_field_type(field, roles));
         let attributes = emit_documented(
             &list_rust_attributes(&field.attributes),
             &format!("The field `{name}`."),
@@ -161,7 +169,7 @@ pub(super) fn emit_role(
 }
 
 fn emit_initializer(role_name: &str, field: &Field) -> TokenStream {
-    let (name, ty) = (&field.name, &field.ty);
+    let (name, ty) = (&get_rust_name(field), &field.ty);
     let value = match (field.kind, &field.initializer) {
         (FieldKind::Include, _) => code!(<#ty as pavane_core::Role>::create(parameters)),
         (FieldKind::Parameter, Some(default)) => {
@@ -175,8 +183,8 @@ fn emit_initializer(role_name: &str, field: &Field) -> TokenStream {
 }
 
 fn emit_visit(role_name: &str, field: &Field) -> TokenStream {
-    let name = &field.name;
-    let text = format!("{role_name}.{}", name.unraw());
+    let name = &get_rust_name(field);
+    let text = format!("{role_name}.{}", field.name.unraw());
     // A missing trait is reported at the type of the field.
     let value = code!(@field.ty => &mut self.#name);
     match field.kind {
@@ -208,13 +216,16 @@ pub(super) fn emit_protocol_roles(
         )
         .chain(declared);
     let paths = BTreeMap::from_iter(paths.map(|path| (format_tokens(&path), path))).into_values();
-    let requests = procedures
-        .filter(|procedure| matches!(procedure.header.trigger, Trigger::Request))
-        .map(|procedure| {
-            let name = procedure.header.name.unraw().to_string();
-            let role = &procedure[Procedure::INITIATOR].role;
-            code!((#name, <#role as pavane_core::Role>::INFO.id))
-        });
+    let mut requests = Vec::from_iter(
+        procedures.filter(|procedure| matches!(procedure.header.trigger, Trigger::Request)),
+    );
+    // The variants of a procedure are adjacent.
+    requests.dedup_by_key(|procedure| procedure.header.name.clone());
+    let requests = requests.into_iter().map(|procedure| {
+        let name = procedure.header.name.unraw().to_string();
+        let role = &procedure[Procedure::INITIATOR].role;
+        code!((#name, <#role as pavane_core::Role>::INFO.id))
+    });
     code! {
         roles: &[#(<#paths as pavane_core::Role>::INFO),*],
         requests: &[#(#requests),*],

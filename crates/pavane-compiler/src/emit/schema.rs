@@ -8,6 +8,7 @@ use quote::ToTokens;
 use std::collections::BTreeMap;
 use syn::ext::IdentExt;
 use syn::parse::Parse;
+use syn::spanned::Spanned;
 use syn::{
     Attribute, Data, DeriveInput, Expr, Fields, GenericArgument, Ident, LitInt, LitStr,
     PathArguments, Token, Type,
@@ -122,6 +123,8 @@ fn strip_group(ty: &Type) -> &Type {
 struct Options {
     /// The value of an added field in older data.
     added: Option<TokenStream>,
+    /// The `VersionRange` of a field with marks, which `#[pavane::data]` has replaced.
+    version_bits: Option<LitInt>,
     renamed_from: Option<LitStr>,
     migrate_from: Option<Type>,
     encode_as: Option<Type>,
@@ -141,6 +144,10 @@ impl Options {
         {
             attribute.parse_nested_meta(|meta| {
                 let name = format_tokens(&meta.path);
+                if name == "versions" && allowed.contains(&"added") {
+                    options.version_bits = Some(meta.value()?.parse()?);
+                    return Ok(());
+                }
                 if !allowed
                     .iter()
                     .any(|syntax| syntax.split([' ', '(']).next() == Some(&name))
@@ -272,7 +279,11 @@ pub(super) fn emit_describe_fields(role: &Role, type_checks: &TypeChecks) -> Tok
                     Some(name) => code!(::core::option::Option::Some(#name)),
                     None => code!(::core::option::Option::None),
                 };
-                code!(schema.add_field(#name, #previous_name, #describe);)
+                let (versions, line) = (
+                    field.versions.emit_range(),
+                    field.name.span().start().line as u32,
+                );
+                code!(schema.add_field(#name, #previous_name, #versions, (::core::file!(), #line), #describe);)
             }
         })
     };
@@ -365,7 +376,8 @@ fn list_borsh_options(attributes: &[Attribute]) -> Vec<String> {
     let lists = attributes
         .filter(|attribute| attribute.path().is_ident("borsh"))
         .filter_map(|attribute| attribute.meta.require_list().ok());
-    lists.map(|list| format_tokens(&list.tokens)).collect()
+    let options = lists.map(|list| format_tokens(&list.tokens));
+    (options.filter(|text| !text.contains(super::marks::MARKED_FIELD_PATH))).collect()
 }
 
 fn has_discriminant_tags(borsh_options: &str) -> bool {
@@ -409,7 +421,14 @@ fn emit_fields(fields: &Fields, has_initializer: bool) -> syn::Result<TokenStrea
             let message = "a field with `#[borsh(skip)]` is lost in messages, at restarts and between the checker's steps; remove the attribute, or derive the field with `#[borsh(init = METHOD)]`";
             return Err(syn::Error::new_spanned(field, message));
         }
-        let options = Options::parse(&field.attrs, &["added", "added = VALUE", RENAMED_SYNTAX])?;
+        let mut options =
+            Options::parse(&field.attrs, &["added", "added = VALUE", RENAMED_SYNTAX])?;
+        let default = code!(@ty => ::core::default::Default::default());
+        if options.version_bits.is_some() && options.added.replace(default).is_some() {
+            let message =
+                "a field with a mark has its `Default` in the other versions, and takes no `added`";
+            return Err(syn::Error::new_spanned(field, message));
+        }
         // An added field does not shift the names of the unnamed ones after it.
         let (prefix, count) = if options.added.is_some() {
             ("added ", &mut added_count)
@@ -426,12 +445,22 @@ fn emit_fields(fields: &Fields, has_initializer: bool) -> syn::Result<TokenStrea
         let describe = emit_stored_type(ty);
         let (previous_name, default) = (options.emit_previous_name(), options.added.iter());
         let errors = reject_spill_sequences(ty);
-        output.extend(code! {
+        let line = field
+            .ident
+            .as_ref()
+            .map_or(ty.span(), Ident::span)
+            .start()
+            .line as u32;
+        let statements = code! {
             #errors
             hasher.hash_text(#text);
-            hasher.add_field(#name, |hasher| { #describe });
+            hasher.add_field(#name, #line, |hasher| { #describe });
             #previous_name
             #(hasher.set_default(|output| ::pavane::encode_into::<#ty>(&{ #default }, output));)*
+        };
+        output.extend(match &options.version_bits {
+            Some(bits) => code!(if hasher.has_marked_field(#bits) { #statements }),
+            None => statements,
         });
     }
     Ok(output)
@@ -524,7 +553,7 @@ fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
     let (name, is_enum) = (input.ident.to_string(), matches!(input.data, Data::Enum(_)));
     Ok(code! {
         hasher.add_definition::<Self>(#closure);
-        hasher.set_definition(#name, #is_enum);
+        hasher.set_definition(#name, #is_enum, ::core::file!());
         #discriminant_tags
         #migration
     })

@@ -21,31 +21,6 @@ impl ProcedureEmitter<'_> {
         code!(@path => #path::#function())
     }
 
-    /// Returns the function that exports the `SplitInfo` of `name`, the participant `index`.
-    pub(super) fn emit_split_info(&self, index: usize, name: NameId) -> TokenStream {
-        let projection = self.projection;
-        let procedure_name = projection.procedure.header.name.unraw();
-        let id = xxhash_rust::xxh3::xxh3_64(
-            format!("{}::{procedure_name} {index}", self.protocol).as_bytes(),
-        );
-        let flags = projection.split_flags.get(&name).unwrap_or(&0);
-        let calls = projection.relayed_flags.iter();
-        let calls = calls.filter(|call| call.participant == name).map(|call| {
-            let (caller_flag, callee_flag) = (call.caller_flag, call.callee_flag);
-            let callee = self.emit_callee_info(call.action);
-            let tuple = code!((#caller_flag, #callee, #callee_flag));
-            (format_tokens(&tuple), tuple)
-        });
-        let calls = BTreeMap::from_iter(calls).into_values();
-        let function = create_ident(&format!("get_split_info_{index}"));
-        code! {
-            pub const fn #function() -> &'static pavane_core::SplitInfo {
-                static __SPLIT_INFO: pavane_core::SplitInfo = pavane_core::SplitInfo { id: #id, flags: #flags, calls: &[#(#calls),*] };
-                &__SPLIT_INFO
-            }
-        }
-    }
-
     /// Refuses each call of another choreography that waits for a label or binding inside a step.
     pub(super) fn emit_atomicity_assertions(&self) -> TokenStream {
         let procedure = &self.projection.procedure;
@@ -70,5 +45,36 @@ impl ProcedureEmitter<'_> {
             code!(const _: () = { #(#assertions)* };)
         });
         constants.collect()
+    }
+}
+
+/// Returns the function that exports the `SplitInfo` of `name`, the participant `index`, in any of `variants`.
+pub(super) fn emit_split_info(
+    variants: &[ProcedureEmitter],
+    index: usize,
+    name: NameId,
+) -> TokenStream {
+    let procedure_name = variants[0].projection.procedure.header.name.unraw();
+    let id = xxhash_rust::xxh3::xxh3_64(
+        format!("{}::{procedure_name} {index}", variants[0].protocol).as_bytes(),
+    );
+    let (mut flags, mut calls) = (0, BTreeMap::new());
+    for variant in variants {
+        let projection = variant.projection;
+        flags |= projection.split_flags.get(&name).unwrap_or(&0);
+        for call in (projection.relayed_flags.iter()).filter(|call| call.participant == name) {
+            let (caller_flag, callee_flag) = (call.caller_flag, call.callee_flag);
+            let callee = variant.emit_callee_info(call.action);
+            let tuple = code!((#caller_flag, #callee, #callee_flag));
+            calls.insert(format_tokens(&tuple), tuple);
+        }
+    }
+    let calls = calls.into_values();
+    let function = create_ident(&format!("get_split_info_{index}"));
+    code! {
+        pub const fn #function() -> &'static pavane_core::SplitInfo {
+            static __SPLIT_INFO: pavane_core::SplitInfo = pavane_core::SplitInfo { id: #id, flags: #flags, calls: &[#(#calls),*] };
+            &__SPLIT_INFO
+        }
     }
 }

@@ -420,7 +420,8 @@ impl PartEmitter<'_> {
         let point = &self.projection.points[message];
         let (index, ty) = (point.index, self.emit_payload_type(*message));
         step.wake = code!(pavane_core::Wake::Message { point: #index, payload, .. });
-        step.decoding = code!(@self.procedure[*message].ty => let __message: #ty = pavane_core::decode(payload).map_err(|__error| (__error,))?;);
+        let context = &self.context;
+        step.decoding = code!(@self.procedure[*message].ty => let __message: #ty = #context.decode_payload(payload).map_err(|__error| (__error,))?;);
         let value = variable.map_or(code!(_), |id| self.emit_binding(Local::Variable(id)));
         let pattern = emit_payload(
             value,
@@ -459,7 +460,8 @@ impl PartEmitter<'_> {
         let (index, ty) = (point.index, &self.procedure[*message].ty);
         let sender = (!point.is_join).then(|| code!(sender,));
         step.wake = code!(pavane_core::Wake::Message { point: #index, #sender payload, .. });
-        step.decoding = code!(@ty => let __reply: #ty = pavane_core::decode(payload).map_err(|__error| (__error,))?;);
+        let context = &self.context;
+        step.decoding = code!(@ty => let __reply: #ty = #context.decode_payload(payload).map_err(|__error| (__error,))?;);
         let ((replies, binding), retry) = (self.emit_accumulator(*variable), &step.retry);
         let (is_complete, marks) = (self.emit_gather_test(action), self.emit_site_marks(action));
         let context = &self.context;

@@ -43,7 +43,10 @@ fn get_shared_guard() -> Ident {
 }
 
 impl TypeChecks {
-    pub fn new(choreography: &Choreography, projections: &[Projection]) -> Self {
+    pub fn new<'a>(
+        choreography: &Choreography,
+        projections: impl Iterator<Item = &'a Projection>,
+    ) -> Self {
         let mut checks = Self {
             types: BTreeMap::new(),
             module: format_ident!("__{}Probes", choreography.name),

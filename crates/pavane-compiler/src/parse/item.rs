@@ -6,7 +6,7 @@ use super::{
 };
 use crate::ast::{
     Binding, Block, Cardinality, Choreography, Field, FieldKind, HostedRole, NodeKind, Parameter,
-    Participant, Procedure, Role, Trigger,
+    Participant, Procedure, Role, Trigger, Versions,
 };
 use proc_macro2::{Delimiter, TokenStream};
 use syn::parse::ParseStream;
@@ -18,13 +18,16 @@ impl Parser<'_> {
         input: ParseStream,
         block: BlockKind,
     ) -> syn::Result<Choreography> {
-        let attributes = Attribute::parse_outer(input)?;
+        let mut attributes = Attribute::parse_outer(input)?;
+        let version = crate::versions::take_declared_version(&mut attributes)?;
+        reject_marks(&mut attributes)?;
         if !take_keyword(input, "protocol") {
             return Err(input.error("a choreography starts with `protocol Name;`"));
         }
         let mut choreography = Choreography {
             attributes,
             name: input.parse()?,
+            version,
             used_protocols: Vec::new(),
             used_roles: Vec::new(),
             request_module: None,
@@ -55,7 +58,7 @@ impl Parser<'_> {
     }
 
     fn parse_item(&mut self, input: ParseStream, output: &mut Choreography) -> syn::Result<()> {
-        let attributes = Attribute::parse_outer(input)?;
+        let mut attributes = Attribute::parse_outer(input)?;
         if take_keyword(input, "use") {
             crate::check::reject_attributes(&attributes, "a `use` item", self.diagnostics);
             if take_keyword(input, "requests") {
@@ -80,8 +83,10 @@ impl Parser<'_> {
             paths.push(Path::parse_mod_style(input)?);
             input.parse::<Token![;]>()?;
         } else if take_keyword(input, "role") {
+            reject_marks(&mut attributes)?;
             output.roles.push(self.parse_role(input, attributes)?);
         } else if take_keyword(input, "node") {
+            reject_marks(&mut attributes)?;
             output.nodes.push(parse_node_kind(input, attributes)?);
         } else if ["durable", "on", "procedure"]
             .iter()
@@ -133,8 +138,9 @@ impl Parser<'_> {
     fn parse_procedure(
         &mut self,
         input: ParseStream,
-        attributes: Vec<Attribute>,
+        mut attributes: Vec<Attribute>,
     ) -> syn::Result<Procedure> {
+        let versions = Versions::take_marks(&mut attributes)?;
         let is_durable = take_keyword(input, "durable");
         let keyword = parse_trigger_keyword(input)?;
         let name: Ident = input.parse()?;
@@ -159,6 +165,8 @@ impl Parser<'_> {
         let mut clauses = HeaderClauses::parse_all(input)?;
         Ok(Procedure {
             attributes,
+            versions,
+            is_upgrade: keyword == "upgrade",
             is_durable,
             trigger: clauses.take_trigger(keyword, &name)?,
             name,
@@ -191,6 +199,8 @@ fn parse_request(input: ParseStream) -> syn::Result<Procedure> {
     };
     Ok(Procedure {
         attributes,
+        versions: Versions::default(),
+        is_upgrade: false,
         is_durable: false,
         trigger: Trigger::Request,
         name,
@@ -210,10 +220,12 @@ fn parse_trigger_keyword(input: ParseStream) -> syn::Result<&'static str> {
         return Ok("procedure");
     }
     expect_keyword(input, "on")?;
-    ["request", "start", "condition", "timer"]
+    ["request", "start", "upgrade", "condition", "timer"]
         .into_iter()
         .find(|keyword| take_keyword(input, keyword))
-        .ok_or_else(|| input.error("expected `request`, `start`, `condition` or `timer`"))
+        .ok_or_else(|| {
+            input.error("expected `request`, `start`, `upgrade`, `condition` or `timer`")
+        })
 }
 
 /// The clauses between the names of a header and the body, in any order.
@@ -256,7 +268,7 @@ impl HeaderClauses {
     fn take_trigger(&mut self, keyword: &str, name: &Ident) -> syn::Result<Trigger> {
         let trigger = match keyword {
             "request" => Trigger::Request,
-            "start" => Trigger::Start,
+            "start" | "upgrade" => Trigger::Start,
             "procedure" => Trigger::Call,
             "condition" => Trigger::Condition {
                 interval: self.interval.take(),
@@ -284,8 +296,15 @@ impl HeaderClauses {
     }
 }
 
+fn reject_marks(attributes: &mut Vec<Attribute>) -> syn::Result<()> {
+    let message =
+        "only a procedure, a statement or a `durable` field takes `#[since]` and `#[until]`";
+    let span = Versions::take_marks(attributes)?.mark_span;
+    span.map_or(Ok(()), |span| Err(syn::Error::new(span, message)))
+}
+
 fn parse_field(input: ParseStream) -> syn::Result<Field> {
-    let attributes = Attribute::parse_outer(input)?;
+    let mut attributes = Attribute::parse_outer(input)?;
     let keywords = [
         ("durable", FieldKind::Durable),
         ("parameter", FieldKind::Parameter),
@@ -295,6 +314,10 @@ fn parse_field(input: ParseStream) -> syn::Result<Field> {
         .into_iter()
         .find(|(keyword, _)| !input.peek2(Token![:]) && take_keyword(input, keyword))
         .map_or(FieldKind::Volatile, |(_, kind)| kind);
+    if kind != FieldKind::Durable {
+        reject_marks(&mut attributes)?;
+    }
+    let versions = Versions::take_marks(&mut attributes)?;
     let name = input.parse()?;
     input.parse::<Token![:]>()?;
     let ty = input.parse()?;
@@ -304,6 +327,7 @@ fn parse_field(input: ParseStream) -> syn::Result<Field> {
     };
     Ok(Field {
         attributes,
+        versions,
         kind,
         name,
         ty,

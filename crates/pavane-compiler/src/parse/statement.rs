@@ -7,7 +7,7 @@ use super::{
 };
 use crate::ast::{
     Block, Call, CallParticipant, Gather, Located, MatchArm, Quorum, Send, Statement,
-    StatementKind, Threshold, Timeout,
+    StatementKind, Threshold, Timeout, Versions,
 };
 use proc_macro2::Delimiter;
 use syn::parse::discouraged::Speculative;
@@ -23,10 +23,10 @@ impl Parser<'_> {
                     continue;
                 }
                 let attempt = content.fork();
-                match self.parse_terminated_statement(&attempt) {
-                    Ok(statement) => {
+                match self.parse_marked_statements(&attempt) {
+                    Ok(marked) => {
                         content.advance_to(&attempt);
-                        statements.push(statement);
+                        statements.extend(marked);
                     }
                     Err(error) => {
                         self.diagnostics.add_syntax_error(error);
@@ -36,6 +36,24 @@ impl Parser<'_> {
             }
             Ok(Block { statements })
         })
+    }
+
+    /// Parses a statement with its marks, or statements in braces that share marks and open no scope.
+    fn parse_marked_statements(&mut self, input: ParseStream) -> syn::Result<Vec<Statement>> {
+        let mut attributes = Attribute::parse_outer(input)?;
+        let versions = Versions::take_marks(&mut attributes)?;
+        if let Some(attribute) = attributes.iter().find(|item| !item.path().is_ident("doc")) {
+            let message = "a statement takes only `#[since]` and `#[until]`; put other attributes before the procedure";
+            return Err(syn::Error::new_spanned(attribute, message));
+        }
+        let mut statements = match versions.mark_span.is_some() && input.peek(syn::token::Brace) {
+            true => self.parse_block(input)?.statements,
+            false => vec![self.parse_terminated_statement(input)?],
+        };
+        for statement in &mut statements {
+            statement.versions = versions.intersect(statement.versions)?;
+        }
+        Ok(statements)
     }
 
     fn parse_terminated_statement(&mut self, input: ParseStream) -> syn::Result<Statement> {
@@ -49,12 +67,6 @@ impl Parser<'_> {
     }
 
     fn parse_statement(&mut self, input: ParseStream) -> syn::Result<Statement> {
-        for attribute in Attribute::parse_outer(input)? {
-            if !attribute.path().is_ident("doc") {
-                let message = "a statement takes no attributes; put them before the procedure";
-                return Err(syn::Error::new_spanned(attribute, message));
-            }
-        }
         let span = input.span();
         let kind = self.parse_statement_kind(input)?;
         let propagation = match kind {
@@ -65,6 +77,7 @@ impl Parser<'_> {
         };
         Ok(Statement {
             span,
+            versions: Versions::default(),
             kind,
             propagation,
         })

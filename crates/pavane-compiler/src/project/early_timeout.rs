@@ -6,7 +6,6 @@
 //! instead, and its timeout starts again.
 
 use super::Points;
-use super::fingerprint::LEGACY_ATTRIBUTE;
 use super::graph::Graph;
 use super::knowledge::Fact;
 use super::machine::{Alternative, Builder, Local, Vertex, VertexKind, Wake};
@@ -22,7 +21,7 @@ const AWAIT_LABELS_ATTRIBUTE: &str = "await_labels";
 
 /// Returns whether the timeouts of `procedure` also bound the waits for labels.
 pub(super) fn allows_early_timeouts(procedure: &Procedure) -> bool {
-    !procedure.has_attribute(AWAIT_LABELS_ATTRIBUTE) && !procedure.has_attribute(LEGACY_ATTRIBUTE)
+    !procedure.has_attribute(AWAIT_LABELS_ATTRIBUTE)
 }
 
 /// Returns whether a stored frame of `procedure` can hold an early timeout that its state no longer

@@ -1,16 +1,15 @@
 //! Hashes what two builds must agree on to exchange the messages and frames of a procedure: its
 //! *layout*, which is the program points and their types, and the code that gives them a meaning.
-//! Formatting, comments and line numbers are part of neither.
+//! Formatting, comments, line numbers and log lines are part of neither.
 
+use super::logging::{is_empty_code, remove_log_lines};
 use super::{Graph, Local, NodeKind, Projection, State};
-use crate::program::{Action, ActionId, ActionKind, Effect, Procedure, RegionKind, Statement};
+use crate::program::{ActionId, ActionKind, Code, Effect, Procedure, RegionKind, Statement};
 use crate::source_text::format_tokens;
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
+use std::borrow::Cow;
 use xxhash_rust::xxh3::Xxh3;
-
-/// The attribute of a procedure that keeps the layout which versions 0.1.0 and 0.2.0 gave it.
-pub(crate) const LEGACY_ATTRIBUTE: &str = "resume_legacy_frames";
 
 /// The attribute by which a procedure of Pavane's library keeps its fingerprint after an edit that its stored
 /// frames do not notice. Its number is the exclusive or of both fingerprints, so a further edit still counts.
@@ -154,34 +153,62 @@ pub(crate) fn hash_tokens(tokens: TokenStream, hasher: &mut Xxh3) {
     }
 }
 
-/// Returns whether a stored frame could not tell the local code `action` from another one.
-fn can_exchange_block(procedure: &Procedure, action: ActionId) -> bool {
-    let get_shape = |action: &Action| match &action.kind {
-        ActionKind::Local(Effect::Run, code) => Some((action.name, code.variables.clone())),
-        _ => None,
-    };
-    let shape = get_shape(&procedure[action]).filter(|_| procedure.can_be_durable());
-    let mut equals = procedure
-        .actions
-        .iter()
-        .filter(|other| get_shape(other) == shape);
-    shape.is_some() && equals.nth(1).is_some()
+/// The code of a procedure that a fingerprint covers.
+#[derive(Clone, Copy)]
+struct HashedCode<'a> {
+    procedure: &'a Procedure,
+    has_log_lines: bool,
+}
+
+impl<'a> HashedCode<'a> {
+    fn select_code(self, code: &'a Code) -> Cow<'a, Code> {
+        let shortened = (!self.has_log_lines).then(|| remove_log_lines(self.procedure, code));
+        shortened.flatten().map_or(Cow::Borrowed(code), Cow::Owned)
+    }
+
+    /// Returns the code of `kind`, if it is a statement of local code that does more than log.
+    fn select_block(self, kind: &'a ActionKind) -> Option<Cow<'a, Code>> {
+        let ActionKind::Local(Effect::Run, code) = kind else {
+            return None;
+        };
+        Some(self.select_code(code))
+            .filter(|code| matches!(code, Cow::Borrowed(_)) || !is_empty_code(&code.expression))
+    }
+
+    /// Returns whether a stored frame could not tell the local code `action` from another one.
+    fn can_exchange_block(self, action: ActionId) -> bool {
+        let procedure = self.procedure;
+        let get_shape = |action: &'a crate::program::Action| {
+            Some((
+                action.name,
+                self.select_block(&action.kind)?.variables.clone(),
+            ))
+        };
+        let shape = get_shape(&procedure[action]).filter(|_| procedure.can_be_durable());
+        let mut equals = (procedure.actions.iter()).filter(|other| get_shape(other) == shape);
+        shape.is_some() && equals.nth(1).is_some()
+    }
 }
 
 /// Returns the tokens of `action` on which the meaning of a message, label or frame depends.
-fn describe_meaning(procedure: &Procedure, action: ActionId, is_in_arm: bool) -> TokenStream {
+fn describe_meaning(hashed: HashedCode, action: ActionId, is_in_arm: bool) -> TokenStream {
+    let procedure = hashed.procedure;
     let kind = &procedure[action].kind;
-    let mut codes = kind.list_code();
+    let mut codes =
+        Vec::from_iter((kind.list_code().into_iter()).map(|code| hashed.select_code(code)));
     // A duration changes when an arm is taken, but not what the arm means.
     codes.truncate(codes.len() - usize::from(kind.get_timeout().is_some()));
     let detail = match kind {
-        ActionKind::Local(effect @ (Effect::Run | Effect::Emit), code)
+        ActionKind::Local(Effect::Run, _) if hashed.select_block(kind).is_none() => {
+            return TokenStream::new();
+        }
+        ActionKind::Local(effect @ (Effect::Run | Effect::Emit), _)
             if !is_in_arm
-                && !can_exchange_block(procedure, action)
-                && code.variables.iter().all(|&id| !procedure[id].is_mutable) =>
+                && !hashed.can_exchange_block(action)
+                && (codes[0].variables.iter()).all(|&id| !procedure[id].is_mutable) =>
         {
             // A stored frame would skip or repeat code that moves to another step.
-            let variables = code.variables.iter().map(|&id| &procedure[id].ident);
+            let variables = codes[0].variables.iter().map(|&id| &procedure[id].ident);
             return matches!(effect, Effect::Run)
                 .then(|| quote!(run #(#variables)*;))
                 .into_token_stream();
@@ -218,29 +245,74 @@ fn describe_meaning(procedure: &Procedure, action: ActionId, is_in_arm: bool) ->
     quote!(#name #variable (#detail) #((#patterns))* #((#expressions))*;)
 }
 
-fn hash_block(procedure: &Procedure, block: &[Statement], is_in_arm: bool, hasher: &mut Xxh3) {
+fn hash_block(hashed: HashedCode, block: &[Statement], is_in_arm: bool, hasher: &mut Xxh3) {
     for statement in block {
         let action = statement.get_action();
         if let Some(action) = action {
-            hash_tokens(describe_meaning(procedure, action, is_in_arm), hasher);
+            hash_tokens(describe_meaning(hashed, action, is_in_arm), hasher);
         }
         for block in statement.list_blocks() {
             hasher.update(b"{");
-            hash_block(procedure, block, is_in_arm || action.is_some(), hasher);
+            hash_block(hashed, block, is_in_arm || action.is_some(), hasher);
             hasher.update(b"}");
         }
     }
 }
 
+fn add_site_hashes(hashed: HashedCode, block: &[Statement], is_in_arm: bool, hashes: &mut [u16]) {
+    let procedure = hashed.procedure;
+    for statement in block {
+        let action = statement.get_action();
+        if let Some(action) = action
+            && let meaning = describe_meaning(hashed, action, is_in_arm)
+            && !meaning.is_empty()
+        {
+            let (kind, hash) = (
+                &procedure[action].kind,
+                &mut hashes[procedure[action].site.0],
+            );
+            let variable_type = kind.get_declared_variable().map(|id| &procedure[id].ty);
+            let message_type = kind.get_received_message().map(|id| &procedure[id].ty);
+            let text = describe_node(procedure, NodeKind::Action(action));
+            let mut hasher = Xxh3::with_seed((*hash).into());
+            hash_tokens(
+                quote!(#meaning #variable_type #message_type #text),
+                &mut hasher,
+            );
+            *hash = (hasher.digest() as u16).max(1);
+        }
+        for block in statement.list_blocks() {
+            add_site_hashes(hashed, block, is_in_arm || action.is_some(), hashes);
+        }
+    }
+}
+
+/// Hashes each statement of `procedure` by itself, so that a deployment can name the one that has changed.
+pub(super) fn hash_sites(procedure: &Procedure) -> Vec<u16> {
+    let (mut hashes, has_log_lines) = (vec![0; procedure.sites.len()], false);
+    let hashed = HashedCode {
+        procedure,
+        has_log_lines,
+    };
+    for (index, body) in procedure.bodies.iter().enumerate() {
+        add_site_hashes(hashed, &body.statements, index > 0, &mut hashes);
+    }
+    hashes
+}
+
 /// Hashes the layout, the parameters, and the code that selects an arm, is inside one, or computes
 /// a message, variable or argument.
-pub(super) fn compute_fingerprint(projection: &Projection) -> u64 {
+pub(super) fn compute_fingerprint(projection: &Projection, has_log_lines: bool) -> u64 {
     let procedure = &projection.procedure;
+    let hashed = HashedCode {
+        procedure,
+        has_log_lines,
+    };
     let mut hasher = Xxh3::with_seed(projection.layout_hash);
     for (index, body) in procedure.bodies.iter().enumerate() {
         let parameters = body.parameters.iter().map(|&id| &procedure[id].ident);
         hash_tokens(quote!((#(#parameters)*)), &mut hasher);
-        hash_block(procedure, &body.statements, index > 0, &mut hasher);
+        hash_block(hashed, &body.statements, index > 0, &mut hasher);
     }
     let mask = (procedure.header.attributes.iter())
         .filter(|attribute| attribute.path().is_ident(MASK_ATTRIBUTE))

@@ -5,7 +5,6 @@ use super::Part;
 use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::{can_start_part, infer_labels};
 use super::early_timeout::allows_early_timeouts;
-use super::fingerprint::LEGACY_ATTRIBUTE;
 use super::graph::{Anchor, Graph, Insertions, NodeKind};
 use super::knowledge::{Fact, Holders, list_unknown_names, route_facts};
 use super::liveness::Dataflow;
@@ -41,36 +40,33 @@ pub(super) fn insert_messages(
     budget: &mut Budget,
     diagnostics: &mut Diagnostics,
 ) -> Option<Graph> {
-    // A name may need the number of a section that no message brings it. It then counts iterations,
-    // as it did in the layout of the legacy frames.
-    if !procedure.has_attribute(LEGACY_ATTRIBUTE) {
-        let (action_count, message_count) = (procedure.actions.len(), procedure.messages.len());
-        let mut errors = Diagnostics::default();
-        if let Some(graph) = run_rounds(
-            procedure,
-            body,
-            inner_parts,
-            delegating_names,
-            true,
-            budget,
-            &mut errors,
-        ) {
-            if !graph.sparse_loops.is_empty() {
-                let dataflow = Dataflow {
-                    procedure,
-                    graph: &graph,
-                    body,
-                    inner_parts,
-                };
-                route_facts(procedure, &graph, dataflow.list_demands(), &mut errors);
-            }
-            if errors.get_error_count() == 0 {
-                return Some(graph);
-            }
+    // A name may need the number of a section that no message brings it. It then counts iterations.
+    let (action_count, message_count) = (procedure.actions.len(), procedure.messages.len());
+    let mut errors = Diagnostics::default();
+    if let Some(graph) = run_rounds(
+        procedure,
+        body,
+        inner_parts,
+        delegating_names,
+        true,
+        budget,
+        &mut errors,
+    ) {
+        if !graph.sparse_loops.is_empty() {
+            let dataflow = Dataflow {
+                procedure,
+                graph: &graph,
+                body,
+                inner_parts,
+            };
+            route_facts(procedure, &graph, dataflow.list_demands(), &mut errors);
         }
-        procedure.actions.truncate(action_count);
-        procedure.messages.truncate(message_count);
+        if errors.get_error_count() == 0 {
+            return Some(graph);
+        }
     }
+    procedure.actions.truncate(action_count);
+    procedure.messages.truncate(message_count);
     run_rounds(
         procedure,
         body,

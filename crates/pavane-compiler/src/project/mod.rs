@@ -28,6 +28,7 @@ mod knowledge;
 mod label;
 mod lint;
 mod liveness;
+mod logging;
 mod machine;
 mod merge;
 mod next_nodes;
@@ -44,7 +45,7 @@ pub use budget::MAX_PROJECTION_STEP_COUNT;
 pub(crate) use choice::BranchNotification;
 pub(crate) use early_timeout::{can_hold_removed_timeout, describe_conflict};
 pub(crate) use external_timeout::{describe_first_timeout, find_external_callees};
-pub(crate) use fingerprint::{LEGACY_ATTRIBUTE, MASK_ATTRIBUTE};
+pub(crate) use fingerprint::MASK_ATTRIBUTE;
 pub(crate) use flow::{Flow, Instruction};
 pub(crate) use graph::{Graph, NodeKind};
 pub(crate) use inner_timeout::find_inner_timeouts;
@@ -77,6 +78,10 @@ pub(crate) struct Projection {
     pub informed_names: HashMap<ActionId, Vec<(NameId, BranchNotification)>>,
     pub layout_hash: u64,
     pub fingerprint: u64,
+    /// The fingerprint that releases 0.3.0 to 0.7.0 stored, which also covers log lines.
+    pub previous_fingerprint: u64,
+    /// For each site, a hash of what the fingerprint covers of it, or 0.
+    pub site_hashes: Vec<u16>,
     /// The procedure before any pass changed it, for `pavane check --conformance`.
     pub outline: serde_json::Value,
     /// For each participant, the flags of the accesses around a call that its part would split.
@@ -307,6 +312,8 @@ fn run_passes(
         informed_names: HashMap::new(),
         layout_hash: 0,
         fingerprint: 0,
+        previous_fingerprint: 0,
+        site_hashes: fingerprint::hash_sites(source),
         outline,
         split_flags: BTreeMap::new(),
         external_calls: Vec::new(),
@@ -363,7 +370,8 @@ fn run_passes(
     projection.external_calls = verifier.list_external_calls();
     projection.relayed_flags = verifier.list_relayed_flags();
     projection.layout_hash = fingerprint::hash_layout(&projection);
-    projection.fingerprint = fingerprint::compute_fingerprint(&projection);
+    projection.fingerprint = fingerprint::compute_fingerprint(&projection, false);
+    projection.previous_fingerprint = fingerprint::compute_fingerprint(&projection, true);
     Ok(projection)
 }
 

@@ -4,7 +4,8 @@ use crate::{compile_source, wrap_body};
 use pavane_compiler::diagnostic::Severity;
 use proc_macro2::{TokenStream, TokenTree};
 
-pub const FIXTURES: [&str; 10] = [
+pub const FIXTURES: [&str; 11] = [
+    include_str!("fixtures/marks.pavane"),
     include_str!("fixtures/attributes.pavane"),
     include_str!("fixtures/patterns.pavane"),
     include_str!("fixtures/timeouts.pavane"),

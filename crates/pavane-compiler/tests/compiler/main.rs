@@ -4,6 +4,7 @@ mod atomicity;
 mod diagnostics;
 mod fuzz;
 mod limits;
+mod marks;
 mod projection;
 mod scaling;
 

@@ -5,6 +5,7 @@ use crate::activity::{ActivityKind, hash_address};
 use crate::environment::{Derivation, RegionExecution};
 use crate::executor::Effect;
 use crate::frames::verify_decoded;
+use crate::version::EncodingScope;
 use crate::{
     Delivery, Frame, FrameId, GroupName, Header, Iteration, Member, MemberSet, Message, Name,
     PartId, PartInfo, Refusal, Senders,
@@ -71,10 +72,33 @@ impl Context<'_> {
             (true, true) if !self.environment.is_checked() => {
                 self.frame.derive_for_member(self.services.member)
             }
-            (true, is_durable) => (self.services.allocate_root(self.part, is_durable))
-                .add_trigger_tag(self.frame.get_trigger_tag()),
+            (true, is_durable) => {
+                (self
+                    .services
+                    .allocate_root(self.part, is_durable, self.frame.version))
+                .add_trigger_tag(self.frame.get_trigger_tag())
+            }
         };
         parent.derive_child(site, iteration)
+    }
+
+    /// Returns the value of a message to the running frame.
+    #[inline]
+    pub fn decode_payload<T: borsh::BorshDeserialize>(&self, payload: &[u8]) -> std::io::Result<T> {
+        let _scope = EncodingScope::enter(self.frame.version);
+        crate::decode(payload)
+    }
+
+    /// Returns the wire id of `part`, and `value` as the running instance encodes it.
+    #[inline]
+    fn encode_message<T: BorshSerialize + ?Sized>(
+        &mut self,
+        part: PartId,
+        value: &T,
+    ) -> (PartId, Bytes) {
+        let part = self.part.procedure.get_wire_id(part, self.frame.version);
+        let _scope = EncodingScope::enter(self.frame.version);
+        (part, self.environment.encode_payload(value))
     }
 
     /// Returns `value`, which is about to be encoded. The checker first verifies that it decodes whole.
@@ -100,8 +124,7 @@ impl Context<'_> {
         iteration: &[u64],
         value: &T,
     ) {
-        let part = self.part.procedure.get_wire_id(part);
-        let payload = self.environment.encode_payload(value);
+        let (part, payload) = self.encode_message(part, value);
         self.send_payload(to, part, point, iteration, payload);
     }
 
@@ -113,8 +136,7 @@ impl Context<'_> {
         iteration: &[u64],
         value: &T,
     ) {
-        let part = self.part.procedure.get_wire_id(part);
-        let payload = self.environment.encode_payload(value);
+        let (part, payload) = self.encode_message(part, value);
         for name in to.list_names() {
             self.send_payload(name, part, point, iteration, payload.clone());
         }

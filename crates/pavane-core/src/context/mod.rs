@@ -35,6 +35,19 @@ impl Context<'_> {
         self.services.member
     }
 
+    /// Returns the cluster version at which the running instance started. It selects the statements and
+    /// the fields of messages.
+    #[inline]
+    pub fn get_instance_version(&self) -> crate::ClusterVersion {
+        self.frame.version
+    }
+
+    /// Returns the cluster version of the role. It selects the stored fields, and includes that of the instance.
+    #[inline]
+    pub fn get_role_version(&self) -> crate::ClusterVersion {
+        self.environment.version
+    }
+
     /// Returns a value that differs between all starts of all members.
     pub fn get_boot_nonce(&self) -> BootNonce {
         self.environment.record_read(|reads| reads.has_nonce = true);

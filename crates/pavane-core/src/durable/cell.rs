@@ -1,6 +1,7 @@
 //! A durable value that is logged whole.
 
 use super::{Binding, Conversion};
+use crate::version::{EncodingScope, restrict_value};
 use crate::{Data, Durable, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::{Deref, DerefMut};
@@ -71,7 +72,10 @@ impl<T: Data> Durable for Cell<T> {
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
         self.is_changed = false;
-        encode_into(&self.value, output);
+        match EncodingScope::is_restricted() {
+            true => output.extend(restrict_value(&mut self.value)),
+            false => encode_into(&self.value, output),
+        }
     }
 
     fn convert_changes(

@@ -2,6 +2,7 @@
 
 use super::sequence_undo::SequenceUndo;
 use super::{Binding, Conversion, UndoMethod};
+use crate::version::{EncodingScope, restrict_value};
 use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeSet, VecDeque, vec_deque};
@@ -268,7 +269,11 @@ impl<T: Data> Durable for Sequence<T> {
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
-        self.write_changes(output, |element, output| encode_into(element, output));
+        let is_restricted = EncodingScope::is_restricted();
+        self.write_changes(output, |element, output| match is_restricted {
+            true => output.extend(restrict_value(element)),
+            false => encode_into(element, output),
+        });
     }
 
     fn convert_changes(

@@ -2,7 +2,8 @@
 
 use super::migrated_keys::MigratedKeys;
 use super::{Binding, Conversion, UndoMethod};
-use crate::{Data, Durable, decode, encode, encode_into};
+use crate::version::{EncodingScope, restrict_value};
+use crate::{ClusterVersion, Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry, OccupiedEntry};
@@ -183,6 +184,12 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
         self.migrated_keys = MigratedKeys::default();
+        if EncodingScope::is_restricted() {
+            for (key, change) in &mut self.changes.by_key {
+                let key = decode::<K>(key).expect("a key decodes its own encoding");
+                change.value = self.entries.get_mut(&key).map(restrict_value);
+            }
+        }
         (self.changes).write_pairs(output, |change| change.value.as_deref());
         self.changes.by_key.clear();
     }
@@ -266,6 +273,16 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
     }
 
     fn take_undo(&mut self) -> Vec<u8> {
+        if EncodingScope::is_restricted() && self.changes.is_undo_recorded {
+            let changes = self.changes.by_key.values_mut();
+            for bytes in changes.filter_map(|change| change.logged_value.as_mut()) {
+                // A step has encoded the value, with all of its fields.
+                let scope = EncodingScope::enter(ClusterVersion::LATEST);
+                let value = decode::<V>(bytes).expect("a value decodes its own encoding");
+                drop(scope);
+                *bytes = encode(&value);
+            }
+        }
         let mut undo = Vec::new();
         (self.changes).write_pairs(&mut undo, |change| change.logged_value.as_deref());
         undo

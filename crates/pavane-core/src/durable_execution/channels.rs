@@ -78,13 +78,18 @@ impl Channels {
         ids.filter(|&id| id != PartId::NONE).collect()
     }
 
-    /// Fails if an unacknowledged message is of a procedure that `parts` lack or have in another version.
+    /// Fails if an unacknowledged message is of a procedure that `program` lacks or has in another version.
     /// Its receiver would refuse it for ever, although no frame of its instance may be left.
-    pub fn verify_versions(&self, parts: &[&PartInfo]) -> io::Result<()> {
-        for id in self.list_addressed_parts() {
+    pub fn verify_versions(&self, program: &crate::RoleProgram) -> io::Result<()> {
+        let parts = &Vec::from_iter(program.list_all_parts());
+        let headers = self.unacknowledged.values().map(|message| &message.header);
+        let addresses = (headers.filter(|header| header.part != PartId::NONE))
+            .map(|header| (header.part, header.frame.version));
+        for (id, version) in std::collections::BTreeSet::from_iter(addresses) {
             // The sending and the receiving part differ only in their index, the last byte.
-            let has_version =
-                |part: &&PartInfo| part.list_accepted_ids().any(|own| own.0 >> 8 == id.0 >> 8);
+            let has_version = |part: &&PartInfo| {
+                part.accepts_id(PartId(id.0 & !0xFF | part.id.0 & 0xFF), version)
+            };
             if parts.iter().any(has_version) {
                 continue;
             }
@@ -97,7 +102,7 @@ impl Channels {
                 None => "a procedure that this build lacks".to_owned(),
             };
             return Err(create_error(format!(
-                "cannot deliver a stored message of {procedure}; start the previous build on all nodes, and stop it once none has `has_durable_work` in its status; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure{suggestion}"
+                "cannot deliver a stored message of {procedure}; start the previous build on all nodes, and stop it once none has `has_durable_work` in its status{suggestion}"
             )));
         }
         Ok(())

@@ -67,7 +67,7 @@ impl RoleExecutor {
         procedure: &str,
         pending: &PendingReturn,
     ) -> io::Result<()> {
-        let mut parts = self.get_program().parts.iter();
+        let mut parts = self.get_program().list_all_parts();
         let mut suggestion = String::new();
         if let Some(part) = parts.find(|part| part.id.has_same_procedure(pending.callee)) {
             let (callee, stored) = (part.procedure, pending.result_schema);

@@ -7,6 +7,7 @@ use crate::frames::Frames;
 use crate::frames::entry::{Child, Entry, Timeout};
 use crate::frames::mailbox::Mailbox;
 use crate::schema::suggest_part_id;
+use crate::version::EncodingScope;
 use crate::{FrameId, Lineage, Message, PartId, PartInfo, Wait, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::BTreeMap, io, time::Duration};
@@ -88,6 +89,7 @@ impl SavedEntry {
     /// callers of a keyed instance, since an [`Entry::wait_sequence`] would distinguish equal states.
     fn new_stored(entries: &Frames, entry: &Entry, is_canonical: bool) -> Self {
         let frame = entry.frame.as_ref().map(|frame| {
+            let _scope = EncodingScope::enter(entry.id.version);
             let mut bytes = Vec::new();
             frame.encode(&mut bytes);
             bytes
@@ -101,7 +103,7 @@ impl SavedEntry {
         let is_triggered = entry.trigger_index.is_some();
         Self {
             id: entry.id,
-            part: entry.part.get_wire_id(),
+            part: (entry.part.procedure).get_wire_id(entry.part.id, entry.id.version),
             frame,
             wait: entry.wait,
             timeouts,
@@ -194,7 +196,7 @@ impl RoleExecutor {
                     }
                 };
             // A graceful stop does not wait for tombstones, so they may belong to another version.
-            if saved.wait == Wait::Done && self.find_part(saved.part).is_none() {
+            if saved.wait == Wait::Done && self.find_part(&saved).is_none() {
                 // A later leader may have the procedure, and get a late message for the frame.
                 if self.has_procedure(saved.part) || !self.get_program().role.is_replicated {
                     self.durable.stored_frames.remove(&saved.id);
@@ -213,9 +215,9 @@ impl RoleExecutor {
             }
             let stored_id = saved.part;
             let entry = self.restore_entry(step_context, saved).map_err(|error| {
-let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
+                let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
                 create_error(format!(
-                    "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure{suggestion}"
+                    "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances{suggestion}"
                 ))
             })?;
             if !step_context.environment.is_checked() {
@@ -315,9 +317,9 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
         }
     }
 
-    fn find_part(&self, id: PartId) -> Option<&'static PartInfo> {
-        let mut parts = self.get_program().parts.iter().copied();
-        parts.find(|part| part.list_accepted_ids().any(|own| own == id))
+    fn find_part(&self, saved: &SavedEntry) -> Option<&'static PartInfo> {
+        let mut parts = self.get_program().list_all_parts();
+        parts.find(|part| part.accepts_id(saved.part, saved.id.version))
     }
 
     /// Returns the frame's slot for [`Self::watch_condition`], and its links for [`Self::restore_links`].
@@ -326,10 +328,12 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
         step_context: &mut StepContext,
         saved: SavedEntry,
     ) -> io::Result<(usize, SavedLinks)> {
-        let part = self.find_part(saved.part).ok_or_else(|| {
+        let part = self.find_part(&saved).ok_or_else(|| {
             create_error("this build lacks the procedure or has another version of it")
         })?;
+        let scope = EncodingScope::enter(saved.id.version);
         let frame = saved.frame.as_deref().map(part.decode).transpose()?;
+        drop(scope);
         let mut entry = Entry::new(saved.id, part, frame, saved.wait);
         for (slot, duration_us) in saved.timeouts {
             let duration = Duration::from_micros(duration_us);
@@ -347,7 +351,7 @@ let suggestion = suggest_part_id(&self.get_program().parts, stored_id);
         if let Some(index) = self
             .triggers
             .iter()
-            .position(|trigger| saved.is_triggered && trigger.part.id == part.id)
+            .position(|trigger| saved.is_triggered && trigger.part.is_variant_of(part))
         {
             entry.trigger_index = Some(index as u16);
             self.triggers[index].running_count += 1;

@@ -71,7 +71,7 @@ impl RoleExecutor {
             .map(|entry| entry.part.id);
         let ids =
             BTreeSet::from_iter(frame_parts.chain(self.services.channels.list_addressed_parts()));
-        let mut stored_parts = self.get_program().parts.to_vec();
+        let mut stored_parts = Vec::from_iter(self.get_program().list_all_parts());
         stored_parts.retain(|part| ids.iter().any(|id| id.has_same_procedure(part.id)));
 
         // No declaration helps if a key type has changed, so that error takes precedence.

@@ -5,7 +5,7 @@ use crate::executor::RoleExecutor;
 
 impl RoleExecutor {
     pub(crate) fn has_procedure(&self, id: PartId) -> bool {
-        let mut parts = self.get_program().parts.iter();
+        let mut parts = self.get_program().list_all_parts();
         parts.any(|part| part.id.has_same_procedure(id))
     }
 

@@ -20,6 +20,9 @@ pub enum Rejection {
     /// The node has another version of the procedure.
     #[error("the sender runs another version of procedure `{0}`")]
     OtherVersion(String),
+    /// The instance has a later version than the node's build.
+    #[error("this build does not support cluster version {0}")]
+    UnsupportedVersion(crate::ClusterVersion),
     /// The node has no such procedure or role.
     #[error("this node runs no part with the id {0:#018x}")]
     UnknownPart(u64),
@@ -48,6 +51,7 @@ fn canonicalize_payload(
     part: &PartInfo,
     Message { header, payload }: &Message,
 ) -> io::Result<Vec<u8>> {
+    let _scope = crate::version::EncodingScope::enter(header.frame.version);
     let canonicalize = part.points[usize::from(header.point)].codec.canonicalize;
     if !header.frame.is_durable() || step_context.environment.is_checked() {
         return canonicalize(payload);

@@ -12,6 +12,7 @@ mod schedule;
 mod services;
 mod step;
 mod triggers;
+mod versions;
 
 pub use actions::{Action, ActionKind, FrameStatus};
 pub use content::{FrameContent, NodeContent};
@@ -25,8 +26,8 @@ use crate::replication::RoleLog;
 use crate::settings::Settings;
 use crate::storage::{DurableFields, RoleInstance, Storage};
 use crate::{
-    Context, Durable, Field, FrameId, Member, Parameters, PartInfo, ReplicatedStateMachine,
-    RoleProgram, RoleState,
+    ClusterVersion, Context, Durable, Field, FrameId, Member, Parameters, PartInfo,
+    ReplicatedStateMachine, RoleProgram, RoleState,
 };
 use std::{any::Any, collections::VecDeque, io, sync::Arc};
 
@@ -62,6 +63,7 @@ pub(crate) struct RoleFields {
     pub state: RoleInstance,
     program: RoleProgram,
     parameters: Arc<Parameters>,
+    build_version: ClusterVersion,
 }
 
 impl RoleFields {
@@ -88,6 +90,12 @@ pub(crate) struct RoleExecutor {
     pub log: RoleLog,
     pub settings: Settings,
     pub is_running: bool,
+    /// Whether [`Self::start`] has run since the last stop. A new leader may postpone it.
+    is_started: bool,
+    /// While `is_started`, the version of new instances and records.
+    pub version: ClusterVersion,
+    /// What `Context::get_recovery` has returned at the start of the role.
+    recovery: crate::Recovery,
     /// Whether a step has run since the last `note_changes`.
     pub has_stepped: bool,
     /// Whether any frame has made a call inside a `scope`. Until then, no step inspects its callers.
@@ -128,6 +136,24 @@ impl DurableFields for AllFields<'_> {
         self.role.state.schema.as_ref()
     }
 
+    fn get_version(&self) -> ClusterVersion {
+        self.role.state.version
+    }
+
+    fn get_build_version(&self) -> ClusterVersion {
+        self.role.build_version
+    }
+
+    fn set_version(&mut self, version: ClusterVersion) {
+        let RoleFields {
+            state,
+            program,
+            parameters,
+            ..
+        } = self.role;
+        state.set_version(version, || (program.create)(parameters));
+    }
+
     fn reset_field(&mut self, name: &str) {
         let initial = self.role.create_state();
         self.role.state.reset_field(name, initial);
@@ -137,15 +163,19 @@ impl DurableFields for AllFields<'_> {
 impl RoleExecutor {
     pub fn new(program: RoleProgram, member: Member, environment: &Environment) -> Self {
         let parameters = environment.config.parameters.clone();
-        let triggers = triggers::create_triggers(&program.parts);
-        Self {
+        let triggers = triggers::create_triggers(&program);
+        let mut executor = Self {
+            is_started: false,
+            version: environment.version,
+            recovery: Default::default(),
             services: Services::new(member, program.role.info.id),
-            automatic_indices: triggers::list_automatic_indices(&triggers),
+            automatic_indices: Vec::new(),
             triggers,
             role: RoleFields {
                 state: RoleInstance::new((program.create)(&parameters), environment.is_checked()),
                 program,
                 parameters,
+                build_version: environment.config.membership.build_version,
             },
             frames: Frames::default(),
             durable: DurableExecution::default(),
@@ -156,7 +186,9 @@ impl RoleExecutor {
             has_scoped_calls: false,
             tasks: VecDeque::new(),
             decoded: Default::default(),
-        }
+        };
+        executor.select_triggers();
+        executor
     }
 
     pub fn get_program(&self) -> &RoleProgram {
@@ -182,6 +214,7 @@ impl RoleExecutor {
     /// Returns the role to its state on an empty disk. It is not running.
     pub fn reset_storage(&mut self) {
         self.split_storage().1.reset_fields();
+        self.split_storage().1.set_version(ClusterVersion::INITIAL);
         self.log.storage.measured_migration_time =
             std::mem::take(&mut self.log.storage).measured_migration_time;
         self.log.has_changes = false;
@@ -199,13 +232,24 @@ impl RoleExecutor {
     }
 
     /// Fails if a durable field, a message or a variable has a timer, whose encoding omits its deadline,
-    /// or if a migration would never run.
+    /// if a migration would never run, or if a mark is invalid.
     pub fn verify_types(&self) -> io::Result<()> {
         let schema = self.role.state.schema.as_ref();
         if let Some(cause) = schema.and_then(|schema| schema.find_skipped_migration()) {
             return Err(crate::codec::create_error(cause));
         }
-        let mut parts = self.get_program().parts.iter();
+        let build_version = self.role.build_version;
+        let describe_mark = |part: &PartInfo| {
+            let (marks, name) = (part.procedure.schema.get_marks(), part.procedure.name);
+            let holder = (!marks.is_empty()).then(|| format!("`{name}`"))?;
+            crate::schema::describe_later_mark(marks, build_version, &holder)
+        };
+        if let Some(cause) = (schema.and_then(|schema| schema.find_invalid_mark(build_version)))
+            .or_else(|| self.get_program().list_all_parts().find_map(describe_mark))
+        {
+            return Err(crate::codec::create_error(cause));
+        }
+        let mut parts = self.get_program().list_all_parts();
         let holder = (schema.and_then(|schema| schema.timer_field)).or_else(|| {
             Some(
                 parts
@@ -223,13 +267,14 @@ impl RoleExecutor {
 
     /// Resumes the durable frames and runs the `on start` procedures. `services.nonce` is set.
     pub fn start(&mut self, step_context: &mut StepContext) -> io::Result<()> {
-        self.is_running = true;
+        (self.is_running, self.is_started) = (true, true);
         self.open_values(step_context)?;
         let start_time = step_context.environment.read_clock();
         let RoleFields {
             state,
             program,
             parameters,
+            ..
         } = &mut self.role;
         self.log.has_changes |=
             (self.log.storage).open_fields(state, &|| (program.create)(parameters))?;
@@ -244,11 +289,20 @@ impl RoleExecutor {
             self.restore_defaults(|name| volatile_fields.iter().any(|listed| listed == name));
         }
         self.begin_undo_log(step_context.environment.is_checked());
+        // The checker stores no version, and runs only one.
+        let environment = &mut *step_context.environment;
+        let stored_version = match environment.is_checked() && !self.log.storage.is_empty() {
+            true => environment.version,
+            false => self.role.state.version,
+        };
+        environment.version = environment.version.join(stored_version);
+        self.recovery = self.services.recovery.unwrap_or_default();
+        self.adopt_version(step_context);
         self.durable
             .uptime
             .start(step_context.environment.read_clock());
         let outdated_slots = self.load_stored_frames(step_context)?;
-        (self.services.channels).verify_versions(&self.get_program().parts)?;
+        (self.services.channels).verify_versions(self.get_program())?;
         self.services.channels.restore_stragglers(&self.settings);
         self.verify_stored_instances(step_context)?;
         outdated_slots
@@ -260,7 +314,8 @@ impl RoleExecutor {
         let handles = Vec::from_iter(slots.iter().map(|&slot| self.frames.get_handle(slot)));
         let reserved_ticket = self.services.waiters.last_ticket;
         self.services.waiters.last_ticket += handles.len() as u64;
-        self.start_triggers(step_context);
+        self.start_triggers(step_context, |procedure| !procedure.is_upgrade);
+        self.start_upgrades(step_context, stored_version);
         self.watch_recovered_frames(step_context, &handles, reserved_ticket);
         Ok(())
     }
@@ -299,7 +354,7 @@ impl RoleExecutor {
 
     /// Drops everything volatile, and refuses the requests that were not answered.
     pub fn stop(&mut self) {
-        self.is_running = false;
+        (self.is_running, self.is_started) = (false, false);
         self.log.storage.cancel_forced_checkpoint();
         self.refuse_held_requests();
         self.clear_volatile_state();

@@ -78,7 +78,7 @@ impl RoleExecutor {
             let index = self
                 .triggers
                 .iter()
-                .position(|trigger| trigger.part.id == part);
+                .position(|trigger| trigger.part.id.has_same_procedure(part));
             if self.services.deferred.has_permit(part, counter)
                 || index.is_some_and(|index| !self.is_below_limit(step_context, index))
             {

@@ -165,7 +165,12 @@ impl Services {
 
     /// Returns the address of a new instance that `part` starts.
     #[inline]
-    pub fn allocate_root(&mut self, part: &PartInfo, is_durable: bool) -> FrameId {
+    pub fn allocate_root(
+        &mut self,
+        part: &PartInfo,
+        is_durable: bool,
+        version: crate::ClusterVersion,
+    ) -> FrameId {
         let hint = (part.id.0 >> 8) as usize % self.counter_hints.len();
         let mut index = usize::from(self.counter_hints[hint]);
         if self
@@ -178,7 +183,8 @@ impl Services {
         }
         let counter = (self.counters[index].1).max(self.minimum_number * u64::from(is_durable));
         self.counters[index].1 = counter + 1;
-        FrameId::create_root(self.member, self.nonce, counter, part.id, is_durable)
+        let id = FrameId::create_root(self.member, self.nonce, counter, part.id, is_durable);
+        FrameId { version, ..id }
     }
 
     /// Returns a number above that of each instance under `nonce`, and at least `minimum_number`.

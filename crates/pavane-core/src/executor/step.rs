@@ -457,7 +457,7 @@ impl RoleExecutor {
                 *call_count += 1;
             }
             Effect::CallKeyed { part, frame, key } => {
-                let running_slot = self.frames.find_keyed_slot(&key);
+                let running_slot = self.find_keyed_instance(part, &key);
                 let child_slot = running_slot.unwrap_or_else(|| {
                     let mut child = self.create_root_entry(part, frame, true);
                     child.get_extras().key = Some(key);
@@ -529,8 +529,10 @@ impl RoleExecutor {
         frame: Box<dyn Frame>,
         is_durable: bool,
     ) -> Entry {
+        // An instance of an earlier version may start a procedure that the role's version lacks.
+        let version = self.version.meet(part.procedure.versions.last);
         Entry::new(
-            self.services.allocate_root(part, is_durable),
+            self.services.allocate_root(part, is_durable, version),
             part,
             Some(frame),
             Wait::Yield,

@@ -3,14 +3,17 @@
 use super::step::FrameStart;
 use super::{RoleExecutor, StepContext};
 use crate::{
-    Context, FrameId, HeaderExpression, Output, PartInfo, Refusal, RefusalKind, TriggerInfo,
-    TriggerKind, Wake,
+    Context, FrameId, HeaderExpression, Output, PartInfo, ProcedureInfo, Refusal, RefusalKind,
+    RoleProgram, TriggerInfo, TriggerKind, Wake,
 };
 use std::{any::Any, io, time::Duration};
 
 pub(crate) struct Trigger {
     pub part: &'static PartInfo,
     pub info: &'static TriggerInfo,
+    /// Whether the role's version has the procedure. `part` is then the variant of that version.
+    pub is_available: bool,
+    /// The instances of all variants.
     pub running_count: usize,
     /// The earliest next start of a paced or periodic procedure.
     next_start: Duration,
@@ -22,29 +25,52 @@ impl Trigger {
     }
 }
 
-pub(crate) fn create_triggers(parts: &[&'static PartInfo]) -> Vec<Trigger> {
-    let create = |part: &&'static PartInfo| {
+/// Returns one trigger for each procedure that has any, whatever its versions.
+pub(crate) fn create_triggers(program: &RoleProgram) -> Vec<Trigger> {
+    let create = |part: &'static PartInfo| {
+        let procedure = part.procedure;
+        let is_last_variant = procedure.versions.last == procedure.declared_versions.last;
         Some(Trigger {
             part,
-            info: part.trigger.as_ref()?,
+            info: part.trigger.as_ref().filter(|_| is_last_variant)?,
+            is_available: true,
             running_count: 0,
             next_start: Duration::ZERO,
         })
     };
-    parts.iter().filter_map(create).collect()
+    program.list_all_parts().filter_map(create).collect()
 }
 
-pub(crate) fn list_automatic_indices(triggers: &[Trigger]) -> Vec<usize> {
+fn list_automatic_indices(triggers: &[Trigger]) -> Vec<usize> {
     let is_automatic = |&index: &usize| {
-        !matches!(
-            triggers[index].info.kind,
-            TriggerKind::Start | TriggerKind::Request(_)
-        )
+        triggers[index].is_available
+            && !matches!(
+                triggers[index].info.kind,
+                TriggerKind::Start | TriggerKind::Request(_)
+            )
     };
     (0..triggers.len()).filter(is_automatic).collect()
 }
 
 impl RoleExecutor {
+    /// Gives each trigger the variant of the role's version.
+    pub(super) fn select_triggers(&mut self) {
+        let (program, version) = (&self.role.program, self.version);
+        for trigger in &mut self.triggers {
+            let procedure = trigger.part.procedure;
+            trigger.is_available = procedure.exists_in(version);
+            if trigger.is_available && !procedure.versions.contains(version) {
+                let variant = program.list_all_parts().find(|part| {
+                    part.procedure.versions.contains(version) && part.is_variant_of(trigger.part)
+                });
+                trigger.part = variant.expect("a procedure has a variant in each of its versions");
+                trigger.info =
+                    (trigger.part.trigger.as_ref()).expect("the variants have one header");
+            }
+        }
+        self.automatic_indices = list_automatic_indices(&self.triggers);
+    }
+
     /// Lists the index and description of each `on request` trigger.
     pub fn list_request_triggers(&self) -> impl Iterator<Item = (usize, crate::RequestInfo)> {
         self.triggers
@@ -69,6 +95,7 @@ impl RoleExecutor {
             nonce: 0,
             counter: 0,
             path: 0,
+            version: self.version,
         };
         expression(
             self.role.get_role(part),
@@ -94,8 +121,9 @@ impl RoleExecutor {
         step_context: &mut StepContext,
         index: usize,
     ) -> Option<Duration> {
-        self.get_earliest_start(index)
-            .filter(|_| self.is_trigger_enabled(step_context, index))
+        self.get_earliest_start(index).filter(|_| {
+            self.triggers[index].is_available && self.is_trigger_enabled(step_context, index)
+        })
     }
 
     /// Like [`Self::get_trigger_deadline`], whatever the trigger's guard and limit.
@@ -149,14 +177,22 @@ impl RoleExecutor {
         })
     }
 
-    pub(crate) fn start_triggers(&mut self, step_context: &mut StepContext) {
-        for index in 0..self.triggers.len() {
+    /// Runs the `on start` procedures and begins the periods of the timers, among those that satisfy `is_selected`.
+    pub(crate) fn start_triggers(
+        &mut self,
+        step_context: &mut StepContext,
+        is_selected: impl Fn(&ProcedureInfo) -> bool,
+    ) {
+        let indices = Vec::from_iter((0..self.triggers.len()).filter(|&index| {
+            self.triggers[index].is_available && is_selected(self.triggers[index].part.procedure)
+        }));
+        for &index in &indices {
             if let TriggerKind::Start = self.triggers[index].info.kind {
                 self.fire_trigger(step_context, index, &[]);
             }
         }
         // A period may read a field that an `on start` procedure sets.
-        for index in 0..self.triggers.len() {
+        for index in indices {
             if let TriggerKind::Periodic(period) = self.triggers[index].info.kind {
                 self.delay_trigger(step_context, index, period);
             }
@@ -204,7 +240,9 @@ impl RoleExecutor {
     ) -> io::Result<()> {
         let Trigger { part, info, .. } = self.triggers[index];
         let frame = (info.create)(arguments)?;
-        let mut id = self.services.allocate_root(part, part.procedure.is_durable);
+        let mut id = self
+            .services
+            .allocate_root(part, part.procedure.is_durable, self.version);
         if part.procedure.is_durable && part.procedure.is_recurring {
             id = id.add_trigger_tag(id.compute_trigger_tag());
         }
@@ -246,6 +284,14 @@ impl RoleExecutor {
             Refusal::new(
                 RefusalKind::Unavailable,
                 format!("`{name}` is served by the leader, which is not this node"),
+            )
+        } else if !self.triggers[index].is_available {
+            Refusal::new(
+                RefusalKind::Unavailable,
+                format!(
+                    "`{name}` does not exist in version {}, which this node runs",
+                    self.version
+                ),
             )
         } else if !self.is_guard_true(step_context, index) {
             Refusal::new(

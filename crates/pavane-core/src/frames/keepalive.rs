@@ -33,6 +33,7 @@ fn can_buffer_names(entry: &Entry) -> bool {
 fn list_buffered_names(entry: &Entry) -> Vec<(PartId, Name)> {
     let messages = can_buffer_names(entry).then(|| entry.list_mailbox().iter());
     let mut names = Vec::new();
+    let _scope = crate::version::EncodingScope::enter(entry.id.version);
     for Message { header, payload } in messages.into_iter().flatten() {
         let list_names = entry.part.points[usize::from(header.point)].list_names;
         names.extend(
@@ -118,7 +119,7 @@ impl Frames {
             let header = Header {
                 sender: sender.member,
                 receiver: name.member,
-                part: entry.part.procedure.get_wire_id(part),
+                part: entry.part.procedure.get_wire_id(part, entry.id.version),
                 frame: name.frame,
                 point: 0,
                 iteration: Iteration(smallvec::smallvec![hop_count]),

@@ -232,6 +232,7 @@ mod tests {
             receiver: member,
             part: PartId::NONE,
             frame: FrameId {
+                version: Default::default(),
                 origin: member,
                 nonce: 0,
                 counter: 0,

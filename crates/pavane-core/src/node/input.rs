@@ -27,10 +27,15 @@ pub enum Setup<'a> {
     LocalGroupCount(usize),
     /// The threads that do the deferred work of the replicated role.
     WorkerPool(WorkerPool),
+    /// The version that the cluster is known to have enabled, which the build supports. The default is the
+    /// build's latest. Stored data and messages of a later one raise it.
+    Version(crate::ClusterVersion),
 }
 
 /// An event or a measurement for [`Node::handle_input`].
 pub enum Input<'a> {
+    /// The cluster has enabled this version. It has no effect if the build does not support it.
+    Version(crate::ClusterVersion),
     /// Makes `Context::is_stopping` true.
     StopRequest,
     /// Replaces the membership with one that has further nodes of `#[scalable]` kinds at its end.
@@ -84,6 +89,7 @@ impl Node {
     pub fn configure(&mut self, setup: Setup) {
         let environment = &mut self.environment;
         match (setup, &mut self.port) {
+            (Setup::Version(version), _) => environment.version = version,
             (Setup::Disk(disk), _) => environment.disk = Some(disk),
             (Setup::DiskLimit(byte_count), _) => {
                 environment.hints.disk_limit_bytes = Some(byte_count)
@@ -108,6 +114,7 @@ impl Node {
         let environment = &mut self.environment;
         let (hints, now) = (&mut environment.hints, environment.now);
         match input {
+            Input::Version(version) => _ = self.raise_version(version),
             Input::StopRequest => hints.is_stopping = true,
             Input::Membership(membership) => environment.config.membership = membership,
             Input::SealedProcedures(procedures) => self.seal_procedures(procedures),

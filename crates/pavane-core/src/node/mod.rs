@@ -5,6 +5,7 @@ mod compaction;
 mod input;
 mod inspection;
 mod maintenance;
+mod parts;
 mod production;
 mod status;
 
@@ -21,7 +22,7 @@ use crate::{
     BackupProcedure, Delivery, Member, Message, NodeConfig, NodeKind, Output, PartId, PartInfo,
     Recovery, Refusal, RefusalKind, Rejection, ReplicatedStateMachine, RequestInfo,
 };
-use std::{collections::HashMap, io, time::Duration};
+use std::{io, time::Duration};
 
 /// Why a new leader postpones the start of its role.
 const SEALED_START_REFUSAL: &str = "the cluster is being drained";
@@ -33,7 +34,7 @@ pub struct Node {
     /// The roles on the write-ahead log. The replicated role has the index after the last of them.
     hosts: Vec<RoleExecutor>,
     port: Option<ReplicatedStateMachine>,
-    parts: HashMap<PartId, (usize, &'static PartInfo), foldhash::fast::FixedState>,
+    parts: parts::PartTable,
     requests: Vec<RequestInfo>,
     /// The host and trigger index of each request.
     request_targets: Vec<(usize, usize)>,
@@ -78,20 +79,14 @@ impl Node {
                 group_count,
             )
         });
-        let (mut parts, mut requests) = (HashMap::default(), Vec::new());
+        let (mut parts, mut requests) = (parts::PartTable::default(), Vec::new());
         for (host_index, host) in hosts
             .iter()
             .chain(port.iter().map(|port| &port.host))
             .enumerate()
         {
-            for &part in &host.get_program().parts {
-                let is_new = !parts.contains_key(&part.id);
-                parts.extend(part.list_accepted_ids().map(|id| (id, (host_index, part))));
-                assert!(
-                    is_new,
-                    "node kind `{}` hosts `{}` of `{}` twice",
-                    kind.name, part.name, part.procedure.name
-                );
+            for part in host.get_program().list_all_parts() {
+                parts.add_part(kind, host_index, part);
             }
             for (trigger_index, info) in host.list_request_triggers() {
                 requests.push((info, (host_index, trigger_index)));
@@ -204,6 +199,9 @@ impl Node {
     ) -> R {
         let (host, mut step_context) = self.get_host(host_index);
         host.invalidate_decoded_state();
+        if host.version != step_context.environment.version {
+            host.enable_version(&mut step_context);
+        }
         let result = input(host, &mut step_context);
         if !step_context.environment.is_checked() {
             host.run_woken_frames(&mut step_context);
@@ -260,10 +258,8 @@ impl Node {
                 None,
             )
         } else {
-            let &(host_index, part) = self
-                .parts
-                .get(&header.part)
-                .ok_or_else(|| self.describe_unknown_part(header.part))?;
+            let (host_index, part) = (self.parts.find_part(header))
+                .ok_or_else(|| self.parts.describe_unknown_part(header))?;
             if usize::from(header.point) >= part.points.len()
                 && header.delivery != Delivery::Keepalive
             {
@@ -285,22 +281,21 @@ impl Node {
         Ok((host_index, part))
     }
 
-    fn describe_unknown_part(&self, id: PartId) -> Rejection {
-        let is_other_version = |part: &&PartInfo| {
-            part.id.has_same_procedure(id) && part.get_wire_id().0 >> 8 != id.0 >> 8
-        };
-        match self
-            .parts
-            .values()
-            .map(|entry| entry.1)
-            .find(is_other_version)
+    /// Makes each running role adopt `version` before its next input.
+    #[cold]
+    fn raise_version(&mut self, version: crate::ClusterVersion) -> Result<(), Rejection> {
+        let environment = &mut self.environment;
+        if !environment
+            .config
+            .membership
+            .build_version
+            .includes(version)
         {
-            Some(part) => Rejection::OtherVersion(format!(
-                "{}::{}",
-                part.procedure.protocol, part.procedure.name
-            )),
-            None => Rejection::UnknownPart(id.0),
+            return Err(Rejection::UnsupportedVersion(version));
         }
+        environment.version = environment.version.join(version);
+        self.production.next_deadline = Duration::ZERO;
+        Ok(())
     }
 
     /// Delivers `message`. One for a frame that has ended is discarded without an error.
@@ -315,6 +310,14 @@ impl Node {
         disconnected_peers.retain(|&peer| peer != message.header.sender);
         let (host_index, part) = self.find_target(&message)?;
         self.environment.reclaim_arena();
+        if !self
+            .environment
+            .version
+            .includes(message.header.frame.version)
+        {
+            // Only a finalized version has instances, so the message proves that this one is.
+            self.raise_version(message.header.frame.version)?;
+        }
         self.run_input(host_index, |host, step_context| {
             match (part, &message.header.delivery) {
                 (Some(part), _) => host.handle_message(step_context, part, message),

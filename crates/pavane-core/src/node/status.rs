@@ -16,6 +16,11 @@ pub struct NodeStatus<'a> {
 }
 
 impl<'a> NodeStatus<'a> {
+    /// Returns the latest version that the node knows to be enabled.
+    pub fn get_version(self) -> crate::ClusterVersion {
+        self.node.environment.version
+    }
+
     /// Returns the offset at which the last result of [`Node::take_write`] ends.
     pub fn get_end_offset(self) -> u64 {
         self.node.production.end_offset

@@ -187,6 +187,9 @@ impl RoleExecutor {
     pub(crate) fn stage_unbatched_changes(&mut self) {
         let is_encoded =
             self.durable.suspended.shared.encodes_each_step.get() && self.is_attributed();
+        if self.role.state.is_restricted {
+            self.restrict_changes();
+        }
         if is_encoded || self.role.state.has_unbatched_fields {
             let (storage, mut fields) = self.split_storage();
             match is_encoded {
@@ -195,6 +198,17 @@ impl RoleExecutor {
             }
             self.log.has_changes |= self.log.storage.has_staged_changes();
         }
+    }
+
+    /// Discards what the step has written to fields that the role's version does not store.
+    #[inline(never)]
+    fn restrict_changes(&mut self) {
+        self.role.state.discard_absent_changes();
+        let (storage, mut fields) = self.split_storage();
+        storage.stage_changes(&mut fields, |_| {
+            crate::version::EncodingScope::is_restricted()
+        });
+        self.log.has_changes |= self.log.storage.has_staged_changes();
     }
 
     /// Returns the fields of a stopped role to their committed state. Returns false if that takes a rebuild.

@@ -33,6 +33,10 @@ pub(crate) enum Kind {
 pub(crate) struct Code {
     pub rust_name: &'static str,
     pub type_id: Option<TypeId>,
+    /// The source file of a definition.
+    pub file: &'static str,
+    /// The source line of a field.
+    pub line: u32,
     /// The nodes of the other definitions with this `rust_name`.
     pub namesakes: Vec<usize>,
     /// The encoder of the value that an added field has in older data.

@@ -93,7 +93,7 @@ impl KeyType {
 impl RoleProgram {
     pub(crate) fn list_key_types(&self) -> Vec<KeyType> {
         let mut key_types = Vec::new();
-        for part in &self.parts {
+        for part in self.list_all_parts() {
             if let Some(describe_keys) = part.describe_keys
                 && let Some(role) = (self.create)(&Parameters::default()).find_role(part.role)
             {

@@ -130,7 +130,11 @@ impl NodeKind {
         executable: &[u8],
     ) -> Vec<LegacyDifference> {
         let (text, mut differences) = (String::from_utf8_lossy(executable), Vec::new());
-        for (program, (_, _, schema)) in self.programs.iter().zip(self.list_schemas()) {
+        for (program, (_, _, schema)) in self
+            .programs
+            .iter()
+            .zip(self.list_schemas(crate::ClusterVersion::INITIAL))
+        {
             // The executable shows no type of a field, and a type of the same size would decode.
             for role in program.role.info.list_roles() {
                 let names = schema.types.keys();

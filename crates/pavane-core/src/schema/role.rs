@@ -3,9 +3,12 @@
 use super::formats::verify_format;
 use super::graph::TypeGraph;
 use super::versions::Decisions;
-use super::{Conversion, SchemaHasher};
+use super::{Conversion, Restriction, SchemaHasher};
 use crate::durable::{discard_default_changes, is_custom_type};
-use crate::{Durable, Field, NodeKind, Parameters, Role, RoleId, RoleState, encode};
+use crate::{
+    ClusterVersion, Durable, Field, NodeKind, Parameters, Role, RoleId, RoleState, VersionRange,
+    encode,
+};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +39,11 @@ pub(crate) struct Target {
     pub name: &'static str,
     pub previous_name: Option<&'static str>,
     pub root: usize,
+    /// Whether the version of the schema has the field.
+    pub is_stored: bool,
+    /// The source file and line of a field of this build.
+    #[allow(dead_code)]
+    pub location: (&'static str, u32),
     pub migration: Option<Migration>,
 }
 
@@ -66,7 +74,7 @@ pub(crate) enum Mismatch {
     UndeclaredEnums { field: String, enums: String },
 }
 
-/// The types of a role's durable fields. Generated code fills it.
+/// The types of a role's durable fields in one version. Generated code fills it.
 pub struct RoleSchema {
     pub(super) hasher: SchemaHasher,
     pub(crate) targets: Vec<Target>,
@@ -78,13 +86,29 @@ pub struct RoleSchema {
     legacy_enums: BTreeSet<&'static str>,
     /// The fields without [`Durable::can_replay_legacy_changes`].
     edited_fields: Vec<&'static str>,
+    pub(crate) restrictions: BTreeMap<&'static str, Restriction>,
+    /// The first field that has [`Restriction::FewerFields`] and cannot follow it.
+    pub(super) unrestricted_field: Option<&'static str>,
 }
 
 impl RoleSchema {
     /// `state` is the role on an empty disk.
-    pub(crate) fn new(state: &mut dyn RoleState) -> Self {
+    pub(crate) fn new(state: &mut dyn RoleState, version: ClusterVersion) -> Self {
+        let mut schema = Self::describe_version(state, version);
+        if !schema.get_marks().is_empty() {
+            schema.compare_with_latest(&Self::describe_version(state, ClusterVersion::LATEST));
+        }
+        schema
+    }
+
+    fn describe_version(state: &mut dyn RoleState, version: ClusterVersion) -> Self {
         let mut schema = Self {
-            hasher: SchemaHasher::for_storage(),
+            hasher: SchemaHasher {
+                version: Some(version),
+                ..SchemaHasher::for_storage()
+            },
+            restrictions: BTreeMap::new(),
+            unrestricted_field: None,
             targets: Vec::new(),
             types: StoredTypes::new(),
             timer_field: None,
@@ -94,10 +118,20 @@ impl RoleSchema {
         };
         state.describe_fields(&mut schema);
         state.visit_durable_fields(&mut |name, field| {
-            if let (Field::Durable(field), Some(index)) = (field, schema.find_field(name)) {
+            let Field::Durable(field) = field else {
+                return;
+            };
+            if let Some(index) = schema.find_field(name) {
                 let bytes = schema.describe_value(schema.targets[index].root, field);
                 schema.types.insert(name.to_owned(), bytes);
                 (schema.edited_fields).extend((!field.can_replay_legacy_changes()).then_some(name));
+            } else if schema.targets.iter().any(|target| target.name == name) {
+                let mut encoding = Vec::new();
+                discard_default_changes(field);
+                field.encode_value(&mut encoding);
+                schema
+                    .restrictions
+                    .insert(name, Restriction::Absent(encoding));
             }
         });
         schema
@@ -172,8 +206,12 @@ impl RoleSchema {
         &mut self,
         name: &'static str,
         previous_name: Option<&'static str>,
+        versions: VersionRange,
+        location: (&'static str, u32),
         describe: fn(&mut SchemaHasher),
     ) {
+        self.hasher.marks.add_range(versions);
+        let is_stored = versions.contains(self.hasher.version.unwrap_or(ClusterVersion::LATEST));
         let root = self.hasher.collect_node(describe);
         let stored_type = self.hasher.graph.extract_type(root, false);
         self.timer_field = (self.timer_field).or(stored_type.has_timer().then_some(name));
@@ -181,6 +219,8 @@ impl RoleSchema {
             name,
             previous_name,
             root,
+            is_stored,
+            location,
             migration: None,
         });
     }
@@ -216,6 +256,8 @@ impl RoleSchema {
             name,
             previous_name: None,
             root,
+            is_stored: true,
+            location: ("", 0),
             migration,
         });
     }
@@ -250,7 +292,7 @@ impl RoleSchema {
 
     /// Returns the types of data without a schema: those before every change that the build declares.
     pub(crate) fn list_original_types(&self) -> StoredTypes {
-        let mut targets = Vec::from_iter(&self.targets);
+        let mut targets = Vec::from_iter(self.targets.iter().filter(|target| target.is_stored));
         targets.sort_by_key(|target| (target.migration.is_none(), target.previous_name.is_none()));
         let mut types = StoredTypes::new();
         for target in targets {
@@ -284,9 +326,9 @@ impl RoleSchema {
         let stored = TypeGraph::decode_stored(&types[name])
             .map_err(|error| create_error(error.to_string()))?;
         let list_targets = |is_selected: &dyn Fn(&Target) -> bool| {
-            Vec::from_iter(
-                (0..self.targets.len()).filter(|&index| is_selected(&self.targets[index])),
-            )
+            Vec::from_iter((0..self.targets.len()).filter(|&index| {
+                self.targets[index].is_stored && is_selected(&self.targets[index])
+            }))
         };
         let mut candidates = list_targets(&|target| {
             target.previous_name == Some(name) && self.is_renaming_pending(types, target)
@@ -334,7 +376,9 @@ impl RoleSchema {
 
     /// Returns the index in `targets` of this build's field `name`.
     fn find_field(&self, name: &str) -> Option<usize> {
-        (self.targets.iter()).position(|target| target.name == name && target.migration.is_none())
+        (self.targets.iter()).position(|target| {
+            target.name == name && target.is_stored && target.migration.is_none()
+        })
     }
 
     /// Returns the decisions by which the stored field `name` becomes the target at `index`.
@@ -393,6 +437,9 @@ pub struct StorageDescription {
     /// False if version 0.6.0 or earlier described it, whose records may hold the changes of a `Logged` value.
     #[serde(default)]
     logs_only_values: bool,
+    /// The cluster version that stores these types.
+    #[serde(default, skip_serializing_if = "ClusterVersion::is_initial")]
+    pub version: ClusterVersion,
 }
 
 /// A field of another build that this build cannot open.
@@ -413,20 +460,29 @@ pub struct StorageConflict {
 }
 
 impl NodeKind {
-    pub(super) fn list_schemas(&self) -> impl Iterator<Item = (&'static str, bool, RoleSchema)> {
-        self.programs.iter().map(|program| {
-            let schema = RoleSchema::new(&mut *(program.create)(&Parameters::default()));
+    pub(crate) fn list_schemas(
+        &self,
+        version: ClusterVersion,
+    ) -> impl Iterator<Item = (&'static str, bool, RoleSchema)> {
+        self.programs.iter().map(move |program| {
+            let schema = RoleSchema::new(&mut *(program.create)(&Parameters::default()), version);
             (program.role.info.name, program.role.is_replicated, schema)
         })
     }
 
-    /// Returns the types that nodes of this kind store.
+    /// Returns the types that nodes of this kind store in the latest version.
     pub fn describe_storage(&self) -> StorageDescription {
+        self.describe_version_storage(ClusterVersion::LATEST)
+    }
+
+    /// Like [`Self::describe_storage`], in `version`.
+    pub fn describe_version_storage(&self, version: ClusterVersion) -> StorageDescription {
         let mut description = StorageDescription {
+            version,
             logs_only_values: true,
             ..StorageDescription::default()
         };
-        for (name, is_replicated, schema) in self.list_schemas() {
+        for (name, is_replicated, schema) in self.list_schemas(version) {
             (description.roles).insert(name.to_owned(), (is_replicated, schema.types));
             if !schema.consumed_types.is_empty() {
                 (description.consumed_types).insert(name.to_owned(), schema.consumed_types);
@@ -437,7 +493,8 @@ impl NodeKind {
 
     /// Lists the fields of `other`, which another build described, that this build would refuse, or take only after a stop.
     pub fn list_storage_conflicts(&self, other: &StorageDescription) -> Vec<StorageConflict> {
-        let (schemas, mut conflicts) = (Vec::from_iter(self.list_schemas()), Vec::new());
+        let (schemas, mut conflicts) =
+            (Vec::from_iter(self.list_schemas(other.version)), Vec::new());
         for (role, &(is_replicated, ref types)) in &other.roles {
             let schema = schemas
                 .iter()

@@ -2,13 +2,19 @@
 
 use super::verification::Verifier;
 use crate::durable::{discard_default_changes, is_custom_type, is_unbatched};
-use crate::{Durable, Field, RoleId, RoleSchema, RoleState, ValueIdentity};
+use crate::schema::Restriction;
+use crate::version::EncodingScope;
+use crate::{ClusterVersion, Durable, Field, RoleId, RoleSchema, RoleState, ValueIdentity};
 use std::{any::Any, rc::Rc};
 
 pub(crate) struct RoleInstance {
     state: Box<dyn RoleState>,
     /// `None` in the checker, which runs one build and keeps schemas out of its states.
     pub schema: Option<Rc<RoleSchema>>,
+    /// The version of `schema`.
+    pub version: ClusterVersion,
+    /// Whether `schema` has restrictions.
+    pub is_restricted: bool,
     /// For each field, the token of the value that it held at the last visit.
     tokens: Vec<u64>,
     last_token: u64,
@@ -26,8 +32,12 @@ pub(crate) struct RoleInstance {
 
 impl RoleInstance {
     pub fn new(mut state: Box<dyn RoleState>, is_verified: bool) -> Self {
+        let version = ClusterVersion::INITIAL;
+        let schema = (!is_verified).then(|| Rc::new(RoleSchema::new(&mut *state, version)));
         let mut instance = Self {
-            schema: (!is_verified).then(|| Rc::new(RoleSchema::new(&mut *state))),
+            schema: None,
+            version,
+            is_restricted: false,
             state,
             tokens: Vec::new(),
             last_token: 0,
@@ -41,6 +51,7 @@ impl RoleInstance {
         let mut has_unbatched_fields = false;
         instance.visit_durable(&mut |_, field| has_unbatched_fields |= is_unbatched(field));
         instance.has_unbatched_fields = has_unbatched_fields;
+        instance.set_schema(schema);
         if is_verified {
             instance
                 .state
@@ -50,6 +61,54 @@ impl RoleInstance {
             });
         }
         instance
+    }
+
+    fn set_schema(&mut self, schema: Option<Rc<RoleSchema>>) {
+        self.is_restricted = schema
+            .as_ref()
+            .is_some_and(|schema| !schema.restrictions.is_empty());
+        self.schema = schema;
+    }
+
+    /// Selects the fields and types of `version`. `create_state` returns the role on an empty disk.
+    pub fn set_version(
+        &mut self,
+        version: ClusterVersion,
+        create_state: impl FnOnce() -> Box<dyn RoleState>,
+    ) {
+        let previous_version = std::mem::replace(&mut self.version, version);
+        if version != previous_version
+            && (self.schema.as_ref()).is_some_and(|schema| !schema.get_marks().is_empty())
+        {
+            self.discard_absent_changes();
+            self.set_schema(Some(Rc::new(RoleSchema::new(
+                &mut *create_state(),
+                version,
+            ))));
+            self.reset_absent_fields(|_| true);
+        }
+    }
+
+    /// Undoes the changes of the fields that the version does not store.
+    pub fn discard_absent_changes(&mut self) {
+        self.reset_absent_fields(|field| field.has_changes());
+    }
+
+    fn reset_absent_fields(&mut self, is_selected: fn(&mut dyn Durable) -> bool) {
+        let Some(schema) = self.schema.clone() else {
+            return;
+        };
+        self.visit_all_durable(&mut |name, field| {
+            if let Some(Restriction::Absent(encoding)) = schema.restrictions.get(name)
+                && is_selected(field)
+            {
+                let identity = field.get_identity().clone();
+                discard_default_changes(field);
+                (field.decode_value(&mut encoding.as_slice()))
+                    .expect("a field decodes its own encoding");
+                *field.get_identity() = identity;
+            }
+        });
     }
 
     /// Replaces the fields with `state`, which is their state on an empty disk.
@@ -150,8 +209,27 @@ impl RoleInstance {
         self.visit_with(|state, visit| state.visit_fields(visit), visit);
     }
 
-    /// Like [`Self::visit_fields`], for the durable fields.
+    /// Like [`Self::visit_fields`], for the durable fields that the version stores, in its encoding.
+    #[inline]
     pub fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
+        if !self.is_restricted {
+            return self.visit_all_durable(visit);
+        }
+        let (schema, version) = (
+            self.schema.clone().expect("only a schema has restrictions"),
+            self.version,
+        );
+        self.visit_all_durable(&mut |name, field| match schema.restrictions.get(name) {
+            None => visit(name, field),
+            Some(Restriction::Absent(_)) => {}
+            Some(Restriction::FewerFields) => {
+                let _scope = EncodingScope::enter(version);
+                visit(name, field);
+            }
+        });
+    }
+
+    fn visit_all_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
         self.visit_with(
             |state, visit| state.visit_durable_fields(visit),
             |name, field| {

@@ -16,6 +16,7 @@ mod routes;
 mod tests;
 mod undo;
 mod verification;
+mod versions;
 
 pub(crate) use fragments::{PartialRecord, split_record};
 pub(crate) use instance::RoleInstance;
@@ -24,18 +25,20 @@ use crate::codec::{create_error, read_slice, write_slice};
 use crate::durable::KeyCollision;
 use crate::schema::{Conversion, Mismatch, RoleSchema};
 use crate::settings::Settings;
-use crate::{Durable, PHASE_COUNT, encode_into};
+use crate::{ClusterVersion, Durable, PHASE_COUNT, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use fragments::Progress;
 use std::{collections::VecDeque, io, rc::Rc, time::Duration};
+use versions::StagedSchemas;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it. Version 4 extends
 /// [`Section::Schemas`], the tables of the node and the changes of a [`crate::Logged`], and adds
 /// [`Section::Fragment`]. Version 5 adds the build of the stored frames, and the deltas of a `Logged`.
-/// Version 6 tells apart the types of one name in a schema.
-const FORMAT_VERSION: u8 = 6;
+/// Version 6 tells apart the types of one name in a schema. Version 7 adds
+/// [`Section::VersionedSchemas`], and the cluster version in the addresses of frames.
+const FORMAT_VERSION: u8 = 7;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
 /// The `byte_limit` of a chunk with a whole value. Adding it to a length does not overflow.
 const UNLIMITED_CHUNK_BYTES: usize = usize::MAX / 2;
@@ -57,14 +60,16 @@ enum Section {
     PhaseBegin,
     /// Followed by a field name, and one chunk with the whole value that has replaced the field's.
     Replacement,
-    /// Followed by the types of the fields. It precedes each pass, and the first changes of a build
-    /// with other types.
+    /// Followed by the types of the fields. It precedes each pass, and the first changes with other
+    /// types or another cluster version.
     Schemas,
     /// Followed by a hash of the order of the fields, and by the [`Pass`] that the next record continues.
     Progress,
     /// The only section of its record. Followed by an offset in a longer record, the length of that
     /// record, and its bytes from the offset.
     Fragment,
+    /// Replaces [`Self::Schemas`] after the initial cluster version. Followed by the version, and the same contents.
+    VersionedSchemas,
 }
 
 /// The durable fields of a role.
@@ -77,6 +82,19 @@ pub(crate) trait DurableFields {
     fn get_schema(&self) -> Option<&Rc<RoleSchema>> {
         None
     }
+
+    /// Returns the cluster version of [`Self::get_schema`].
+    fn get_version(&self) -> ClusterVersion {
+        ClusterVersion::INITIAL
+    }
+
+    /// Returns the latest cluster version that this build supports.
+    fn get_build_version(&self) -> ClusterVersion {
+        ClusterVersion::INITIAL
+    }
+
+    /// Selects the fields and the schema of `version`.
+    fn set_version(&mut self, _version: ClusterVersion) {}
 
     /// Like `reset_fields`, for one field of the schema.
     fn reset_field(&mut self, _name: &str) {}
@@ -170,6 +188,8 @@ pub(crate) struct Storage {
     pass_bytes: u64,
     /// Sections that were taken from the fields and belong to the next record.
     staged_sections: Vec<u8>,
+    #[borsh(skip)]
+    staged_schemas: StagedSchemas,
     /// Present while the role runs on a replicated log.
     undo_log: Option<undo::UndoLog>,
     #[borsh(skip)]
@@ -316,7 +336,8 @@ impl Storage {
         foreign_bytes: usize,
     ) -> Markers {
         let previous_state = self.save_writer_state();
-        let has_new_types = self.routes.is_outdated(fields);
+        let has_new_types =
+            self.routes.is_outdated(fields) || self.staged_schemas == StagedSchemas::Types;
         let (is_forced, start_length) = (self.is_pass_forced, output.len());
         let markers = self.write_sections(fields, settings, output, offset, foreign_bytes);
         self.count_padding(output.len() - start_length, settings);
@@ -345,10 +366,13 @@ impl Storage {
         if is_genesis {
             encode_into(&Section::Genesis, output);
         }
-        let is_outdated = self.routes.is_outdated(fields);
+        let has_staged_types = std::mem::take(&mut self.staged_schemas) == StagedSchemas::Types;
+        let is_outdated = has_staged_types || self.routes.is_outdated(fields);
         if is_outdated {
             self.pass = None;
             fields.visit_durable(&mut |_, field| field.log_default());
+        }
+        if is_outdated && !has_staged_types {
             self.routes.write_section(fields, settings, output);
         }
         let start_length = output.len();
@@ -566,8 +590,8 @@ impl Storage {
                         })?;
                     }
                 }
-                Section::Schemas => {
-                    let section = routes::SchemaSection::read(version, &mut input)?;
+                tag @ (Section::Schemas | Section::VersionedSchemas) => {
+                    let section = routes::SchemaSection::read(tag, version, &mut input)?;
                     match self.routes.apply_section(fields, settings, section) {
                         Ok(is_verified) => is_unverified |= !is_verified,
                         Err(error) => self.skip_records(error),
@@ -723,7 +747,9 @@ pub(crate) fn list_field_changes(record: &Bytes, name: &str) -> io::Result<Vec<B
     while !input.is_empty() {
         match Section::deserialize(input)? {
             Section::Genesis => {}
-            Section::Schemas => _ = routes::SchemaSection::read(record[0], input)?,
+            tag @ (Section::Schemas | Section::VersionedSchemas) => {
+                _ = routes::SchemaSection::read(tag, record[0], input)?
+            }
             section @ (Section::Changes | Section::Replacement) => {
                 let (stored_name, bytes) = (read_slice(input)?, read_slice(input)?);
                 if matches!(section, Section::Changes) && stored_name == name.as_bytes() {

@@ -1,19 +1,19 @@
 //! The schemas in a role's records, and the field or migration to which each stored field leads.
 
-use super::{DurableFields, RoleInstance, refuse_unknown_name};
+use super::{DurableFields, RoleInstance, Section, refuse_unknown_name};
 use crate::codec::create_error;
 use crate::durable::KeyCollision;
 use crate::schema::{
     ConsumedTypes, Conversion, Decisions, Mismatch, RetiredValue, RoleSchema, StoredTypes,
 };
 use crate::settings::Settings;
-use crate::{Durable, encode_into};
+use crate::{ClusterVersion, Durable, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, io, rc::Rc};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The contents of [`super::Section::Schemas`].
+/// The contents of [`Section::Schemas`].
 #[derive(BorshSerialize)]
 pub(super) struct SchemaSection {
     /// The types of the sections that follow.
@@ -27,6 +27,9 @@ pub(super) struct SchemaSection {
     /// For each field of the earlier records, the [`Decisions::hashes`] with which it was read.
     /// Records of version 3 have none.
     decision_hashes: Option<BTreeMap<String, BTreeSet<u64>>>,
+    /// The cluster version of the sections that follow.
+    #[borsh(skip)]
+    cluster_version: ClusterVersion,
     /// Whether version 0.5.0 or earlier wrote it.
     #[borsh(skip)]
     is_legacy: bool,
@@ -37,7 +40,11 @@ pub(super) struct SchemaSection {
 
 impl SchemaSection {
     /// Decodes a section of a record with the format `version`, and advances `input`.
-    pub fn read(version: u8, input: &mut &[u8]) -> io::Result<Self> {
+    pub fn read(tag: Section, version: u8, input: &mut &[u8]) -> io::Result<Self> {
+        let cluster_version = match tag {
+            Section::VersionedSchemas => ClusterVersion::deserialize(input)?,
+            _ => ClusterVersion::INITIAL,
+        };
         let (types, migrated_names, original_hashes): (_, Vec<String>, _) =
             BorshDeserialize::deserialize(input)?;
         let (consumed_types, decision_hashes) = if version > 3 {
@@ -47,6 +54,7 @@ impl SchemaSection {
             (names.map(|name| (name, Vec::new())).collect(), None)
         };
         Ok(Self {
+            cluster_version,
             types,
             migrated_names,
             original_hashes,
@@ -200,10 +208,14 @@ impl Routes {
                 .collect(),
             consumed_types: &self.consumed_types | &schema.consumed_types,
             decision_hashes: Some(decision_hashes.collect()),
+            cluster_version: fields.get_version(),
             is_legacy: false,
             has_merged_namesakes: false,
         };
-        encode_into(&(super::Section::Schemas, &section), output);
+        match section.cluster_version {
+            ClusterVersion::INITIAL => encode_into(&(Section::Schemas, &section), output),
+            version => encode_into(&(Section::VersionedSchemas, version, &section), output),
+        }
         *self = Self::new(
             schema.clone(),
             section.types,
@@ -224,7 +236,15 @@ impl Routes {
         settings: &Settings,
         section: SchemaSection,
     ) -> Result<bool, String> {
-        let Some(schema) = self.schema.clone() else {
+        let (version, build_version) = (section.cluster_version, fields.get_build_version());
+        if self.schema.is_some() && !build_version.includes(version) {
+            self.has_mismatch = true;
+            return Err(format!(
+                "the stored data has cluster version {version}, and this build has version {build_version}; a finalized upgrade cannot be rolled back"
+            ));
+        }
+        fields.set_version(version);
+        let Some(schema) = fields.get_schema().cloned() else {
             return Ok(true);
         };
         let (routes, error) = Self::new(

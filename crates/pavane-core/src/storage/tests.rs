@@ -356,11 +356,11 @@ fn stored_field_that_the_build_lacks_is_refused_by_name() {
 #[test]
 fn record_of_a_later_format_is_refused() {
     let error = Storage::default()
-        .apply_record(&mut Fields::new(), &create_settings(), &[7], 0, None)
+        .apply_record(&mut Fields::new(), &create_settings(), &[8], 0, None)
         .unwrap_err();
     assert_eq!(
         error.to_string(),
-        "stored record has format version 7, expected 1 to 6"
+        "stored record has format version 8, expected 1 to 7"
     );
 }
 

@@ -266,3 +266,14 @@ impl Storage {
         true
     }
 }
+
+impl Storage {
+    /// Follows a change of the list of fields, which no undo record reverts.
+    pub(super) fn restart_undo_log(&mut self, fields: &mut dyn DurableFields) {
+        if let Some(log) = &mut self.undo_log {
+            log.next_record.is_irreversible = true;
+            log.images.clear();
+            self.begin_undo_log(fields, false);
+        }
+    }
+}

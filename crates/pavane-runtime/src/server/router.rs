@@ -395,6 +395,7 @@ mod tests {
             receiver: Member::from_group(GROUP),
             part: PartId(1),
             frame: FrameId {
+                version: Default::default(),
                 origin: sender,
                 nonce: 0,
                 counter: 0,

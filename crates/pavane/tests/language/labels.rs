@@ -147,15 +147,3 @@ fn a_skipped_name_is_abandoned_only_when_the_loop_stops() {
     cluster.advance_time(ABANDON_TIMEOUT * 2);
     assert_eq!(cluster.count_frames()[1], 0);
 }
-
-#[test]
-fn the_earlier_projection_has_a_label_in_each_skipped_iteration() {
-    define_case!(#[resume_legacy_frames] case {
-        let mut round: u32 = a.(0);
-        while a.(round < 3) {
-            if a.(round == 1) { a.(round) -> b.x: u32; emit b.(x); }
-            a.{ round += 1; }
-        }
-    });
-    case::create_explorer().assert_outcomes(&["b:1 labels=3"]);
-}

@@ -45,6 +45,8 @@ mod local_code;
 mod logged_orders;
 mod logged_values;
 mod mailboxes;
+mod marked_storage;
+mod marks;
 mod own_names;
 mod pending_returns;
 mod permits;

@@ -34,7 +34,7 @@ The exchange is code of the command and the runtime, so it is not model-checked.
 **Cost.** One more sync on each replica of the affected groups, and the file `maintenance` (version 1). A move also waits for a restart of the first node's group.
 
 **Open.** If a command is killed between steps 2 and 3, and another replica of a group of three then fails for good, no command can tell whether that one has the placement.
-The group keeps serving, and the operator has to [delete the proposals](../../docs/operations/grow.md#replacing-a-machine).
+The group keeps serving, and the operator has to [delete the proposals](../../docs/operations/without-agents.md#replacing-a-machine).
 `lost_replica_is_replaced_after_a_move_that_was_killed_before_its_publication` is expected to fail. The two survivors have the same files whether or not the lost replica has published the move.
 
 | Considered | Reason against it |

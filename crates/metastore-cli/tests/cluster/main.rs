@@ -19,6 +19,7 @@ mod durability;
 #[path = "../executables/mod.rs"]
 mod executables;
 mod failed_starts;
+mod fleet;
 mod former_machines;
 mod full_groups;
 mod http;

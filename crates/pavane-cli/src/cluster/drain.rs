@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::control::ControlRequest;
 
 use super::builds::{Build, describe_durable_work};
-use super::relocation::list_descriptions;
+use super::move_guards::list_descriptions;
 use super::status::{NodeReport, StatusClient, is_same_group};
 use super::survey::ClusterStatus;
 use super::{Cluster, summarize_items};

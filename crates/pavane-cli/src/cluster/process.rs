@@ -188,6 +188,14 @@ impl Process {
         find_process().with_context(|| format!("cannot find the process of {}", pid_path.display()))
     }
 
+    /// Returns the environment variable `name` with which the process has started.
+    pub fn read_variable(&self, name: &str) -> Option<String> {
+        let bytes = fs::read(self.proc_path.join("environ")).ok()?;
+        let text = String::from_utf8_lossy(&bytes);
+        (text.split('\0'))
+            .find_map(|entry| Some(entry.strip_prefix(name)?.strip_prefix('=')?.to_owned()))
+    }
+
     /// Lists the `pavane-memory` processes of the exited `nodes`. Each uses the data directory until it has freed its
     /// node's memory, and is in the process group that its node has led.
     pub fn list_memory_holders(nodes: &[&Self]) -> io::Result<Vec<Self>> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{
     ControlClient, ControlRequest, DiskProof, MoveProposal, NodeDescription, Placement,
@@ -227,6 +227,29 @@ impl ReplicaProofs {
         (self.store_proposals(cluster, |node| !is_moved(node), list_proposals))
             .and_then(|()| self.store_proposals(cluster, is_moved, list_proposals))
             .inspect_err(|_| self.cancel_moves(cluster))
+    }
+
+    /// Removes the proposal of `generation` for the node at `node_index`, which the controller has revoked. The
+    /// proven replicas are those of its group.
+    pub fn withdraw_move(
+        mut self,
+        cluster: &Cluster,
+        node_index: usize,
+        generation: u64,
+    ) -> Result<()> {
+        let replica_count = cluster
+            .list_group_nodes(&[&cluster.manifest.nodes[node_index]])
+            .len();
+        for group in &mut self.groups {
+            ensure!(
+                2 * group.replicas.len() > replica_count,
+                "no majority of its group answers"
+            );
+            (group.open_proposals).retain(|proposal| {
+                (proposal.node_index, proposal.generation) != (node_index, generation)
+            });
+        }
+        self.store_proposals(cluster, |_| true, |_, _| Vec::new())
     }
 
     /// Removes the proposals of this command, which has not published them. One replica of a group suffices.

@@ -29,6 +29,10 @@ impl SpareMachines {
         self.0.is_empty()
     }
 
+    pub(super) fn has_table(&self, machine_name: &str) -> bool {
+        self.0.contains_key(machine_name)
+    }
+
     /// Returns those of `previous`, with the changes of `machines`.
     pub(in crate::config) fn record_edits(previous: &Manifest, machines: &[MachineSpec]) -> Self {
         let mut revisions = previous.spare_machines.0.clone();

@@ -65,9 +65,9 @@ pub fn list_keys_by_shard(prefix: &str) -> [String; SHARD_COUNT] {
     })
 }
 
-/// A cluster has about 20 processes, so one runs for each 8 cores, even across test processes.
+/// A cluster has about 20 processes, which mostly wait, so one runs for each 4 cores, even across test processes.
 fn acquire_cluster_lock() -> File {
-    let lock_count = (std::thread::available_parallelism().unwrap().get() / 8).max(1);
+    let lock_count = (std::thread::available_parallelism().unwrap().get() / 4).max(1);
     loop {
         for index in 0..lock_count {
             let directory = env!("CARGO_TARGET_TMPDIR");

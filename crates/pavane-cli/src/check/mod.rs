@@ -8,6 +8,8 @@ mod mutation_test;
 mod results;
 mod suite;
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
@@ -30,6 +32,14 @@ pub struct CheckArguments {
     /// identically. --suite and --scenario select mutations by their scenario
     #[arg(long, conflicts_with = "mutation")]
     mutations: bool,
+    /// Selects only the mutations that patch this file. Repeatable
+    #[arg(
+        long = "patched-file",
+        value_name = "FILE",
+        requires = "mutations",
+        conflicts_with = "results"
+    )]
+    patched_files: Vec<PathBuf>,
     #[command(flatten)]
     suite: suite::SuiteArguments,
     #[command(flatten)]
@@ -73,6 +83,7 @@ pub fn run_check(arguments: CheckArguments) -> Result<Verdict> {
             &arguments.package.select_packages()?,
             &flags,
             parsed.partition,
+            &arguments.patched_files,
         );
     }
     if let Some(name) = &parsed.mutation {

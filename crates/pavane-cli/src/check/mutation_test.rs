@@ -1,6 +1,7 @@
 //! `pavane check --mutations`: every mutation must be caught, and its trace must replay.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,7 +11,7 @@ use serde_json::{Value, json};
 use super::checker::{Checker, Verdict};
 use super::flags::Flags;
 use super::mutation_file::{Mutation, load_mutations};
-use crate::files::read_text;
+use crate::files::{normalize_path, read_text};
 use crate::harness::Overlay;
 use crate::output::{format_count, print_json, print_line};
 use crate::workspace::ProtocolPackage;
@@ -66,12 +67,20 @@ pub fn list_scenario_names(checker: &Checker, flags: &Flags) -> Result<Vec<Strin
         .collect())
 }
 
-/// Lists the mutations whose scenario `flags` select. Every patch is verified, selected or not.
-fn list_candidates<'a>(package: &'a ProtocolPackage, flags: &Flags) -> Result<Vec<Candidate<'a>>> {
+/// Lists the mutations whose scenario `flags` select, and that patch one of `patched_paths` if there are any.
+/// Every patch is verified, selected or not.
+fn list_candidates<'a>(
+    package: &'a ProtocolPackage,
+    flags: &Flags,
+    patched_paths: &[PathBuf],
+) -> Result<Vec<Candidate<'a>>> {
     let mut candidates = Vec::new();
     for mutation in load_mutations(&package.directory)? {
         candidates.push((mutation.apply_patches()?, mutation));
     }
+    candidates.retain(|(overlay, _)| {
+        patched_paths.is_empty() || patched_paths.iter().any(|path| overlay.contains_key(path))
+    });
     if candidates.is_empty() {
         return Ok(Vec::new());
     }
@@ -186,17 +195,27 @@ fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Optio
     Ok((outcome, Some(trace_path.to_owned())))
 }
 
-/// Lists the selected mutations of `packages`, at least one.
+/// Lists the selected mutations of `packages`: at least one, unless `patched_files` restrict them.
 pub fn collect_candidates<'a>(
     packages: &'a [ProtocolPackage],
     flags: &Flags,
+    patched_files: &[PathBuf],
 ) -> Result<Vec<Candidate<'a>>> {
+    let mut patched_paths = Vec::new();
+    for path in patched_files {
+        ensure!(
+            path.is_file(),
+            "--patched-file {} is not a file",
+            path.display()
+        );
+        patched_paths.push(normalize_path(&std::path::absolute(path)?));
+    }
     let mut candidates = Vec::new();
     for package in packages {
-        candidates.extend(list_candidates(package, flags)?);
+        candidates.extend(list_candidates(package, flags, &patched_paths)?);
     }
     ensure!(
-        !candidates.is_empty(),
+        !candidates.is_empty() || !patched_files.is_empty(),
         "no mutation is selected; declare mutations in the crate's mutations.toml"
     );
     Ok(candidates)
@@ -232,11 +251,12 @@ pub fn test_mutations(
     packages: &[ProtocolPackage],
     flags: &Flags,
     partition: Option<(usize, usize)>,
+    patched_files: &[PathBuf],
 ) -> Result<Verdict> {
     let (partition_number, partition_count) = partition.unwrap_or((1, 1));
     let mut flags = flags.clone();
     flags.remove_flag("partition");
-    let candidates = collect_candidates(packages, &flags)?;
+    let candidates = collect_candidates(packages, &flags, patched_files)?;
     let (mut verdicts, mut reports) = (Vec::new(), Vec::new());
     for candidate in candidates
         .iter()

@@ -60,6 +60,14 @@ pub struct SuiteArguments {
     /// Records the long durations in each crate's durations.toml, by which --partition balances its shares
     #[arg(long, requires = "results", conflicts_with_all = ["partition", "list"])]
     save_durations: bool,
+    /// Omits what takes longer than this according to durations.toml
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        requires = "results",
+        conflicts_with = "require_coverage"
+    )]
+    max_duration: Option<u64>,
 }
 
 enum Task<'a> {
@@ -70,7 +78,7 @@ enum Task<'a> {
 struct Job<'a> {
     id: JobId,
     build_hash: String,
-    estimated_seconds: u64,
+    recorded_seconds: Option<u64>,
     task: Task<'a>,
 }
 
@@ -131,7 +139,7 @@ fn list_jobs<'a>(
             .map(|flag| flag.display().to_string()),
     );
     let mut candidates = if has_mutations {
-        collect_candidates(packages, flags)?
+        collect_candidates(packages, flags, &[])?
     } else {
         Vec::new()
     };
@@ -148,8 +156,8 @@ fn list_jobs<'a>(
         let scenario_names = list_cacheable_scenarios(&checker, flags)?;
         let (source_hash, durations) = (checker.get_source_hash(), load_durations(package)?);
         let build_hash = format!("{:032x}", xxh3_128(&checker.read_executable()?));
-        let create_job = |name: String, default_seconds, task| Job {
-            estimated_seconds: durations.get(&name).copied().unwrap_or(default_seconds),
+        let create_job = |name: String, task| Job {
+            recorded_seconds: durations.get(&name).copied(),
             id: JobId {
                 package: package.name.clone(),
                 name,
@@ -161,18 +169,10 @@ fn list_jobs<'a>(
         };
         for candidate in own_candidates {
             let name = format!("mutation.{}", candidate.mutation.name);
-            jobs.push(create_job(
-                name,
-                DEFAULT_MUTATION_SECONDS,
-                Task::Mutation(candidate.into()),
-            ));
+            jobs.push(create_job(name, Task::Mutation(candidate.into())));
         }
         for name in scenario_names.into_iter().filter(|_| !has_mutations) {
-            jobs.push(create_job(
-                name,
-                DEFAULT_SCENARIO_SECONDS,
-                Task::Scenario(checker.clone()),
-            ));
+            jobs.push(create_job(name, Task::Scenario(checker.clone())));
         }
     }
     Ok(jobs)
@@ -198,6 +198,13 @@ fn assign_partitions(durations: &[u64], partition_count: usize) -> Vec<usize> {
 }
 
 impl Job<'_> {
+    fn estimate_seconds(&self) -> u64 {
+        self.recorded_seconds.unwrap_or(match self.task {
+            Task::Scenario(_) => DEFAULT_SCENARIO_SECONDS,
+            Task::Mutation(_) => DEFAULT_MUTATION_SECONDS,
+        })
+    }
+
     fn create_result(
         &self,
         (verdict, text, mut report): (Verdict, String, Value),
@@ -308,8 +315,19 @@ pub fn run_suite(
     let is_listing = flags.has_flag("list");
     flags.remove_flag("list");
     let mut jobs = list_jobs(packages, &flags, has_mutations)?;
+    if let Some(max_seconds) = arguments.max_duration {
+        let job_count = jobs.len();
+        jobs.retain(|job| {
+            job.recorded_seconds
+                .is_none_or(|seconds| seconds <= max_seconds)
+        });
+        eprintln!(
+            "--max-duration omits {} of {job_count}",
+            job_count - jobs.len()
+        );
+    }
     if let Some((number, count)) = partition {
-        let durations = Vec::from_iter(jobs.iter().map(|job| job.estimated_seconds));
+        let durations = Vec::from_iter(jobs.iter().map(Job::estimate_seconds));
         let mut numbers = assign_partitions(&durations, count).into_iter();
         jobs.retain(|_| numbers.next() == Some(number));
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use toml::Table;
 
-use super::manifest::load_manifest;
+use super::manifest::{get_dependency_path, load_manifest, load_standalone_manifest};
 use crate::files::read_text;
 use crate::workspace::list_library_sources;
 
@@ -113,13 +113,19 @@ fn find_other_use(stream: TokenStream, condition: &str) -> Option<usize> {
 
 /// Fails if the scenario feature `name` could change the role code of the package in `directory`.
 pub(super) fn verify_scenario_feature(directory: &Path, name: &str) -> Result<()> {
-    let manifest = load_manifest(directory)?;
+    let manifest = load_standalone_manifest(directory)?;
+    let is_default_alias = |dependency: &str| {
+        let path = (manifest.get("dependencies"))
+            .and_then(|entries| get_dependency_path(entries.get(dependency)?));
+        path.and_then(|path| load_manifest(path).ok())
+            .is_some_and(|other| list_entries(&other, "default").eq([name]))
+    };
     for entry in list_entries(&manifest, name) {
+        let is_forwarded = |(dependency, feature)| {
+            feature == name || feature == "default" && is_default_alias(dependency)
+        };
         ensure!(
-            entry == PAVANE_FEATURE
-                || entry
-                    .split_once('/')
-                    .is_some_and(|(_, feature)| feature == name),
+            entry == PAVANE_FEATURE || entry.split_once('/').is_some_and(is_forwarded),
             "{}/Cargo.toml: the scenario feature `{name}` enables `{entry}`, so the checker could run other code than the nodes; it may enable only `{PAVANE_FEATURE}` and `DEPENDENCY/{name}`",
             directory.display()
         );

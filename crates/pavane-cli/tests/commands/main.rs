@@ -11,6 +11,7 @@ mod mutation_results;
 mod resumption;
 mod running_builds;
 mod scenario_feature;
+mod selection;
 mod stale_builds;
 mod stored_results;
 mod stored_types;

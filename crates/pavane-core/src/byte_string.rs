@@ -15,6 +15,15 @@ const DECODE_STEP_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub struct ByteString(SmallVec<[u8; 24]>);
 
+impl ByteString {
+    /// Replaces the contents with `bytes`, and keeps the allocation.
+    #[inline]
+    pub fn assign_bytes(&mut self, bytes: &[u8]) {
+        self.0.clear();
+        self.0.extend_from_slice(bytes);
+    }
+}
+
 impl Clone for ByteString {
     #[inline]
     fn clone(&self) -> Self {

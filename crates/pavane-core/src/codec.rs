@@ -137,6 +137,7 @@ fn sort_items(text: &mut std::str::Chars) -> String {
 const LONG_LENGTH_MARKER: u32 = u32::MAX;
 
 /// Splits a slice that [`write_slice`] wrote off the start of `input`, without copying.
+#[inline]
 pub fn read_slice<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
     let length = match u32::deserialize(input)? {
         LONG_LENGTH_MARKER => usize::deserialize(input)?,
@@ -147,6 +148,7 @@ pub fn read_slice<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
 }
 
 /// Appends what `write` produces, preceded by its length, which is a `u32` below 4 GiB.
+#[inline]
 pub fn write_slice<R>(output: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> R) -> R {
     output.extend_from_slice(&[0; 4]);
     let start = output.len();

@@ -204,6 +204,28 @@ pub(crate) struct Environment {
     scratch: Vec<u8>,
 }
 
+/// Leaves room after a long slice, so that the fields behind it do not make the buffer copy it again.
+struct SlackWriter<'a>(&'a mut Vec<u8>);
+
+impl io::Write for SlackWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.0.capacity() - self.0.len() < bytes.len() {
+            self.0.reserve(bytes.len() + MAX_ARENA_PAYLOAD_BYTES);
+        }
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Environment {
     pub fn new(config: NodeConfig) -> Self {
         Self {
@@ -377,7 +399,7 @@ impl Environment {
     pub fn encode_payload<T: borsh::BorshSerialize + ?Sized>(&mut self, value: &T) -> Bytes {
         // Many small writes are much cheaper on a `Vec` than on a `BytesMut`.
         self.scratch.clear();
-        crate::encode_into(value, &mut self.scratch);
+        crate::encode_into(value, &mut SlackWriter(&mut self.scratch));
         self.take_payload()
     }
 

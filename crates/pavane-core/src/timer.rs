@@ -50,8 +50,9 @@ impl<K: Ord + Clone> Timers<K> {
     }
 
     fn set_deadline(&mut self, key: K, deadline: Duration) {
-        self.cancel(&key);
-        self.deadlines.insert(key.clone(), deadline);
+        if let Some(previous) = self.deadlines.insert(key.clone(), deadline) {
+            self.queue.remove(&(previous, key.clone()));
+        }
         self.queue.insert((deadline, key));
     }
 }

@@ -1,23 +1,20 @@
 //! How a change alters a store's contents, on the leader and on a follower.
 
-use crate::key_table::PREFETCH_KEY_COUNT;
+use crate::key_table::{KeyPrefetch, PREFETCH_KEY_COUNT};
 use crate::legacy_outcomes::LegacyOutcome;
 use crate::outcomes::{Link, RecordedOutcome};
-use crate::record::{Change, Payload, Record, read_change, write_payload};
+use crate::record::{Change, Payload, Record, read_change};
 use crate::{Contents, Entry, Location};
-use global_order::Decision;
+use global_order::{Decision, TransactionId};
 use smallvec::SmallVec;
 use std::io;
 
 impl Contents {
     /// Applies encoded changes in groups, and overlaps the cache misses of each group.
     pub(crate) fn apply_changes(&mut self, mut input: &[u8]) -> io::Result<()> {
-        let mut group = SmallVec::<[Change; PREFETCH_KEY_COUNT]>::new();
+        let mut group = Vec::new();
         while !input.is_empty() {
-            while !input.is_empty() && group.len() < PREFETCH_KEY_COUNT {
-                group.push(read_change(&mut input)?);
-            }
-            self.prefetch_changes(&group);
+            self.read_group(&mut input, &mut group)?;
             for change in group.drain(..) {
                 match self.is_restoring_parts && !matches!(change, Change::Converted(_)) {
                     true => self.apply_to_parts(change),
@@ -28,35 +25,55 @@ impl Contents {
         Ok(())
     }
 
-    fn prefetch_changes(&self, changes: &[Change]) {
-        let payloads = changes.iter().filter_map(|change| {
-            let Change::Commit { link, payload, .. } = change else {
-                return None;
-            };
-            if link.is_some() {
-                self.outcomes
-                    .queue
-                    .prefetch_bucket(payload.get_request_key());
+    /// Moves some changes from `input` to `group`, and starts to load what they touch.
+    fn read_group<'a>(&self, input: &mut &'a [u8], group: &mut Vec<Change<'a>>) -> io::Result<()> {
+        let (mut prefetch, mut ids) = (
+            self.table.begin_prefetch(),
+            SmallVec::<[_; PREFETCH_KEY_COUNT]>::new(),
+        );
+        group.reserve(PREFETCH_KEY_COUNT.min(input.len() / size_of::<Change>()));
+        while !input.is_empty() && group.len() < PREFETCH_KEY_COUNT {
+            let change = read_change(input)?;
+            match &change {
+                Change::Commit { payload, .. } => self.prefetch_payload(payload, &mut prefetch),
+                Change::Decision(decision, _) => ids.push(decision.id),
+                _ => {}
             }
-            Some(payload)
-        });
-        let attempts = changes.iter().filter_map(|change| match change {
-            Change::Decision(decision, _) => self.parts.get(&decision.id),
-            _ => None,
-        });
-        let single_entries =
-            payloads.flat_map(|payload| payload.iter_writes().map_while(Result::ok));
-        let part_entries = attempts
-            .flat_map(|attempt| &attempt.commit.writes)
-            .map(Entry::predict_entry);
-        self.table
-            .prefetch_entries(single_entries.chain(part_entries));
+            group.push(change);
+        }
+        self.prefetch_parts(ids.into_iter(), &mut prefetch);
+        Ok(())
+    }
+
+    #[inline]
+    fn prefetch_payload(&self, payload: &Payload, prefetch: &mut KeyPrefetch) {
+        (self.outcomes.queue).prefetch_bucket(payload.get_request_key(), &mut prefetch.lines);
+        for entry in payload.iter_writes().map_while(Result::ok) {
+            prefetch.add_key(entry.key);
+        }
+    }
+
+    /// Adds what the commit of the parts `ids` touches to `prefetch`, and starts its loads.
+    pub(crate) fn prefetch_parts(
+        &self,
+        ids: impl Iterator<Item = TransactionId>,
+        prefetch: &mut KeyPrefetch,
+    ) {
+        let parts = SmallVec::<[_; PREFETCH_KEY_COUNT]>::from_iter(
+            ids.filter_map(|id| self.parts.get(&id)),
+        );
+        (parts.iter()).for_each(|part| prefetch.lines.add_slice(part.get_bytes()));
+        prefetch.lines.start_loads();
+        for part in parts {
+            self.prefetch_payload(&part.decode_prefix().payload, prefetch);
+        }
+        prefetch.start_loads();
     }
 
     /// Applies only the effect of `change` on the parts.
     fn apply_to_parts(&mut self, change: Change) {
         match change {
-            Change::Prepare(id, attempt) => _ = self.parts.insert(id, *attempt),
+            Change::Prepare(id, part) => _ = self.parts.insert(id, part),
             Change::Decision(Decision { id, .. }, _) | Change::Other(Record::Abort(id)) => {
                 _ = self.parts.remove(&id)
             }
@@ -89,7 +106,7 @@ impl Contents {
     }
 
     #[inline]
-    fn apply_commit(
+    pub(crate) fn apply_commit(
         &mut self,
         location: Location,
         link: Option<Link>,
@@ -142,14 +159,11 @@ impl Contents {
             position,
             version,
         } = decision;
-        let attempt = self.parts.remove(&id).ok_or_else(|| {
+        let part = self.parts.remove(&id).ok_or_else(|| {
             io::Error::other(format!("the committed part {id:?} is not prepared"))
         })?;
-        let part = (attempt.get_part()).ok_or_else(|| {
-            io::Error::other(format!("the prepared attempt {id:?} is not a part"))
-        })?;
-        let mut bytes = Vec::with_capacity(2 * attempt.commit.count_log_bytes() as usize);
-        write_payload(&attempt.commit, version, &part.write_indices, &mut bytes);
+        let mut bytes = Vec::with_capacity(part.get_bytes().len());
+        (part.decode_prefix().payload).write_with_version(version, &mut bytes);
         self.apply_commit(
             Location::Position(position),
             link,

@@ -4,13 +4,17 @@
 //! own header. See journal/store-memory-layout.md.
 
 use crate::Entry;
-use pavane::prefetch_range;
+use pavane::{PrefetchBatch, prefetch_range};
 
 /// The version, the length of the key, and a byte that is the phase times `SLOT_STEP_BYTES` plus the
 /// length of the padding after the value.
 const HEADER_BYTES: usize = 8 + 2 + 1;
 const SLOT_STEP_BYTES: usize = 16;
 const MIN_PAGE_SLOT_COUNT: u32 = 32;
+/// The pages of a class double after this many of each size, so that their addresses stay in the cache and the
+/// last one wastes little.
+const DOUBLING_PAGE_COUNT: u32 = 16;
+const MAX_DOUBLING_COUNT: u32 = 4;
 /// The class of entries above 2 KiB, each of which is an allocation of its own.
 const LARGE_CLASS: u8 = 0;
 const MAX_SLOT_BYTES: usize = 2048;
@@ -21,6 +25,7 @@ const SMALL_STEP_BYTES: usize = SLOT_STEP_BYTES / 2;
 /// The classes that the smaller step adds.
 const EXTRA_CLASS_COUNT: usize = MAX_SMALL_SLOT_BYTES / SLOT_STEP_BYTES;
 
+#[inline]
 const fn get_slot_bytes(class: u8) -> usize {
     match class as usize * SMALL_STEP_BYTES {
         slot_bytes @ ..=MAX_SMALL_SLOT_BYTES => slot_bytes,
@@ -28,10 +33,11 @@ const fn get_slot_bytes(class: u8) -> usize {
     }
 }
 
-/// Returns the number of slots in a page of `class`. They nearly fill a power of two, because an
+/// Returns the number of slots in the first page of `class`. They nearly fill a power of two, because an
 /// allocator rounds other sizes up by as much as a quarter.
+#[inline]
 fn count_page_slots(class: u8) -> u32 {
-    const COUNTS: [u8; 256] = {
+    static COUNTS: [u8; 256] = {
         let (mut counts, mut class) = ([1; 256], 1u32);
         while class < 256 {
             let slot_bytes = get_slot_bytes(class as u8) as u32;
@@ -56,28 +62,44 @@ impl Handle {
     /// The number of low bits that [`Self::to_bits`] sets and [`Self::from_bits`] reads.
     pub const BITS: u32 = u8::BITS + u32::BITS;
 
+    #[inline]
     fn new(class: u8, index: u32) -> Self {
         Self { class, index }
     }
 
+    #[inline]
     pub fn from_bits(bits: u64) -> Self {
         Self::new((bits >> u32::BITS) as u8, bits as u32)
     }
 
+    #[inline]
     pub fn to_bits(self) -> u64 {
         u64::from(self.class) << u32::BITS | u64::from(self.index)
     }
 
-    /// Returns the index of its page, and its byte offset there.
-    fn locate_slot(self) -> (usize, usize) {
-        let slot_count = count_page_slots(self.class);
-        let (page_index, slot_index) = (self.index / slot_count, self.index % slot_count);
+    /// Returns the index of its page, its byte offset there, and the slot count of that page.
+    #[inline(always)]
+    fn locate_slot(self) -> (usize, usize, u32) {
+        if self.class == LARGE_CLASS {
+            return (self.index as usize, 0, 1);
+        }
+        let unit_slot_count = count_page_slots(self.class);
+        let unit_index = self.index / unit_slot_count;
+        let doubling_count = ((unit_index / DOUBLING_PAGE_COUNT) | 1)
+            .ilog2()
+            .min(MAX_DOUBLING_COUNT);
+        let (page_offset, slot_count) = (
+            unit_index >> doubling_count,
+            unit_slot_count << doubling_count,
+        );
         (
-            page_index as usize,
-            slot_index as usize * self.get_slot_bytes(),
+            (doubling_count * DOUBLING_PAGE_COUNT + page_offset) as usize,
+            (self.index - page_offset * slot_count) as usize * self.get_slot_bytes(),
+            slot_count,
         )
     }
 
+    #[inline]
     fn get_slot_bytes(self) -> usize {
         get_slot_bytes(self.class)
     }
@@ -112,6 +134,7 @@ pub struct Arena {
 }
 
 /// Returns the class of the slots that fit `entry`, and the bytes that it takes.
+#[inline]
 fn classify_entry(entry: Entry) -> (u8, usize) {
     let length = HEADER_BYTES + entry.count_bytes();
     let class = match length {
@@ -123,9 +146,9 @@ fn classify_entry(entry: Entry) -> (u8, usize) {
 }
 
 impl Arena {
-    #[inline]
+    #[inline(always)]
     fn get_slot(&self, handle: Handle) -> &[u8] {
-        let (page_index, offset) = handle.locate_slot();
+        let (page_index, offset, _) = handle.locate_slot();
         let page = &self.classes[usize::from(handle.class)].pages[page_index];
         if handle.class == LARGE_CLASS {
             page
@@ -134,9 +157,9 @@ impl Arena {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_slot_mut(&mut self, handle: Handle) -> &mut [u8] {
-        let (page_index, offset) = handle.locate_slot();
+        let (page_index, offset, _) = handle.locate_slot();
         let page = &mut self.classes[usize::from(handle.class)].pages[page_index];
         if handle.class == LARGE_CLASS {
             page
@@ -145,7 +168,7 @@ impl Arena {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_entry(&self, handle: Handle) -> Entry<'_> {
         let (header, rest) = self
             .get_slot(handle)
@@ -166,31 +189,19 @@ impl Arena {
         self.get_slot(handle)[HEADER_BYTES - 1] / SLOT_STEP_BYTES as u8
     }
 
-    /// Returns the free slot that [`Self::store_entry`] would take now, if it would take one.
-    pub fn predict_slot(&self, entry: Entry, previous: Option<Handle>) -> Option<Handle> {
-        let class_index = classify_entry(entry).0;
-        if previous.is_some_and(|handle| handle.class == class_index) {
-            return None;
+    /// Starts to load the first `byte_count` bytes of each slot.
+    #[inline]
+    pub fn prefetch_slots(&self, handles: &[Handle], byte_count: usize, batch: &mut PrefetchBatch) {
+        for &handle in handles {
+            let slot = self.get_slot(handle);
+            batch.add_range(slot.as_ptr(), slot.len().min(byte_count));
         }
-        let class = self.classes.get(usize::from(class_index))?;
-        let index = *class.free_indices.last()?;
-        (index < class.slot_count).then(|| Handle::new(class_index, index))
+        batch.start_loads();
     }
 
-    /// Starts to load the address that [`Self::prefetch_slot`] reads.
-    pub fn prefetch_page_address(&self, handle: Handle) {
-        let pages = &self.classes[usize::from(handle.class)].pages;
-        prefetch_range(pages.as_ptr().wrapping_add(handle.locate_slot().0), 1);
-    }
-
-    pub fn prefetch_slot(&self, handle: Handle) {
-        let slot = self.get_slot(handle);
-        prefetch_range(slot.as_ptr(), slot.len());
-    }
-
-    /// Starts to load the first bytes of a slot, which hold most keys.
-    pub fn prefetch_key(&self, handle: Handle) {
-        prefetch_range(self.get_slot(handle).as_ptr(), 64);
+    /// Starts to load the first bytes of each slot, which hold most keys.
+    pub fn prefetch_keys(&self, handles: &[Handle]) {
+        self.prefetch_slots(handles, 64, &mut PrefetchBatch::default());
     }
 
     /// Divides all slots into ranges of at most `slot_count`.
@@ -219,6 +230,7 @@ impl Arena {
     }
 
     /// Stores `entry`, in the slot of `previous` if that has the right size.
+    #[inline]
     pub fn store_entry(&mut self, entry: Entry, phase: u8, previous: Option<Handle>) -> Handle {
         let (class, length) = classify_entry(entry);
         let is_reusable = |handle: &Handle| handle.class == class && class != LARGE_CLASS;
@@ -248,19 +260,28 @@ impl Arena {
             class.slot_count - 1
         });
         let handle = Handle::new(class_index, index);
-        let page_index = handle.locate_slot().0;
+        let (page_index, _, slot_count) = handle.locate_slot();
         if page_index == class.pages.len() {
-            class.pages.push(
-                vec![0; count_page_slots(class_index) as usize * handle.get_slot_bytes()].into(),
-            );
+            class
+                .pages
+                .push(vec![0; slot_count as usize * handle.get_slot_bytes()].into());
         }
         if class_index == LARGE_CLASS {
             class.pages[page_index] = vec![0; length].into();
+        } else if let Some(&index) = class
+            .free_indices
+            .last()
+            .filter(|&&index| index < class.slot_count)
+        {
+            // The next entry of this class takes that slot, unless another is freed first.
+            let slot = self.get_slot(Handle::new(class_index, index));
+            prefetch_range(slot.as_ptr(), slot.len());
         }
         handle
     }
 
     /// A call of [`Self::compact_class`] should follow.
+    #[inline]
     pub fn free_slot(&mut self, handle: Handle) {
         let class_index = usize::from(handle.class);
         self.classes[class_index].free_indices.push(handle.index);
@@ -274,6 +295,7 @@ impl Arena {
 
     /// Shrinks the class of `handle` if an eighth of it is free. That may move one entry: the result then
     /// holds the old and the new handle of that entry.
+    #[inline]
     pub fn compact_class(&mut self, handle: Handle) -> Option<(Handle, Handle)> {
         let (class_index, mut moved) = (usize::from(handle.class), None);
         while moved.is_none()
@@ -286,6 +308,7 @@ impl Arena {
         moved
     }
 
+    #[cold]
     fn remove_last_slot(&mut self, class_index: u8) -> Option<(Handle, Handle)> {
         let last = Handle::new(
             class_index,
@@ -294,9 +317,8 @@ impl Arena {
         let contents = (self.get_entry(last).version > 0).then(|| self.get_slot(last).to_vec());
         let class = &mut self.classes[usize::from(class_index)];
         class.slot_count -= 1;
-        class
-            .pages
-            .truncate(class.slot_count.div_ceil(count_page_slots(class_index)) as usize);
+        let (page_index, offset, _) = last.locate_slot();
+        class.pages.truncate(page_index + usize::from(offset > 0));
         let Some(contents) = contents else {
             class.free_count -= 1;
             return None;
@@ -316,5 +338,34 @@ impl Arena {
             .flat_map(|class| &class.pages)
             .map(|page| page.len())
             .sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn consecutive_slots_fill_each_page_before_the_next() {
+        for class in [
+            LARGE_CLASS,
+            2,
+            17,
+            classify_entry(Entry::create_absent(&[0; 2030])).0,
+        ] {
+            let (mut page_index, mut slot_index) = (0, 0);
+            for handle in (0..40_000).map(|index| Handle::new(class, index)) {
+                let (actual_index, offset, slot_count) = handle.locate_slot();
+                assert_eq!(
+                    (actual_index, offset),
+                    (page_index, slot_index * handle.get_slot_bytes())
+                );
+                assert!(
+                    slot_count <= count_page_slots(class).max(handle.index / DOUBLING_PAGE_COUNT)
+                );
+                slot_index = (slot_index + 1) % slot_count as usize;
+                page_index += usize::from(slot_index == 0);
+            }
+        }
     }
 }

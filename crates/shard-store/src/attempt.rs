@@ -79,6 +79,7 @@ impl Attempt {
     }
 
     /// Returns the description of the part, if this is a prepare.
+    #[inline]
     pub fn get_part(&self) -> Option<&Part> {
         match &self.action {
             Action::Prepare(part) => Some(part),
@@ -96,6 +97,7 @@ impl Attempt {
     }
 
     /// Whether this shard records the outcome.
+    #[inline]
     pub fn is_home(&self) -> bool {
         self.get_part().is_none_or(|part| part.is_home)
     }

@@ -8,7 +8,7 @@ use crate::forgotten::{Block, LegacyFloors};
 use crate::history::{History, iter_pairs};
 use crate::key_table::PREFETCH_KEY_COUNT;
 use crate::outcomes::{ClientKey, RecordedOutcome, RequestKey};
-use crate::parts::{read_part, write_part};
+use crate::parts::read_part;
 use crate::record::convert_legacy_payload;
 use crate::{Contents, Entry, Payload, Store};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -191,9 +191,9 @@ impl Contents {
     /// Writes the first part from the id `start` on, and returns the stage after it.
     fn write_next_part(&self, start: TransactionId, output: &mut Vec<u8>) -> Stage {
         let mut parts = self.parts.range(start..);
-        if let Some((_, attempt)) = parts.next() {
+        if let Some((_, part)) = parts.next() {
             encode_into(&Element::Part, output);
-            write_part(attempt, output);
+            output.extend_from_slice(part.get_bytes());
         }
         if let Some((&start, _)) = parts.next() {
             return Stage::Parts { start };
@@ -416,7 +416,9 @@ impl Contents {
             *input = rest;
             entries.push(Entry::read_entry(input)?);
         }
-        self.table.prefetch_entries(entries.iter().copied());
+        let mut prefetch = self.table.begin_prefetch();
+        entries.iter().for_each(|entry| prefetch.add_key(entry.key));
+        prefetch.start_loads();
         for entry in entries {
             self.table.set_entry(entry, self.get_due_phase(), |_, _| ());
         }

@@ -3,7 +3,7 @@
 use crate::outcomes::{ClientKey, RecordedOutcome, RequestKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::{HashTable, hash_table::Entry};
-use pavane::prefetch_value;
+use pavane::PrefetchBatch;
 use std::io;
 
 /// A rehash, an eviction and an element of a checkpoint each read one partition.
@@ -63,6 +63,7 @@ impl Clients {
         self.partitions.iter().map(HashTable::len).sum()
     }
 
+    #[inline]
     pub fn find_record(&self, client_key: ClientKey) -> Option<&ClientRecord> {
         let partition = self.partitions.get(find_partition(client_key))?;
         let is_match = |record: &ClientRecord| record.floor.key.client_key == client_key;
@@ -70,11 +71,12 @@ impl Clients {
     }
 
     /// Starts to load the record that [`Self::find_record`] is most likely to read.
-    pub fn prefetch_floor(&self, client_key: ClientKey) {
+    #[inline]
+    pub fn prefetch_floor(&self, client_key: ClientKey, batch: &mut PrefetchBatch) {
         if let Some(partition) = self.partitions.get(find_partition(client_key))
             && let Some(record) = partition.find(hash_key(client_key), |_| true)
         {
-            prefetch_value(record);
+            batch.add_value(record);
         }
     }
 

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 type Pair = (u64, Option<u64>);
 type Pairs = SmallVec<[Pair; 4]>;
 
+#[inline]
 fn hash_pairs(pairs: &[Pair], seed: u64) -> u64 {
     pairs.iter().fold(seed, |hash, &(key_hash, value)| {
         let words = [hash, key_hash, value.is_some().into(), value.unwrap_or(0)];
@@ -19,6 +20,9 @@ fn hash_pairs(pairs: &[Pair], seed: u64) -> u64 {
 /// Hashes the last write to each key, in the order of the keys' hashes.
 pub fn hash_writes(writes: &[Write]) -> u64 {
     let hash_write = |write: &Write| (xxh3_64(&write.key), write.value.as_deref().map(xxh3_64));
+    if let [write] = writes {
+        return hash_pairs(&[hash_write(write)], 0);
+    }
     let mut pairs: Pairs = writes.iter().rev().map(hash_write).collect();
     pairs.sort_by_key(|pair| pair.0);
     pairs.dedup_by_key(|pair| pair.0);
@@ -31,9 +35,12 @@ impl Commit {
     pub fn hash_content(&self) -> u64 {
         let hash_condition =
             |condition: &Condition| (xxh3_64_with_seed(&condition.key, 1), condition.version);
-        let mut pairs: Pairs = self.conditions.iter().map(hash_condition).collect();
-        pairs.sort_unstable();
-        pairs.dedup();
+        let mut pairs = Pairs::new();
+        if !self.conditions.is_empty() {
+            pairs.extend(self.conditions.iter().map(hash_condition));
+            pairs.sort_unstable();
+            pairs.dedup();
+        }
         shorten_hash(hash_pairs(&pairs, hash_writes(&self.writes)))
     }
 }

@@ -27,6 +27,7 @@ pub fn check_key(key: &[u8]) -> io::Result<&[u8]> {
 
 impl<'a> Entry<'a> {
     /// Returns the entry of a key that has no value.
+    #[inline]
     pub fn create_absent(key: &'a [u8]) -> Self {
         Self {
             version: 0,
@@ -53,12 +54,30 @@ impl<'a> Entry<'a> {
         })
     }
 
+    /// Appends the Borsh encoding, with fewer writes than the derived one.
+    #[inline]
+    pub fn write_entry(self, output: &mut Vec<u8>) {
+        let header = u128::from(self.version) | u128::from(self.key.len() as u32) << u64::BITS;
+        output.extend_from_slice(&header.to_le_bytes()[..size_of::<u64>() + size_of::<u32>()]);
+        output.extend_from_slice(self.key);
+        output.extend_from_slice(&(self.value.len() as u32).to_le_bytes());
+        output.extend_from_slice(self.value);
+    }
+
+    /// Returns the length of [`Self::write_entry`].
+    #[inline]
+    pub fn count_encoded_bytes(self) -> usize {
+        size_of::<u64>() + 2 * size_of::<u32>() + self.count_bytes()
+    }
+
     /// Returns the version, or `None` if the key is absent.
+    #[inline]
     pub fn get_version(self) -> Option<u64> {
         (self.version > 0).then_some(self.version)
     }
 
     /// Returns the length of the key and the value.
+    #[inline]
     pub fn count_bytes(self) -> usize {
         self.key.len() + self.value.len()
     }

@@ -15,7 +15,7 @@ pub const SAMPLE: &[u8] = include_bytes!("format_sample.bin");
 pub const CONTENTS_HASH: u64 = 16_107_279_145_396_454_111;
 
 /// Declares that the [`SOURCES`] with this hash read all stored data as the earlier releases did.
-pub const COMPATIBLE_SOURCE_HASH: u64 = 1_564_471_464_163_974_614;
+pub const COMPATIBLE_SOURCE_HASH: u64 = 16_689_198_540_738_153_196;
 
 /// Every other file of this crate, apart from its tests.
 pub const SOURCES: &[&str] = &[
@@ -76,7 +76,8 @@ pub fn hash_contents(store: &Store) -> u64 {
         let outcome = outcomes.find_outcome(&fragment.entry.client_id, fragment.entry.request_id);
         encode_into(&(fragment, outcome.ok()), output);
     }
-    for (id, attempt) in store.get_parts() {
+    for (id, part) in store.get_parts() {
+        let attempt = part.decode_attempt();
         encode_into(&(id, &attempt.commit, attempt.get_part()), output);
     }
     xxh3_64(output)

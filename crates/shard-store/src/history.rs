@@ -1,6 +1,6 @@
 //! Byte strings under increasing numbers, retained from a movable start.
 
-use crate::Payload;
+use crate::{Entry, Payload};
 use borsh::{BorshDeserialize, BorshSerialize};
 use global_order::Run;
 use pavane::{encode_into, prefetch_range, read_slice};
@@ -80,18 +80,20 @@ impl History {
     }
 
     /// Appends `payload` under a `number` above all earlier ones.
+    #[inline]
     pub fn push(&mut self, number: u64, payload: &[u8]) {
         self.open_payload(number, payload.len())
             .extend_from_slice(payload);
     }
 
-    /// Like [`Self::push`], with the encoding of `value`.
-    pub fn push_encoded(&mut self, number: u64, value: &impl BorshSerialize) {
-        let length = borsh::object_length(value).expect("the value has an encoding");
-        encode_into(value, self.open_payload(number, length));
+    /// Like [`Self::push`], with the encoding of `entry`.
+    #[inline]
+    pub fn push_entry(&mut self, number: u64, entry: Entry) {
+        entry.write_entry(self.open_payload(number, entry.count_encoded_bytes()));
     }
 
     /// Returns the buffer to which the caller must append `payload_length` bytes.
+    #[inline]
     fn open_payload(&mut self, number: u64, payload_length: usize) -> &mut Vec<u8> {
         let length = HEADER_BYTES + payload_length;
         self.byte_count += length;
@@ -100,35 +102,44 @@ impl History {
             .back()
             .is_none_or(|segment| segment.bytes.len() + length > SEGMENT_BYTES)
         {
-            if let Some(full) = self
-                .segments
-                .back_mut()
-                .filter(|full| full.bytes.len() < SEGMENT_BYTES * 7 / 8)
-            {
-                full.bytes.shrink_to_fit();
-                full.is_reusable = false;
-            }
-            let capacity = if self.segments.is_empty() {
-                length
-            } else {
-                length.max(SEGMENT_BYTES)
-            };
-            let spare = (capacity == SEGMENT_BYTES).then(|| self.spare_buffers.pop());
-            let mut bytes = spare.flatten().unwrap_or_default();
-            bytes.reserve_exact(capacity);
-            self.segments.push_back(Segment {
-                first_number: number,
-                last_number: number,
-                bytes,
-                is_reusable: capacity == SEGMENT_BYTES,
-            });
+            self.add_segment(number, length);
         }
         let segment = self.segments.back_mut().expect("a segment has room");
         segment.last_number = number;
         let end = segment.bytes.as_ptr_range().end;
         prefetch_range(end.wrapping_add(PREFETCH_DISTANCE_BYTES), length);
-        encode_into(&(number, payload_length as u32), &mut segment.bytes);
+        let header = u128::from(number) | u128::from(payload_length as u32) << u64::BITS;
+        segment
+            .bytes
+            .extend_from_slice(&header.to_le_bytes()[..HEADER_BYTES]);
         &mut segment.bytes
+    }
+
+    /// Begins a segment whose first pair has this `number` and `length`.
+    #[cold]
+    fn add_segment(&mut self, number: u64, length: usize) {
+        if let Some(full) = self
+            .segments
+            .back_mut()
+            .filter(|full| full.bytes.len() < SEGMENT_BYTES * 7 / 8)
+        {
+            full.bytes.shrink_to_fit();
+            full.is_reusable = false;
+        }
+        let capacity = if self.segments.is_empty() {
+            length
+        } else {
+            length.max(SEGMENT_BYTES)
+        };
+        let spare = (capacity == SEGMENT_BYTES).then(|| self.spare_buffers.pop());
+        let mut bytes = spare.flatten().unwrap_or_default();
+        bytes.reserve_exact(capacity);
+        self.segments.push_back(Segment {
+            first_number: number,
+            last_number: number,
+            bytes,
+            is_reusable: capacity == SEGMENT_BYTES,
+        });
     }
 
     /// Replaces the payload under `number`, if it is held.

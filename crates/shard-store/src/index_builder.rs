@@ -121,10 +121,7 @@ fn sort_range(arena: &Arena, handles: &[Handle]) -> Vec<IndexPage> {
     // Each slot is on another page of memory, so the keys are copied together first.
     let (mut bytes, mut ranges) = (Vec::new(), Vec::with_capacity(handles.len()));
     for group in handles.chunks(PREFETCH_KEY_COUNT) {
-        group
-            .iter()
-            .for_each(|&handle| arena.prefetch_page_address(handle));
-        group.iter().for_each(|&handle| arena.prefetch_key(handle));
+        arena.prefetch_keys(group);
         for &handle in group {
             let start = bytes.len();
             bytes.extend_from_slice(arena.get_entry(handle).key);

@@ -7,8 +7,7 @@ use crate::index_builder::IndexBuilder;
 use crate::key_index::KeyIndex;
 use crate::partition::{PARTITION_COUNT, Partition, get_partition_index};
 use crate::replay_queue::ReplayQueue;
-use pavane::WorkerPool;
-use smallvec::SmallVec;
+use pavane::{PrefetchBatch, WorkerPool};
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,64 +44,98 @@ pub struct KeyTable {
     byte_count: usize,
 }
 
-impl KeyTable {
-    /// Returns the entry of `key`, which may be an absent one.
-    pub fn get_entry<'a>(&'a self, key: &'a [u8]) -> Entry<'a> {
-        (self.find_slot(key)).map_or(Entry::create_absent(key), |handle| {
-            self.arena.get_entry(handle)
-        })
+struct FoundEntry<'a> {
+    /// In the partition of its key.
+    bucket_index: usize,
+    handle: Handle,
+    entry: Entry<'a>,
+}
+
+/// Loads the entries of keys that are about to be read or written.
+///
+/// An access takes two dependent cache misses: the bucket and the slot.
+/// One loop starts each of them for a group of keys, so a group waits about as long as one key.
+pub struct KeyPrefetch<'a> {
+    table: &'a KeyTable,
+    /// The buckets, and whatever else the caller loads with them.
+    pub lines: PrefetchBatch,
+    hashes: [u64; PREFETCH_KEY_COUNT],
+    key_count: usize,
+}
+
+impl KeyPrefetch<'_> {
+    #[inline]
+    pub fn add_key(&mut self, key: &[u8]) {
+        if self.table.is_queuing {
+            return;
+        }
+        let hash = xxh3_64(key);
+        self.table.partitions[get_partition_index(hash)].prefetch_bucket(hash, &mut self.lines);
+        self.hashes[self.key_count] = hash;
+        self.key_count += 1;
+        if self.key_count == PREFETCH_KEY_COUNT {
+            self.start_loads();
+        }
     }
 
+    /// Must follow the last key.
+    pub fn start_loads(&mut self) {
+        self.lines.start_loads();
+        let (mut handles, mut handle_count) = ([Handle::from_bits(0); PREFETCH_KEY_COUNT], 0);
+        for &hash in &self.hashes[..std::mem::take(&mut self.key_count)] {
+            let partition = &self.table.partitions[get_partition_index(hash)];
+            if let Some((_, handle)) = partition.find_handle(hash, |_| true) {
+                handles[handle_count] = handle;
+                handle_count += 1;
+            }
+        }
+        (self.table.arena).prefetch_slots(&handles[..handle_count], usize::MAX, &mut self.lines);
+    }
+}
+
+impl KeyTable {
+    /// Returns the entry of `key`, which may be an absent one.
     #[inline]
+    pub fn get_entry<'a>(&'a self, key: &'a [u8]) -> Entry<'a> {
+        let entry = match self.replay_queue.is_empty() {
+            true => self.find_entry(xxh3_64(key), key).map(|found| found.entry),
+            false => self
+                .find_slot(key)
+                .map(|handle| self.arena.get_entry(handle)),
+        };
+        entry.unwrap_or(Entry::create_absent(key))
+    }
+
     fn find_slot(&self, key: &[u8]) -> Option<Handle> {
         let hash = xxh3_64(key);
         (self.replay_queue.find_write(&self.arena, hash, key))
-            .unwrap_or_else(|| Some(self.find_handle(hash, key)?.1))
+            .unwrap_or_else(|| Some(self.find_entry(hash, key)?.handle))
     }
 
-    /// Returns the index of the bucket of `key` in its partition, and its handle.
+    /// It omits the effect of queued writes.
+    #[inline(always)]
+    fn find_entry(&self, hash: u64, key: &[u8]) -> Option<FoundEntry<'_>> {
+        let mut entry = Entry::create_absent(&[]);
+        let (bucket_index, handle) =
+            self.partitions[get_partition_index(hash)].find_handle(hash, |handle| {
+                entry = self.arena.get_entry(handle);
+                entry.key == key
+            })?;
+        Some(FoundEntry {
+            bucket_index,
+            handle,
+            entry,
+        })
+    }
+
+    /// Returns an empty set of keys to prefetch.
     #[inline]
-    fn find_handle(&self, hash: u64, key: &[u8]) -> Option<(usize, Handle)> {
-        self.partitions[get_partition_index(hash)]
-            .find_handle(hash, |handle| self.arena.get_entry(handle).key == key)
-    }
-
-    /// Starts to load what storing `entries` will touch. An absent entry stands for a lookup.
-    ///
-    /// An access takes three dependent cache misses: the bucket, the address of the page, and the slot.
-    /// Each loop here starts one of them for a group of keys, so a group waits about as long as one key.
-    pub fn prefetch_entries<'a>(&self, entries: impl Iterator<Item = Entry<'a>>) {
-        if self.is_queuing {
-            return;
-        }
-        let mut group = SmallVec::<[(u64, Entry); PREFETCH_KEY_COUNT]>::new();
-        for entry in entries {
-            let hash = xxh3_64(entry.key);
-            self.partitions[get_partition_index(hash)].prefetch_bucket(hash);
-            group.push((hash, entry));
-            if group.len() == PREFETCH_KEY_COUNT {
-                self.prefetch_slots(&group);
-                group.clear();
-            }
-        }
-        self.prefetch_slots(&group);
-    }
-
-    fn prefetch_slots(&self, group: &[(u64, Entry)]) {
-        let mut handles = SmallVec::<[Handle; 2 * PREFETCH_KEY_COUNT]>::new();
-        for &(hash, entry) in group {
-            let found = self.partitions[get_partition_index(hash)].find_handle(hash, |_| true);
-            let previous = found.map(|pair| pair.1);
-            let next = entry
-                .get_version()
-                .and_then(|_| self.arena.predict_slot(entry, previous));
-            for handle in [previous, next].into_iter().flatten() {
-                self.arena.prefetch_page_address(handle);
-                handles.push(handle);
-            }
-        }
-        for &handle in &handles {
-            self.arena.prefetch_slot(handle);
+    pub fn begin_prefetch(&self) -> KeyPrefetch<'_> {
+        KeyPrefetch {
+            table: self,
+            lines: PrefetchBatch::default(),
+            hashes: [0; PREFETCH_KEY_COUNT],
+            key_count: 0,
         }
     }
 
@@ -118,7 +151,13 @@ impl KeyTable {
         } else if !self.replay_queue.is_empty() {
             self.flush_queue(WorkerPool::default());
         }
-        let found = self.find_handle(hash, entry.key);
+        let found = self.find_entry(hash, entry.key);
+        match &found {
+            Some(found) => observe(found.entry, self.arena.get_phase(found.handle)),
+            None => observe(Entry::create_absent(entry.key), 0),
+        }
+        let found =
+            found.map(|found| (found.bucket_index, found.handle, found.entry.count_bytes()));
         let partition = &mut self.partitions[get_partition_index(hash)];
         let index = match &mut self.index {
             IndexState::Current(index) => Some(index),
@@ -128,8 +167,7 @@ impl KeyTable {
             }
         };
         self.byte_count += entry.get_version().map_or(0, |_| entry.count_bytes());
-        let Some((bucket_index, previous)) = found else {
-            observe(Entry::create_absent(entry.key), 0);
+        let Some((bucket_index, previous, previous_bytes)) = found else {
             if entry.get_version().is_some() {
                 partition.insert_handle(hash, self.arena.store_entry(entry, phase, None));
                 if let Some(index) = index {
@@ -138,9 +176,7 @@ impl KeyTable {
             }
             return;
         };
-        let previous_entry = self.arena.get_entry(previous);
-        self.byte_count -= previous_entry.count_bytes();
-        observe(previous_entry, self.arena.get_phase(previous));
+        self.byte_count -= previous_bytes;
         if entry.get_version().is_some() {
             let handle = self.arena.store_entry(entry, phase, Some(previous));
             if handle == previous {
@@ -157,6 +193,7 @@ impl KeyTable {
         self.compact_class(previous);
     }
 
+    #[inline]
     fn compact_class(&mut self, freed_handle: Handle) {
         if let Some((old_handle, new_handle)) = self.arena.compact_class(freed_handle) {
             let hash = xxh3_64(self.arena.get_entry(new_handle).key);
@@ -193,12 +230,7 @@ impl KeyTable {
         let queue = std::mem::take(&mut self.replay_queue);
         let unused_handles = queue.apply_writes(&mut self.partitions[..], &self.arena, pool);
         for group in unused_handles.chunks(PREFETCH_KEY_COUNT) {
-            group
-                .iter()
-                .for_each(|&handle| self.arena.prefetch_page_address(handle));
-            group
-                .iter()
-                .for_each(|&handle| self.arena.prefetch_key(handle));
+            self.arena.prefetch_keys(group);
             for &handle in group {
                 self.byte_count -= self.arena.get_entry(handle).count_bytes();
                 self.arena.free_slot(handle);
@@ -260,7 +292,9 @@ impl KeyTable {
     /// returns false.
     pub fn visit_entries<'a>(&'a self, start: &[u8], mut visit: impl FnMut(Entry<'a>, u8) -> bool) {
         let mut visit_group = |keys: &mut Vec<Key>| {
-            self.prefetch_entries(keys.iter().map(|key| Entry::create_absent(key)));
+            let mut prefetch = self.begin_prefetch();
+            keys.iter().for_each(|key| prefetch.add_key(key));
+            prefetch.start_loads();
             keys.drain(..).all(|key| {
                 let handle = self
                     .find_slot(&key)

@@ -43,7 +43,7 @@ pub use content_hash::combine_hashes;
 pub use entry::Entry;
 pub use history::History;
 pub use outcomes::RequestStatus;
-pub use parts::LegacyPart;
+pub use parts::{LegacyPart, PreparedPart};
 pub use pavane::ByteString;
 pub use record::Payload;
 pub use retries::{RequestContent, RetryLimits};
@@ -59,11 +59,11 @@ pub use types::{
 pub use views::{CommitView, ConditionView, WriteView};
 
 use global_order::{Decision, Run, TransactionId};
-use key_table::KeyTable;
+use key_table::{KeyPrefetch, KeyTable};
 use legacy_outcomes::LegacyOutcomes;
 use outcomes::{Outcomes, RequestKey};
 use pavane::{Durable, UndoMethod, WorkerPool, encode_into};
-use record::{Change, Record, read_change, write_commit, write_decision, write_payload};
+use record::{Change, PREPARE_TAG, Record, write_commit, write_decision, write_payload};
 use std::{collections::BTreeMap, io, ops::Range};
 use undo::UndoBuffer;
 
@@ -127,7 +127,7 @@ struct Contents {
     outcomes: Outcomes,
     /// Empty once [`Store::migrate_outcomes`] has run.
     legacy_outcomes: LegacyOutcomes,
-    parts: BTreeMap<TransactionId, Attempt>,
+    parts: BTreeMap<TransactionId, PreparedPart>,
     /// Whether a rebuild has yet to get all parts. A decision may name one that is missing, so until
     /// then only the parts follow the changes, and the passes restore the rest.
     is_restoring_parts: bool,
@@ -149,8 +149,40 @@ pub struct Store {
     identity: pavane::ValueIdentity,
 }
 
+/// The result of [`Store::begin_prefetch`].
+pub struct Prefetch<'a> {
+    keys: KeyPrefetch<'a>,
+    outcomes: &'a Outcomes,
+}
+
+impl Prefetch<'_> {
+    /// Adds a read or a write of `key`.
+    #[inline]
+    pub fn add_key(&mut self, key: &[u8]) {
+        self.keys.add_key(key);
+    }
+
+    /// Adds the lookup and the recording of the outcome of a request.
+    #[inline]
+    pub fn add_request(&mut self, client_id: &[u8], request_id: u64) {
+        let key = RequestKey::new(client_id, request_id);
+        self.outcomes
+            .queue
+            .prefetch_bucket(key, &mut self.keys.lines);
+        self.outcomes
+            .clients
+            .prefetch_floor(key.client_key, &mut self.keys.lines);
+    }
+
+    /// Must follow the last operation.
+    pub fn start_loads(&mut self) {
+        self.keys.start_loads();
+    }
+}
+
 impl Store {
     /// Returns the entry of `key`, which may be an absent one.
+    #[inline]
     pub fn get_entry<'a>(&'a self, key: &'a [u8]) -> Entry<'a> {
         self.contents.table.get_entry(key)
     }
@@ -171,6 +203,7 @@ impl Store {
     }
 
     /// Returns the approximate size of the commits in memory.
+    #[inline]
     pub fn get_history_bytes(&self) -> usize {
         self.contents.singles.get_byte_count() + self.contents.transactions.get_byte_count()
     }
@@ -188,27 +221,19 @@ impl Store {
         .sum()
     }
 
-    /// Overlaps the cache misses of coming lookups of `keys`, and of running `commits`.
-    pub fn prefetch_batch(&self, keys: &[Key], commits: &[Commit]) {
-        let Outcomes { queue, clients, .. } = &self.contents.outcomes;
-        let requests =
-            (commits.iter()).map(|commit| RequestKey::new(&commit.client_id, commit.request_id));
-        for key in requests.clone() {
-            queue.prefetch_bucket(key);
-            clients.prefetch_floor(key.client_key);
+    /// Returns an empty set of coming operations, whose cache misses it overlaps.
+    #[inline]
+    pub fn begin_prefetch(&self) -> Prefetch<'_> {
+        Prefetch {
+            keys: self.contents.table.begin_prefetch(),
+            outcomes: &self.contents.outcomes,
         }
-        let conditions = commits.iter().flat_map(|commit| &commit.conditions);
-        let read_keys = keys
-            .iter()
-            .chain(conditions.map(|condition| &condition.key));
-        let writes = commits
-            .iter()
-            .flat_map(|commit| &commit.writes)
-            .map(Entry::predict_entry);
-        self.contents
-            .table
-            .prefetch_entries(read_keys.map(|key| Entry::create_absent(key)).chain(writes));
-        requests.for_each(|key| queue.prefetch_element(key));
+    }
+
+    /// Overlaps the cache misses of appending the parts that `decisions` commit.
+    pub fn prefetch_decisions(&self, decisions: &[Decision]) {
+        let ids = decisions.iter().map(|decision| decision.id);
+        (self.contents).prefetch_parts(ids, &mut self.contents.table.begin_prefetch());
     }
 
     /// Calls `visit` with each entry from the key `start` on, in order, until it returns false.
@@ -248,6 +273,7 @@ impl Store {
     }
 
     /// Returns the size of the replaced entries that the current batch may still copy.
+    #[inline]
     pub fn get_spare_undo_bytes(&self) -> usize {
         (self.undo.as_ref()).map_or(undo::MAX_UNDO_BYTES, UndoBuffer::get_spare_bytes)
     }
@@ -274,12 +300,12 @@ impl Store {
             Append::Single {
                 commit, version, ..
             } => {
-                let start = self.changes.len();
-                write_commit(location, link, &mut self.changes, |output| {
+                let start = write_commit(location, link, &mut self.changes, |output| {
                     write_payload(commit, version, &[], output)
                 });
-                read_change(&mut &self.changes[start..])
-                    .and_then(|change| self.contents.apply_change(change, observe))
+                Payload::read_payload(&self.changes[start..]).and_then(|payload| {
+                    self.contents.apply_commit(location, link, payload, observe)
+                })
             }
             Append::Part(decision) => {
                 write_decision(decision, link, &mut self.changes);
@@ -292,19 +318,23 @@ impl Store {
     }
 
     /// Returns the undecided parts of transactions.
-    pub fn get_parts(&self) -> &BTreeMap<TransactionId, Attempt> {
+    pub fn get_parts(&self) -> &BTreeMap<TransactionId, PreparedPart> {
         &self.contents.parts
     }
 
     /// Stores `attempt`, which must be a prepare, until its decision or its abort.
-    pub fn prepare_part(&mut self, attempt: Attempt) {
+    pub fn prepare_part(&mut self, attempt: &Attempt) {
         let part = attempt.get_part().expect("only parts are prepared");
         if let Some(undo) = &mut self.undo {
             undo.save_part(&self.contents, part.header.id);
         }
-        encode_into(&Record::Prepare, &mut self.changes);
-        parts::write_part(&attempt, &mut self.changes);
-        self.contents.parts.insert(part.header.id, attempt);
+        self.changes.push(PREPARE_TAG);
+        let start = self.changes.len();
+        parts::write_part(attempt, &mut self.changes);
+        (self.contents.parts).insert(
+            part.header.id,
+            PreparedPart::from_bytes(&self.changes[start..]),
+        );
     }
 
     /// Removes a prepared part.

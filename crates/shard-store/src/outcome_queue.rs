@@ -1,13 +1,15 @@
 //! The latest outcomes of a shard in the order in which they were recorded, with a hash index.
 //!
 //! As in DEFLATE, a bucket points to its newest element and each element to the previous one, so
-//! trimming the queue does not touch the index. The index is resized incrementally: a new table
+//! trimming the queue does not touch the index. A bucket also has a Bloom filter of its chain, so the lookup
+//! of a new request rarely reads an element. The index is resized incrementally: a new table
 //! takes over the elements from the oldest on, a few with each append.
 
 use crate::Location;
 use crate::outcomes::{RecordedOutcome, RequestKey};
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{prefetch_range, prefetch_value};
+use pavane::{PrefetchBatch, prefetch_range};
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::{fmt, io, ops::Range};
 
@@ -16,6 +18,11 @@ const PAGE_LENGTH: u64 = 1024;
 const MIN_BUCKET_COUNT: usize = 16;
 /// The elements that each append moves to the first table, while there are several.
 const REHASH_STEP_COUNT: u64 = 4;
+/// One in this many appends takes the steps of all, so that their cache misses overlap.
+const REHASH_INTERVAL: u64 = if cfg!(test) { 2 } else { 16 };
+/// The buckets of the next table that each append clears. The first touch of a page can take 20 µs on a virtual
+/// machine, and hashed accesses would touch all pages of a new table within a few batches.
+const CLEARED_BUCKET_COUNT: usize = if cfg!(test) { 16 } else { 64 };
 /// An append prefetches the element that lies this far ahead.
 const PREFETCH_DISTANCE: usize = 8;
 
@@ -24,6 +31,14 @@ type Pointer = u32;
 
 fn create_pointer(index: u64) -> Pointer {
     (index as u32) << 1 | 1
+}
+
+/// Returns the index in `range` that `pointer` refers to, if there is one.
+#[inline]
+fn resolve_pointer(pointer: Pointer, range: Range<u64>) -> Option<u64> {
+    let distance = create_pointer(range.end).wrapping_sub(pointer) >> 1;
+    let index = range.end.checked_sub(distance.into())?;
+    (pointer != 0 && range.contains(&index)).then_some(index)
 }
 
 /// A [`RecordedOutcome`] in 40 bytes.
@@ -38,7 +53,7 @@ struct Element {
 
 /// Returns the lowest `N` bytes of `value`.
 pub fn pack_integer<const N: usize>(value: u64) -> [u8; N] {
-    std::array::from_fn(|index| value.to_le_bytes()[index])
+    *(value.to_le_bytes().first_chunk()).expect("`N` is at most 8")
 }
 
 /// The inverse of [`pack_integer`].
@@ -69,16 +84,33 @@ impl Element {
     }
 }
 
+#[derive(Clone, Copy, Default)]
+struct Bucket {
+    newest: Pointer,
+    /// Has the [`get_filter_bits`] of each element of the chain, and maybe of former ones.
+    filter: u32,
+}
+
+/// Uses bits of `hash` that select no bucket.
+#[inline]
+fn get_filter_bits(hash: u64) -> u32 {
+    1 << (hash >> 59) | 1 << (hash >> 54 & 31)
+}
+
 /// The buckets of the elements from the end of the previous table up to `end`.
 #[derive(Clone)]
 struct BucketTable {
     end: u64,
-    heads: Vec<Pointer>,
+    heads: Vec<Bucket>,
+}
+
+fn compute_bucket_count(queue_length: usize) -> usize {
+    queue_length.next_power_of_two().max(MIN_BUCKET_COUNT)
 }
 
 impl BucketTable {
     fn new(end: u64, queue_length: usize) -> Self {
-        let heads = vec![0; queue_length.next_power_of_two().max(MIN_BUCKET_COUNT)];
+        let heads = vec![Bucket::default(); compute_bucket_count(queue_length)];
         Self { end, heads }
     }
 
@@ -86,8 +118,20 @@ impl BucketTable {
         (self.heads.len() / 8..=self.heads.len()).contains(&queue_length.max(MIN_BUCKET_COUNT))
     }
 
-    fn find_bucket(&self, key: RequestKey) -> usize {
-        key.compute_hash() as usize & (self.heads.len() - 1)
+    #[inline]
+    fn find_bucket(&self, hash: u64) -> usize {
+        hash as usize & (self.heads.len() - 1)
+    }
+
+    /// Makes `index`, whose key has `hash`, the newest element of its bucket, and returns the previous one.
+    /// The queue begins at `start`.
+    #[inline]
+    fn link_element(&mut self, index: u64, hash: u64, start: u64) -> Pointer {
+        let bucket_index = self.find_bucket(hash);
+        let bucket = &mut self.heads[bucket_index];
+        let has_chain = resolve_pointer(bucket.newest, start..index).is_some();
+        bucket.filter = (bucket.filter * u32::from(has_chain)) | get_filter_bits(hash);
+        std::mem::replace(&mut bucket.newest, create_pointer(index))
     }
 }
 
@@ -98,6 +142,8 @@ pub struct OutcomeQueue {
     /// The first page begins at the multiple of `PAGE_LENGTH` at or below the start of `range`.
     pages: VecDeque<Vec<Element>>,
     tables: VecDeque<BucketTable>,
+    /// The cleared part of the table that will replace the first one.
+    next_heads: Vec<Bucket>,
     /// The first indices of the pages that have had the outcome of a single-shard commit, in order.
     single_page_starts: VecDeque<u64>,
 }
@@ -108,6 +154,7 @@ fn find_single_page_start(index: u64, outcome: RecordedOutcome) -> Option<u64> {
 }
 
 impl OutcomeQueue {
+    #[inline]
     pub fn get_range(&self) -> Range<u64> {
         self.range.clone()
     }
@@ -148,22 +195,18 @@ impl OutcomeQueue {
         })
     }
 
-    /// Returns the index below `end` that `pointer` refers to, if it is still in the queue.
-    fn resolve_pointer(&self, pointer: Pointer, end: u64) -> Option<u64> {
-        let distance = create_pointer(end).wrapping_sub(pointer) >> 1;
-        let index = end.checked_sub(distance.into())?;
-        (pointer != 0 && (self.range.start..end).contains(&index)).then_some(index)
-    }
-
     /// Iterates over the indices in the bucket of `key` in one table, from the newest.
-    fn iter_bucket(&self, table_index: usize, key: RequestKey) -> impl Iterator<Item = u64> {
+    fn iter_bucket(&self, table_index: usize, hash: u64) -> impl Iterator<Item = u64> {
         let table = &self.tables[table_index];
         let start = table_index
             .checked_sub(1)
             .map_or(0, |index| self.tables[index].end);
-        let newest = self.resolve_pointer(table.heads[table.find_bucket(key)], table.end);
+        let newest = resolve_pointer(
+            table.heads[table.find_bucket(hash)].newest,
+            self.range.start..table.end,
+        );
         std::iter::successors(newest, |&index| {
-            self.resolve_pointer(self.get_element(index).previous, index)
+            resolve_pointer(self.get_element(index).previous, self.range.start..index)
         })
         .take_while(move |&index| index >= start)
     }
@@ -175,6 +218,7 @@ impl OutcomeQueue {
         }
     }
 
+    #[inline]
     pub fn find_outcome(&self, key: RequestKey) -> Option<RecordedOutcome> {
         self.find_element(key)
             .map(|(_, element)| element.get_outcome())
@@ -183,7 +227,7 @@ impl OutcomeQueue {
     /// Like [`Self::find_outcome`]. After a move, the queue can have the ids that a client has used at two groups.
     pub fn find_content(&self, key: RequestKey, content_hash: u64) -> Option<RecordedOutcome> {
         (0..self.tables.len())
-            .flat_map(|table_index| self.iter_bucket(table_index, key))
+            .flat_map(|table_index| self.iter_bucket(table_index, key.compute_hash()))
             .map(|index| self.get_outcome(index))
             .find(|outcome| (outcome.key, outcome.content_hash) == (key, content_hash))
     }
@@ -194,33 +238,30 @@ impl OutcomeQueue {
 
     #[inline]
     fn find_element(&self, key: RequestKey) -> Option<(u64, &Element)> {
-        (0..self.tables.len())
-            .flat_map(|table_index| self.iter_bucket(table_index, key))
-            .map(|index| (index, self.get_element(index)))
-            .find(|(_, element)| element.key == key)
-    }
-
-    fn find_newest_head(&self, key: RequestKey) -> Option<&Pointer> {
-        let table = self.tables.back()?;
-        Some(&table.heads[table.find_bucket(key)])
-    }
-
-    /// Starts to load the bucket of `key`.
-    pub fn prefetch_bucket(&self, key: RequestKey) {
-        if let Some(head) = self.find_newest_head(key) {
-            prefetch_value(head);
+        let hash = key.compute_hash();
+        let bits = get_filter_bits(hash);
+        for (table_index, table) in self.tables.iter().enumerate() {
+            if table.heads[table.find_bucket(hash)].filter & bits == bits
+                && let Some(index) = (self.iter_bucket(table_index, hash))
+                    .find(|&index| self.get_element(index).key == key)
+            {
+                return Some((index, self.get_element(index)));
+            }
         }
+        None
     }
 
-    /// Starts to load the first element that [`Self::find_outcome`] compares with `key`.
-    pub fn prefetch_element(&self, key: RequestKey) {
-        let head = self.find_newest_head(key);
-        if let Some(index) = head.and_then(|&head| self.resolve_pointer(head, self.range.end)) {
-            prefetch_value(self.get_element(index));
+    /// Loads the buckets of `key`.
+    #[inline]
+    pub fn prefetch_bucket(&self, key: RequestKey, batch: &mut PrefetchBatch) {
+        let hash = key.compute_hash();
+        for table in &self.tables {
+            batch.add_range(&table.heads[table.find_bucket(hash)], 1);
         }
     }
 
     /// Continues at `end`, if that is not the end. A rebuild begins in the middle of the queue.
+    #[inline]
     pub fn move_end(&mut self, end: u64) {
         if end != self.range.end {
             *self = Self::default();
@@ -228,24 +269,46 @@ impl OutcomeQueue {
         }
     }
 
+    #[inline]
     fn resize_first_table(&mut self) {
         if !self.tables[0].is_sized_for(self.get_length()) {
-            self.tables
-                .push_front(BucketTable::new(self.range.start, self.get_length()));
+            self.extend_next_table();
         }
     }
 
+    #[cold]
+    fn extend_next_table(&mut self) {
+        let (bucket_count, heads) = (
+            compute_bucket_count(self.get_length()),
+            &mut self.next_heads,
+        );
+        heads.reserve_exact(bucket_count.saturating_sub(heads.len()));
+        heads.resize(
+            bucket_count.min(heads.len() + CLEARED_BUCKET_COUNT),
+            Bucket::default(),
+        );
+        if heads.len() == bucket_count {
+            heads.shrink_to_fit();
+            self.tables.push_front(BucketTable {
+                end: self.range.start,
+                heads: std::mem::take(heads),
+            });
+        }
+    }
+
+    #[inline(never)]
     fn rehash_elements(&mut self) {
         let start = self.tables[0].end;
-        let end = self.range.end.min(start.saturating_add(REHASH_STEP_COUNT));
-        for index in end..self.range.end.min(end.saturating_add(REHASH_STEP_COUNT)) {
-            let table = &self.tables[0];
-            prefetch_value(&table.heads[table.find_bucket(self.get_element(index).key)]);
-        }
-        for index in start..end {
-            let bucket = self.tables[0].find_bucket(self.get_element(index).key);
-            let head = &mut self.tables[0].heads[bucket];
-            self.get_element_mut(index).previous = std::mem::replace(head, create_pointer(index));
+        let end = (self.range.end).min(start.saturating_add(REHASH_INTERVAL * REHASH_STEP_COUNT));
+        let (table, batch) = (&self.tables[0], &mut PrefetchBatch::default());
+        let hashes = SmallVec::<[_; 64]>::from_iter(
+            (start..end).map(|index| self.get_element(index).key.compute_hash()),
+        );
+        (hashes.iter()).for_each(|&hash| batch.add_range(&table.heads[table.find_bucket(hash)], 1));
+        batch.start_loads();
+        for (index, hash) in (start..end).zip(hashes) {
+            self.get_element_mut(index).previous =
+                self.tables[0].link_element(index, hash, self.range.start);
         }
         self.tables[0].end = end;
         while self.tables.get(1).is_some_and(|table| table.end <= end) {
@@ -266,13 +329,12 @@ impl OutcomeQueue {
             self.tables.push_back(BucketTable::new(index, length));
         }
         self.resize_first_table();
-        if self.tables.len() > 1 {
+        if self.tables.len() > 1 && index.is_multiple_of(REHASH_INTERVAL) {
             self.rehash_elements();
         }
         self.range.end = index.saturating_add(1);
         let table = self.tables.back_mut().expect("a table was added");
-        let bucket = table.find_bucket(outcome.key);
-        let previous = std::mem::replace(&mut table.heads[bucket], create_pointer(index));
+        let previous = table.link_element(index, outcome.key.compute_hash(), self.range.start);
         table.end = self.range.end;
 
         let (page, offset) = self.locate_element(index);
@@ -281,7 +343,9 @@ impl OutcomeQueue {
             self.pages.push_back(Vec::with_capacity(capacity as usize));
         }
         let elements = &mut self.pages[page];
-        elements.resize(offset, Element::default());
+        if elements.len() != offset {
+            elements.resize(offset, Element::default());
+        }
         elements.push(Element::new(outcome, previous));
         prefetch_range(
             elements.as_ptr().wrapping_add(offset + PREFETCH_DISTANCE),
@@ -299,10 +363,12 @@ impl OutcomeQueue {
             return self.push_back(index, outcome);
         }
         self.resize_first_table();
-        let bucket = self.tables[0].find_bucket(outcome.key);
-        match self.iter_bucket(0, outcome.key).last() {
+        let hash = outcome.key.compute_hash();
+        let bucket = self.tables[0].find_bucket(hash);
+        self.tables[0].heads[bucket].filter |= get_filter_bits(hash);
+        match self.iter_bucket(0, hash).last() {
             Some(oldest) => self.get_element_mut(oldest).previous = create_pointer(index),
-            None => self.tables[0].heads[bucket] = create_pointer(index),
+            None => self.tables[0].heads[bucket].newest = create_pointer(index),
         }
         if start.is_multiple_of(PAGE_LENGTH) {
             let page = vec![Element::default(); PAGE_LENGTH as usize];
@@ -338,8 +404,8 @@ impl OutcomeQueue {
                 pavane::find_partition_point(&self.tables, |table| table.end <= index);
             self.tables.truncate(table_index + 1);
             let table = &mut self.tables[table_index];
-            let bucket = table.find_bucket(key);
-            (table.heads[bucket], table.end, self.range.end) = (previous, index, index);
+            let bucket = table.find_bucket(key.compute_hash());
+            (table.heads[bucket].newest, table.end, self.range.end) = (previous, index, index);
         }
         self.pages
             .truncate(self.locate_element(self.range.end).0 + 1);
@@ -379,6 +445,21 @@ impl fmt::Debug for OutcomeQueue {
 mod tests {
     use super::*;
     use proptest::{collection::vec, prelude::*};
+
+    #[test]
+    fn append_clears_a_bounded_part_of_the_next_table() {
+        let (mut queue, mut previous_count) = (OutcomeQueue::default(), MIN_BUCKET_COUNT);
+        for index in 0..100_000 {
+            let outcome = RecordedOutcome::new(RequestKey::new(b"client", index), 1, None, index);
+            queue.push_back(index, outcome);
+            let lengths = queue.tables.iter().map(|table| table.heads.len());
+            let bucket_count = lengths.sum::<usize>() + queue.next_heads.len();
+            assert!(bucket_count <= previous_count + CLEARED_BUCKET_COUNT);
+            previous_count = bucket_count;
+        }
+        assert_eq!(queue.tables.len(), 1);
+        assert!(queue.tables[0].is_sized_for(queue.get_length()));
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(32))]
@@ -420,7 +501,7 @@ mod tests {
                     prop_assert!(original == outcome || queue.find_outcome(original.key).is_none());
                     let expected = queue.range.contains(&index).then_some(outcome);
                     prop_assert_eq!(queue.find_outcome(outcome.key), expected);
-                    let compared = (0..queue.tables.len()).flat_map(|table| queue.iter_bucket(table, outcome.key));
+                    let compared = (0..queue.tables.len()).flat_map(|table| queue.iter_bucket(table, outcome.key.compute_hash()));
                     prop_assert!(compared.count() <= 40);
                 }
             }

@@ -47,8 +47,11 @@ pub struct RequestKey {
 }
 
 impl RequestKey {
+    #[inline]
     pub fn new(client_id: &[u8], request_id: u64) -> Self {
-        let class = CLASS_BOUNDS.partition_point(|&bound| bound <= request_id);
+        let class = (CLASS_BOUNDS.iter())
+            .take_while(|&&bound| bound <= request_id)
+            .count();
         Self {
             client_key: hash_client_id(client_id) & !(CLASS_COUNT as u64 - 1) | class as u64,
             request_id,
@@ -67,6 +70,7 @@ impl RequestKey {
         self.client_key as usize % CLASS_COUNT
     }
 
+    #[inline]
     pub fn compute_hash(self) -> u64 {
         xxh3_64_with_seed(&self.request_id.to_le_bytes(), self.client_key)
     }
@@ -103,16 +107,19 @@ pub struct RecordedOutcome {
     pub version: u64,
 }
 
+#[inline]
 pub fn write_content_hash(content_hash: u64, output: &mut Vec<u8>) {
-    output.extend(pack_integer::<6>(content_hash));
+    output.extend_from_slice(&pack_integer::<6>(content_hash));
 }
 
+#[inline]
 pub fn read_content_hash(input: &mut &[u8]) -> io::Result<u64> {
     <[u8; 6]>::deserialize(input).map(unpack_integer)
 }
 
 impl RecordedOutcome {
     /// `location` is `None` for a conflict.
+    #[inline]
     pub fn new(
         key: RequestKey,
         content_hash: u64,
@@ -222,10 +229,11 @@ impl Outcomes {
     ) {
         let range = self.queue.get_range();
         let indices = range.start..start.min(range.end);
+        let batch = &mut pavane::PrefetchBatch::default();
         for index in indices.clone() {
-            self.clients
-                .prefetch_floor(self.queue.get_outcome(index).key.client_key);
+            (self.clients).prefetch_floor(self.queue.get_outcome(index).key.client_key, batch);
         }
+        batch.start_loads();
         for index in indices {
             let outcome = self.queue.get_outcome(index);
             observe((index, outcome, self.clients.raise_floor(index, outcome)));

@@ -4,7 +4,7 @@
 //! is known in advance, and growth reads no entry. See journal/store-memory-layout.md.
 
 use crate::arena::Handle;
-use pavane::prefetch_range;
+use pavane::PrefetchBatch;
 
 const TAG_BITS: u32 = u64::BITS - Handle::BITS;
 const MIN_BUCKET_COUNT: usize = 4;
@@ -13,6 +13,7 @@ const MIN_BUCKET_COUNT: usize = 4;
 pub const PARTITION_COUNT: usize = 64;
 
 /// Uses bits that a [`Partition`] does not.
+#[inline]
 pub fn get_partition_index(hash: u64) -> usize {
     hash as usize % PARTITION_COUNT
 }
@@ -27,6 +28,7 @@ pub struct Partition {
 }
 
 /// Returns the highest bits of `hash` or of a bucket, but never 0.
+#[inline]
 fn get_tag(hash: u64) -> u64 {
     (hash >> Handle::BITS).max(1)
 }
@@ -48,10 +50,12 @@ impl Partition {
     }
 
     /// Returns the index at which the search for `hash` starts.
+    #[inline]
     fn get_first_index(&self, hash: u64) -> usize {
         ((get_tag(hash) * self.buckets.len() as u64) >> TAG_BITS) as usize
     }
 
+    #[inline]
     fn get_next_index(&self, index: usize) -> usize {
         if index + 1 == self.buckets.len() {
             0
@@ -60,12 +64,13 @@ impl Partition {
         }
     }
 
-    pub fn prefetch_bucket(&self, hash: u64) {
+    #[inline]
+    pub fn prefetch_bucket(&self, hash: u64, batch: &mut PrefetchBatch) {
         let bucket = self
             .buckets
             .as_ptr()
             .wrapping_add(self.get_first_index(hash));
-        prefetch_range(bucket, size_of::<[u64; 8]>());
+        batch.add_range(bucket, size_of::<[u64; 4]>());
     }
 
     /// Returns the first handle under `hash` that matches, with the index of its bucket.
@@ -73,7 +78,7 @@ impl Partition {
     pub fn find_handle(
         &self,
         hash: u64,
-        is_match: impl Fn(Handle) -> bool,
+        mut is_match: impl FnMut(Handle) -> bool,
     ) -> Option<(usize, Handle)> {
         let (mut index, tag) = (self.get_first_index(hash), get_tag(hash));
         loop {
@@ -86,6 +91,7 @@ impl Partition {
     }
 
     /// Replaces the handle in the bucket at `index`.
+    #[inline]
     pub fn set_handle(&mut self, index: usize, handle: Handle) {
         self.buckets[index] = get_tag(self.buckets[index]) << Handle::BITS | handle.to_bits();
     }

@@ -8,12 +8,17 @@ use crate::entry::check_key;
 use crate::legacy_outcomes::{LegacyEviction, LegacyLink};
 use crate::outcomes::{Link, RequestKey, read_content_hash, write_content_hash};
 use crate::parts::{read_id, read_part, write_id};
-use crate::{Attempt, ClientId, Commit, LogEntry, LogFragment, Write};
+use crate::{ClientId, Commit, LogEntry, LogFragment, PreparedPart, Write};
 use crate::{Entry, Location};
 use borsh::BorshDeserialize;
 use global_order::{Decision, TransactionId};
 use pavane::{decode, encode_into, read_slice, write_slice};
 use std::io;
+
+/// The tags of the frequent variants of [`Record`], whose derived decoding is slow.
+pub const COMMIT_TAG: u8 = 6;
+pub const PREPARE_TAG: u8 = 7;
+pub const DECISION_TAG: u8 = 8;
 
 const POSITION_FLAG: u8 = 1;
 const LEGACY_LINK_FLAG: u8 = 2;
@@ -91,7 +96,7 @@ pub enum Change<'a> {
         link: Option<Link>,
         payload: Payload<'a>,
     },
-    Prepare(TransactionId, Box<Attempt>),
+    Prepare(TransactionId, PreparedPart),
     /// Commits a prepared part.
     Decision(Decision, Option<Link>),
     /// The current encoding of changes that were read in another one.
@@ -105,22 +110,33 @@ pub struct Payload<'a> {
     client_id: &'a [u8],
     pub(crate) request_id: u64,
     pub(crate) version: u64,
-    write_count: u64,
+    pub(crate) write_count: u64,
     /// The writes, and then the index of each in the whole entry, if it has several shards.
     writes: &'a [u8],
 }
 
+/// The highest bit of each byte, which says that another follows.
+const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
+
 #[inline(always)]
 pub fn write_integer(value: u64, output: &mut Vec<u8>) {
-    let (low, middle) = (value as u8 | 0x80, (value >> 7) as u8);
     match value {
         ..0x80 => output.push(value as u8),
-        0x80..0x4000 => output.extend([low, middle]),
-        0x4000..0x20_0000 => output.extend([low, middle | 0x80, (value >> 14) as u8]),
+        0x80..0x100_0000_0000_0000 => {
+            // Each step halves the groups of bits, and moves the upper halves apart.
+            let bits = value & 0xFFF_FFFF | (value & 0xFF_FFFF_F000_0000) << 4;
+            let bits = bits & 0x3FFF_0000_3FFF | (bits & 0xFFF_C000_0FFF_C000) << 2;
+            let bits = bits & 0x7F_007F_007F_007F | (bits & 0x3F80_3F80_3F80_3F80) << 1;
+            let (start, last_index) = (output.len(), bits.ilog2() / 8);
+            let word = bits | CONTINUATION_BITS & ((1 << (8 * last_index)) - 1);
+            output.extend_from_slice(&word.to_le_bytes());
+            output.truncate(start + last_index as usize + 1);
+        }
         _ => write_long_integer(value, output),
     }
 }
 
+#[cold]
 fn write_long_integer(mut value: u64, output: &mut Vec<u8>) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
@@ -131,36 +147,58 @@ fn write_long_integer(mut value: u64, output: &mut Vec<u8>) {
 
 #[inline(always)]
 pub fn read_integer(input: &mut &[u8]) -> io::Result<u64> {
-    let get_bits = |byte: u8, index: u32| u64::from(byte & 0x7F) << (7 * index);
-    let (value, rest) = match **input {
-        [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
-        [low, high @ ..0x80, ref rest @ ..] => (get_bits(low, 0) | get_bits(high, 1), rest),
-        [low, middle, high @ ..0x80, ref rest @ ..] => (
-            get_bits(low, 0) | get_bits(middle, 1) | get_bits(high, 2),
-            rest,
-        ),
-        _ => return read_long_integer(input),
-    };
-    *input = rest;
-    Ok(value)
+    if let [low @ ..0x80, rest @ ..] = *input {
+        *input = rest;
+        return Ok((*low).into());
+    }
+    let word = input
+        .first_chunk()
+        .map_or(u64::MAX, |&bytes| u64::from_le_bytes(bytes));
+    let end_bits = !word & CONTINUATION_BITS;
+    if end_bits == 0 {
+        let value;
+        (value, *input) = read_long_integer(input).ok_or(io::ErrorKind::UnexpectedEof)?;
+        return Ok(value);
+    }
+    *input = &input[end_bits.trailing_zeros() as usize / 8 + 1..];
+    let bits = word & (end_bits ^ (end_bits - 1));
+    let bits = bits & 0x7F_007F_007F_007F | (bits & 0x7F00_7F00_7F00_7F00) >> 1;
+    let bits = bits & 0x3FFF_0000_3FFF | (bits & 0x3FFF_0000_3FFF_0000) >> 2;
+    Ok(bits & 0xFFF_FFFF | (bits & 0xFFF_FFFF_0000_0000) >> 4)
 }
 
-fn read_long_integer(input: &mut &[u8]) -> io::Result<u64> {
+/// Returns the value, and the rest of `input`.
+#[cold]
+fn read_long_integer(input: &[u8]) -> Option<(u64, &[u8])> {
     let mut value = 0;
     for (index, &byte) in input.iter().take(10).enumerate() {
         value |= u64::from(byte & 0x7F) << (7 * index);
         if byte < 0x80 {
-            *input = &input[index + 1..];
-            return Ok(value);
+            return Some((value, &input[index + 1..]));
         }
     }
-    Err(io::ErrorKind::UnexpectedEof.into())
+    None
 }
 
-#[inline]
+#[inline(always)]
 pub fn read_bytes<'a>(length: u64, input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
     let bytes = input.split_off(..length as usize);
     bytes.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+}
+
+/// Appends the fields of a [`Payload`] before its writes.
+#[inline(always)]
+fn write_prefix(
+    (client_id, request_id): (&[u8], u64),
+    version: u64,
+    write_count: u64,
+    output: &mut Vec<u8>,
+) {
+    write_integer(client_id.len() as u64, output);
+    output.extend_from_slice(client_id);
+    write_integer(request_id, output);
+    write_integer(version, output);
+    write_integer(write_count, output);
 }
 
 /// Appends a [`Payload`].
@@ -171,11 +209,12 @@ pub fn write_payload(commit: &Commit, version: u64, write_indices: &[u32], outpu
         writes,
         ..
     } = commit;
-    write_integer(client_id.len() as u64, output);
-    output.extend_from_slice(client_id);
-    for value in [*request_id, version, writes.len() as u64] {
-        write_integer(value, output);
-    }
+    write_prefix(
+        (client_id, *request_id),
+        version,
+        writes.len() as u64,
+        output,
+    );
     for Write { key, value } in writes {
         write_integer(key.len() as u64, output);
         output.extend_from_slice(key);
@@ -205,7 +244,8 @@ pub fn convert_legacy_payload(bytes: &[u8]) -> io::Result<Vec<u8>> {
     Ok(output)
 }
 
-fn write_header(record: Record, location: Location, link: Option<Link>, output: &mut Vec<u8>) {
+#[inline]
+fn write_header(location: Location, link: Option<Link>, output: &mut Vec<u8>) {
     let (flags, number) = match location {
         Location::Index(index) => (0, index),
         Location::Position(position) => (POSITION_FLAG, position),
@@ -214,7 +254,7 @@ fn write_header(record: Record, location: Location, link: Option<Link>, output: 
         Link::Queue { .. } => LINK_FLAG,
         Link::Legacy { .. } => LEGACY_LINK_FLAG,
     });
-    encode_into(&(record, flags | link_flag), output);
+    output.push(flags | link_flag);
     write_integer(number, output);
     match link {
         Some(Link::Queue {
@@ -236,8 +276,8 @@ fn write_header(record: Record, location: Location, link: Option<Link>, output: 
     }
 }
 
-/// Reads what [`write_header`] writes after the record.
-#[inline]
+/// Reads what [`write_header`] writes.
+#[inline(always)]
 fn read_header(input: &mut &[u8]) -> io::Result<(Location, Option<Link>)> {
     let (flags, number) = (u8::deserialize(input)?, read_integer(input)?);
     let location = match flags & POSITION_FLAG {
@@ -262,25 +302,26 @@ fn read_header(input: &mut &[u8]) -> io::Result<(Location, Option<Link>)> {
     Ok((location, link))
 }
 
-/// Appends a commit, whose payload `write` appends.
+/// Appends a commit, whose payload `write` appends. Returns the offset of that payload in `output`.
 pub fn write_commit(
     location: Location,
     link: Option<Link>,
     output: &mut Vec<u8>,
     write: impl FnOnce(&mut Vec<u8>),
-) {
-    write_header(Record::Commit, location, link, output);
-    write_slice(output, write);
+) -> usize {
+    output.push(COMMIT_TAG);
+    write_header(location, link, output);
+    write_slice(output, |output| {
+        let start = output.len();
+        write(output);
+        start
+    })
 }
 
 /// Appends the commit of a prepared part.
 pub fn write_decision(decision: Decision, link: Option<Link>, output: &mut Vec<u8>) {
-    write_header(
-        Record::Decision,
-        Location::Position(decision.position),
-        link,
-        output,
-    );
+    output.push(DECISION_TAG);
+    write_header(Location::Position(decision.position), link, output);
     write_id(decision.id, output);
     write_integer(decision.version, output);
 }
@@ -288,19 +329,21 @@ pub fn write_decision(decision: Decision, link: Option<Link>, output: &mut Vec<u
 /// Splits the first change off `input`.
 #[inline]
 pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
+    let Some(rest) = input.strip_prefix(&[COMMIT_TAG]) else {
+        return read_other_change(input);
+    };
+    *input = rest;
+    let (location, link) = read_header(input)?;
+    Ok(Change::Commit {
+        location,
+        link,
+        payload: Payload::read_payload(read_slice(input)?)?,
+    })
+}
+
+fn read_other_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
     Ok(match Record::deserialize(input)? {
-        Record::Commit => {
-            let (location, link) = read_header(input)?;
-            let payload = Payload::read_payload(read_slice(input)?)?;
-            Change::Commit {
-                location,
-                link,
-                payload,
-            }
-        }
-        Record::Prepare => {
-            read_part(input).map(|(id, attempt)| Change::Prepare(id, attempt.into()))?
-        }
+        Record::Prepare => read_part(input).map(|(id, part)| Change::Prepare(id, part))?,
         Record::Decision => {
             let (location, link) = read_header(input)?;
             let position = location.get_number();
@@ -334,7 +377,7 @@ pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
 }
 
 /// Splits one write of a payload off `input`. A deletion gives an absent entry.
-#[inline]
+#[inline(always)]
 fn read_write<'a>(version: u64, input: &mut &'a [u8]) -> io::Result<Entry<'a>> {
     let key = check_key(read_bytes(read_integer(input)?, input)?)?;
     Ok(match read_integer(input)?.checked_sub(1) {
@@ -352,7 +395,7 @@ fn read_write_indices(input: &mut &[u8]) -> Vec<u32> {
 }
 
 impl<'a> Payload<'a> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read_payload(bytes: &'a [u8]) -> io::Result<Self> {
         let input = &mut { bytes };
         Ok(Self {
@@ -379,10 +422,23 @@ impl<'a> Payload<'a> {
         Self::read_payload(bytes).expect("the store encoded the payload")
     }
 
+    /// Appends this payload with another `version`.
+    pub(crate) fn write_with_version(&self, version: u64, output: &mut Vec<u8>) {
+        write_prefix(
+            (self.client_id, self.request_id),
+            version,
+            self.write_count,
+            output,
+        );
+        output.extend_from_slice(self.writes);
+    }
+
+    #[inline]
     pub(crate) fn get_request_key(&self) -> RequestKey {
         RequestKey::new(self.client_id, self.request_id)
     }
 
+    #[inline(always)]
     pub(crate) fn iter_writes(&self) -> impl Iterator<Item = io::Result<Entry<'a>>> + use<'a> {
         let (mut input, version) = (self.writes, self.version);
         (0..self.write_count).map(move |_| read_write(version, &mut input))
@@ -473,6 +529,29 @@ mod tests {
             prop_assert_eq!(&payload.encode_entry(3, &mut encoded).1, &expected.write_indices);
             prop_assert_eq!(encoded, pavane::encode(&expected.entry));
             prop_assert_eq!(payload.to_fragment(3), expected);
+        }
+    }
+
+    #[test]
+    fn tags_are_those_of_their_records() {
+        let records = [Record::Commit, Record::Prepare, Record::Decision];
+        assert_eq!(
+            pavane::encode(&records),
+            [COMMIT_TAG, PREPARE_TAG, DECISION_TAG]
+        );
+    }
+
+    proptest! {
+        #[test]
+        fn integers_of_every_width_match_the_bytewise_encoding(bits: u64, shift in 0..64u32, suffix in vec(any::<u8>(), 0..10)) {
+            let (value, mut actual, mut expected) = (bits >> shift, Vec::new(), Vec::new());
+            write_integer(value, &mut actual);
+            write_long_integer(value, &mut expected);
+            prop_assert_eq!(&actual, &expected);
+            prop_assert!(read_integer(&mut &actual[..actual.len() - 1]).is_err());
+            actual.extend(&suffix);
+            let mut input = &actual[..];
+            prop_assert_eq!((read_integer(&mut input).unwrap(), input), (value, &suffix[..]));
         }
     }
 }

@@ -5,7 +5,8 @@
 use crate::Entry;
 use crate::arena::{Arena, Handle};
 use crate::partition::{PARTITION_COUNT, Partition, get_partition_index};
-use pavane::WorkerPool;
+use pavane::{PrefetchBatch, WorkerPool};
+use smallvec::SmallVec;
 
 /// The size of a batch, for which [`ReplayQueue::count_batches`] counts this much more for each write.
 const BATCH_BYTES: usize = if cfg!(test) { 16 << 10 } else { 8 << 20 };
@@ -28,6 +29,7 @@ pub struct ReplayQueue {
 }
 
 impl ReplayQueue {
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty()
     }
@@ -81,15 +83,15 @@ fn apply_group(
     writes: &[QueuedWrite],
     unused_handles: &mut Vec<Handle>,
 ) {
-    writes
-        .iter()
-        .for_each(|write| partition.prefetch_bucket(write.hash));
-    for write in writes {
-        if let Some((_, handle)) = partition.find_handle(write.hash, |_| true) {
-            arena.prefetch_key(handle);
-            arena.prefetch_key(write.handle);
-        }
-    }
+    let batch = &mut PrefetchBatch::default();
+    (writes.iter()).for_each(|write| partition.prefetch_bucket(write.hash, batch));
+    batch.start_loads();
+    let find_handles =
+        |write: &QueuedWrite| Some([partition.find_handle(write.hash, |_| true)?.1, write.handle]);
+    let handles = writes.iter().filter_map(find_handles).flatten();
+    arena.prefetch_keys(&SmallVec::<[_; 2 * PREFETCH_WRITE_COUNT]>::from_iter(
+        handles,
+    ));
     for &QueuedWrite {
         hash,
         handle,

@@ -51,7 +51,10 @@ impl Store {
             forgotten,
         } = &self.contents.outcomes;
         let outcome_hashes = (queue.get_range()).map(|index| queue.get_outcome(index).content_hash);
-        let part_hashes = self.get_parts().values().map(Attempt::get_content_hash);
+        let part_hashes = self
+            .get_parts()
+            .values()
+            .map(|part| part.decode_prefix().content_hash);
         queue.get_range().start == 0
             && clients.count_records() == 0
             && *forgotten == Default::default()
@@ -145,6 +148,7 @@ impl Store {
     }
 
     /// Returns the indices of the outcomes in the queue.
+    #[inline]
     pub fn get_outcome_range(&self) -> Range<u64> {
         self.contents.outcomes.queue.get_range()
     }
@@ -161,12 +165,13 @@ impl Store {
     }
 
     /// Returns where the outcome of `append` goes, if this shard records it.
+    #[inline]
     pub(crate) fn create_link(&self, append: &Append) -> Option<Link> {
         let content_hash = match append {
             Append::Single { content_hash, .. } => *content_hash,
             Append::Part(decision) => {
-                let attempt = &self.contents.parts[&decision.id];
-                attempt.is_home().then(|| attempt.get_content_hash())
+                let prefix = self.contents.parts[&decision.id].decode_prefix();
+                prefix.is_home().then_some(prefix.content_hash)
             }
         };
         Some(Link::Queue {
@@ -186,6 +191,7 @@ impl Store {
     }
 
     /// Follows each new outcome. It spreads the work evenly, also after many have expired at once.
+    #[inline]
     pub(crate) fn trim_outcomes(&mut self, limits: RetryLimits) {
         let window = u64::from(limits.outcome_window);
         let interval = (window / 8).next_power_of_two().min(TRIM_INTERVAL);

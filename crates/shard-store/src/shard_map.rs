@@ -12,11 +12,25 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const ROUTING_SEED: u64 = 1;
 
 /// Returns the text between the first `{` and the next `}`, unless it is empty.
+#[inline]
 pub fn find_tag(key: &[u8]) -> Option<&[u8]> {
+    // Most keys are short and have no tag. Two vector comparisons show that, without a call.
+    let has_brace = |bytes: &[u8; 16]| {
+        bytes
+            .iter()
+            .fold(false, |found, &byte| found | (byte == b'{'))
+    };
+    if key.len() <= 32
+        && let Some((first, last)) = key.first_chunk().zip(key.last_chunk())
+        && !(has_brace(first) | has_brace(last))
+    {
+        return None;
+    }
     let rest = &key[memchr(b'{', key)? + 1..];
     Some(&rest[..memchr(b'}', rest)?]).filter(|tag| !tag.is_empty())
 }
 
+#[inline]
 fn hash_key(key: &[u8]) -> u64 {
     xxh3_64_with_seed(find_tag(key).unwrap_or(key), ROUTING_SEED)
 }

@@ -115,7 +115,7 @@ fn prepare_part(store: &mut Store, commit: Commit, number: u64) -> TransactionId
         header,
         content_hash: commit.hash_content(),
     };
-    store.prepare_part(Attempt::new(commit, Action::Prepare(part)));
+    store.prepare_part(&Attempt::new(commit, Action::Prepare(part)));
     id
 }
 

@@ -74,6 +74,7 @@ impl Commit {
     }
 
     /// Iterates over the keys of the writes, then of the conditions.
+    #[inline]
     pub fn iter_keys(&self) -> impl Iterator<Item = &Key> {
         let written = self.writes.iter().map(|write| &write.key);
         written.chain(self.conditions.iter().map(|condition| &condition.key))
@@ -89,6 +90,7 @@ impl Commit {
     }
 
     /// Returns the total length of the keys and values.
+    #[inline]
     pub fn count_bytes(&self) -> usize {
         let conditions = self.conditions.iter().map(|condition| condition.key.len());
         conditions
@@ -97,11 +99,13 @@ impl Commit {
     }
 
     /// Hashes the client id and the request id.
+    #[inline]
     pub fn hash_ids(&self) -> u64 {
         xxh3_64_with_seed(&self.client_id, self.request_id ^ 0x9E37_79B9_7F4A_7C15)
     }
 
     /// Returns the size that the commit counts for in the global log.
+    #[inline]
     pub fn count_log_bytes(&self) -> u64 {
         self.writes
             .iter()
@@ -113,6 +117,7 @@ impl Commit {
 
 impl Write {
     /// Returns the length of the key and the value.
+    #[inline]
     pub fn count_bytes(&self) -> usize {
         self.key.len() + self.value.as_ref().map_or(0, |value| value.len())
     }

@@ -5,7 +5,7 @@
 use crate::clients::ClientRecord;
 use crate::forgotten::{InsertionUndo, SharedFloorsUndo};
 use crate::outcomes::{ClientKey, RecordedOutcome, RequestKey};
-use crate::parts::{read_part, write_part};
+use crate::parts::read_part;
 use crate::record::Record;
 use crate::renumbering::Renumbering;
 use crate::{Contents, Entry, History};
@@ -107,7 +107,10 @@ impl UndoBuffer {
     #[inline]
     pub fn save_entry(&mut self, entry: Entry, phase: u8) {
         if self.reserve_bytes(entry.count_bytes()) {
-            self.add_item(Item::Entry, |output| encode_into(&(phase, entry), output));
+            self.add_item(Item::Entry, |output| {
+                output.push(phase);
+                entry.write_entry(output);
+            });
         }
     }
 
@@ -118,15 +121,20 @@ impl UndoBuffer {
     /// Must precede the addition or removal of the part `id`.
     pub fn save_part(&mut self, contents: &Contents, id: TransactionId) {
         match contents.parts.get(&id) {
-            Some(attempt) => self.add_item(Item::RemovedPart, |output| write_part(attempt, output)),
+            Some(part) => self.add_item(Item::RemovedPart, |output| {
+                output.extend_from_slice(part.get_bytes())
+            }),
             None => self.add_item(Item::AddedPart, |output| encode_into(&id, output)),
         }
     }
 
     fn save_history_prefix(&mut self, item: Item, history: &History, start: u64) {
-        if !self.reserve_bytes(history.iter_segments_below(start).map(<[u8]>::len).sum()) {
+        let byte_count: usize = history.iter_segments_below(start).map(<[u8]>::len).sum();
+        if !self.reserve_bytes(byte_count) {
             return;
         }
+        // Doubling would copy the segments again.
+        self.bytes.reserve(byte_count + byte_count / 8);
         self.add_item(item, |output| {
             encode_into(&history.start, output);
             (history.iter_segments_below(start).rev()).for_each(|bytes| encode_into(bytes, output));

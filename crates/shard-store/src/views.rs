@@ -70,6 +70,33 @@ impl Viewable for Commit {
     }
 }
 
+impl Commit {
+    /// Makes this the commit of `view`, and keeps the allocations that it can.
+    #[inline]
+    pub fn assign_view(&mut self, view: &CommitView) {
+        self.client_id.assign_bytes(view.client_id);
+        self.request_id = view.request_id;
+        self.conditions.clear();
+        self.conditions
+            .extend(view.iter_conditions().map(|view| Condition {
+                key: view.key.into(),
+                version: view.version,
+            }));
+        let writes = view.iter_writes();
+        self.writes.resize_with(writes.len(), || Write {
+            key: Key::default(),
+            value: None,
+        });
+        for (write, view) in self.writes.iter_mut().zip(writes) {
+            write.key.assign_bytes(view.key);
+            match view.value {
+                Some(value) => write.value.get_or_insert_default().assign_bytes(value),
+                None => write.value = None,
+            }
+        }
+    }
+}
+
 impl<'a> CommitView<'a> {
     /// Iterates over [`Commit::conditions`].
     #[inline]
@@ -123,20 +150,11 @@ mod tests {
         };
         let bytes = pavane::encode(&commit);
         let view = Commit::create_view(&bytes).unwrap();
-        let conditions = view.iter_conditions().map(|view| Condition {
-            key: view.key.into(),
-            version: view.version,
-        });
-        let writes = view.iter_writes().map(|view| Write {
-            key: view.key.into(),
-            value: view.value.map(Into::into),
-        });
-        let copy = Commit {
-            client_id: view.client_id.into(),
-            request_id: view.request_id,
-            conditions: conditions.collect(),
-            writes: writes.collect(),
-        };
+        let mut copy = commit.clone();
+        copy.client_id = "a client id that needs an allocation".into();
+        copy.writes.extend(commit.writes.clone());
+        copy.writes.reverse();
+        copy.assign_view(&view);
         assert_eq!(copy, commit);
         assert!(view.iter_keys().eq(commit.iter_keys().map(|key| &**key)));
         assert!((0..bytes.len()).all(|length| Commit::create_view(&bytes[..length]).is_none()));

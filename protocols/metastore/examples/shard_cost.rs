@@ -7,7 +7,9 @@
 //! ```
 
 use metastore::{CommitResponse, Condition, Key, Write, commit, describe_system, nodes, read};
-use pavane::{Call, borsh::BorshDeserialize, bytes::Bytes, decode, encode, encode_into, read_slice};
+use pavane::{
+    Call, borsh::BorshDeserialize, bytes::Bytes, decode, encode, encode_into, read_slice,
+};
 use pavane_core::{Header, Membership, Message, Mode, Node, NodeConfig, Output};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -21,6 +23,7 @@ const GROUP_COUNT: usize = 2;
 const REPLICA_COUNT: usize = 3;
 const GATEWAY_COUNT: usize = 4;
 const FIRST_GATEWAY: usize = (GROUP_COUNT + 1) * REPLICA_COUNT;
+const READ_TOKEN: u64 = 0;
 const CLIENT_COUNT: u64 = 10_000;
 const ROUND_INTERVAL: Duration = Duration::from_millis(2);
 const ROLE_NAMES: [&str; 4] = ["leader", "followers", "sequencer", "gateways"];
@@ -105,6 +108,14 @@ impl Cluster {
                     }
                 }
                 Output::Response { token, result } => self.responses.push((token, result.unwrap())),
+                Output::Responses(batch) => {
+                    let commits = batch
+                        .iter_responses()
+                        .filter(|response| response.0 != READ_TOKEN);
+                    self.responses.extend(
+                        commits.map(|(token, payload)| (token, Bytes::copy_from_slice(payload))),
+                    );
+                }
                 _ => {}
             }
         }
@@ -145,7 +156,10 @@ impl Cluster {
     /// Gives each gateway its share of `requests`, and each group one round.
     fn run_round(&mut self, requests: &[Request], is_measured: bool) {
         self.now += ROUND_INTERVAL;
-        let (start_time, mut shares) = (Instant::now(), requests.chunks(requests.len() / GATEWAY_COUNT + 1));
+        let (start_time, mut shares) = (
+            Instant::now(),
+            requests.chunks(requests.len() / GATEWAY_COUNT + 1),
+        );
         for node_index in FIRST_GATEWAY..self.nodes.len() {
             self.run_turn(node_index, shares.next().unwrap_or_default());
         }
@@ -191,16 +205,27 @@ impl Load {
             key: format_key(index),
             version: self.versions[index],
         };
-        let conditions = indices.iter().filter(|_| is_conditional).map(create_condition).collect();
+        let conditions = indices
+            .iter()
+            .filter(|_| is_conditional)
+            .map(create_condition)
+            .collect();
         let create_write = |&index: &usize| {
             let length = 64.0 - 192.0 * self.random.random::<f64>().max(0.007).ln();
             let mut value = vec![0; length as usize];
             self.random.fill_bytes(&mut value);
-            Write { key: format_key(index), value: Some(value.into()) }
+            Write {
+                key: format_key(index),
+                value: Some(value.into()),
+            }
         };
         let request = commit::Request {
             writes: indices.iter().map(create_write).collect(),
-            client_id: format!("bench-0badcafe-{:05}", self.random.random_range(0..CLIENT_COUNT)).into(),
+            client_id: format!(
+                "bench-0badcafe-{:05}",
+                self.random.random_range(0..CLIENT_COUNT)
+            )
+            .into(),
             request_id,
             conditions,
         };
@@ -212,7 +237,11 @@ impl Load {
         let key_count = match self.random.random_range(0..400) {
             ..300 => {
                 let keys = vec![format_key(self.draw_key(0.99, 7919))];
-                return (read::Request::NAME, 0, encode(&read::Request { keys }));
+                return (
+                    read::Request::NAME,
+                    READ_TOKEN,
+                    encode(&read::Request { keys }),
+                );
             }
             300..375 => {
                 let index = self.draw_key(0.99, 7919);
@@ -224,10 +253,14 @@ impl Load {
         };
         // Consecutive draws alternate between the groups, as the keys of a transaction do.
         let first_group = self.random.random_range(0..GROUP_COUNT);
-        let indices = (first_group..first_group + key_count).map(|group_index| loop {
-            let index = self.draw_key(0.6, 104_729);
-            if two_phase_commit::compute_shard_index(&format_key(index), GROUP_COUNT) == group_index % GROUP_COUNT {
-                return index;
+        let indices = (first_group..first_group + key_count).map(|group_index| {
+            loop {
+                let index = self.draw_key(0.6, 104_729);
+                if two_phase_commit::compute_shard_index(&format_key(index), GROUP_COUNT)
+                    == group_index % GROUP_COUNT
+                {
+                    return index;
+                }
             }
         });
         let indices = indices.collect();
@@ -256,9 +289,13 @@ impl Load {
 }
 
 fn main() {
-    let mut arguments = std::env::args().skip(1).map(|text| text.parse().expect("an argument is a count"));
+    let mut arguments = std::env::args()
+        .skip(1)
+        .map(|text| text.parse().expect("an argument is a count"));
     let [key_count, round_length, commit_count] =
         [1_000_000, 400, 600_000].map(|default: usize| arguments.next().unwrap_or(default));
+    pavane::runtime::disable_huge_pages();
+    pavane::runtime::Allocator::delay_purging();
     let cluster = &mut Cluster::start();
     let mut load = Load {
         random: ChaCha8Rng::seed_from_u64(1),
@@ -268,7 +305,9 @@ fn main() {
         commit_count: 0,
     };
     for indices in Vec::from_iter(0..key_count).chunks(1000) {
-        let requests = indices.iter().map(|&index| load.create_commit(vec![index], false));
+        let requests = indices
+            .iter()
+            .map(|&index| load.create_commit(vec![index], false));
         cluster.run_round(&Vec::from_iter(requests), false);
         load.record_responses(cluster);
     }

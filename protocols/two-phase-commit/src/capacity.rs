@@ -74,8 +74,10 @@ impl Participant {
 
     /// The same for the abort of the part `id`.
     pub(crate) fn can_abort(&self, id: TransactionId) -> Condition {
-        let part = self.store.get_parts().get(&id);
-        part.map_or(Condition::Ready, |attempt| self.can_check(&attempt.commit))
+        // A part whose locks are not rebuilt is not aborted.
+        let weight = self.locks.find_weight(id).unwrap_or(0);
+        TURN_ENDED
+            .until(self.heavy_weight < self.step_weight_limit.max(1) || weight < MIN_HEAVY_WEIGHT)
     }
 
     /// Counts the check or the abort of an attempt with `weight`.

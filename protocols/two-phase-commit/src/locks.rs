@@ -5,10 +5,11 @@
 //! of keys; a collision only causes a needless wait.
 
 use crate::backoff::{MIN_WIDTH, compute_start_cut};
-use crate::claims::Claims;
+use crate::claims::{Claims, Holder};
 use crate::{Attempt, Commit, Key};
 use pavane::prelude::*;
 use sequencer::TransactionId;
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,6 +42,7 @@ pub(crate) enum Mode {
 
 pub(crate) type Lock = (u64, Mode);
 
+#[inline]
 fn iter_key_locks(commit: &Commit) -> impl Iterator<Item = Lock> {
     let writes = commit
         .writes
@@ -54,6 +56,7 @@ fn iter_key_locks(commit: &Commit) -> impl Iterator<Item = Lock> {
 }
 
 /// Returns the cost of keeping `commit` prepared and of ending it, in units of one small key.
+#[inline]
 pub(crate) fn compute_weight(commit: &Commit) -> usize {
     1 + commit.conditions.len() + commit.writes.len() + (commit.count_bytes() >> 10)
 }
@@ -162,7 +165,6 @@ impl Default for Waiter {
 pub struct Locks {
     /// Each held lock, with `next_mark` at the prepare of its holder.
     claims: Claims,
-    holders: BTreeMap<TransactionId, (PrepareSequenceNumber, Rank)>,
     /// The total weight of the holders.
     weight: usize,
     /// The locks that waiters need, by [`Waiter::first_mark`]. Later attempts do not take conflicting
@@ -227,7 +229,7 @@ impl Locks {
         let hash = hashes.find(|hash| self.hot_key_ages.get(hash) == Some(&DRAINING_AGE))?;
         // The part of a transaction may wait for a stopped shard.
         let mut writers = self.claims.iter_holders((hash, Mode::Write));
-        let are_puts = writers.all(|(_, id)| self.holders[&id].1.0[0] == OWN_START_CUT);
+        let are_puts = writers.all(|(_, id)| self.get_rank(id).0[0] == OWN_START_CUT);
         are_puts.then_some(Blocker {
             cause: Cause::Writers(hash),
             is_older: false,
@@ -240,15 +242,31 @@ impl Locks {
     }
 
     fn add_holder(&mut self, id: TransactionId, attempt: &Attempt, mark: PrepareSequenceNumber) {
-        for lock in iter_locks(&attempt.commit) {
-            self.claims.insert_claim((lock, mark, id));
-        }
-        self.holders.insert(id, (mark, attempt.into()));
-        self.weight += compute_weight(&attempt.commit);
+        let (rank, weight) = (attempt.into(), compute_weight(&attempt.commit));
+        let mut locks = SmallVec::new();
+        iter_locks(&attempt.commit).for_each(|lock| locks.push(lock));
+        self.claims.add_holder(Holder {
+            id,
+            mark,
+            rank,
+            weight,
+            locks,
+        });
+        self.weight += weight;
+    }
+
+    fn get_rank(&self, id: TransactionId) -> Rank {
+        (self.claims.find_holder(id))
+            .expect("the transaction holds locks")
+            .rank
     }
 
     pub(crate) fn is_holder(&self, id: TransactionId) -> bool {
-        self.holders.contains_key(&id)
+        self.claims.find_holder(id).is_some()
+    }
+
+    pub(crate) fn find_weight(&self, id: TransactionId) -> Option<usize> {
+        Some(self.claims.find_holder(id)?.weight)
     }
 
     pub(crate) fn get_weight(&self) -> usize {
@@ -258,20 +276,20 @@ impl Locks {
     pub(crate) fn release_locks(
         &mut self,
         id: TransactionId,
-        commit: &Commit,
         is_committed: bool,
         context: &mut Context,
     ) {
-        let (mark, _) = self
-            .holders
-            .remove(&id)
-            .expect("the transaction holds locks");
-        self.weight -= compute_weight(commit);
-        for lock in iter_locks(commit) {
-            self.claims.remove_claim((lock, mark, id));
+        let Holder {
+            mark,
+            weight,
+            locks,
+            ..
+        } = (self.claims.remove_holder(id)).expect("the transaction holds locks");
+        self.weight -= weight;
+        for lock in locks {
             if lock.1 == Mode::Write {
                 self.notify_key(lock.0, context);
-                if self.has_hot_keys() && self.claims.iter_holders(lock).next().is_none() {
+                if self.has_hot_keys() && self.claims.find_first_holder(lock).is_none() {
                     self.hot_key_ages.remove(&lock.0);
                 }
             }
@@ -337,8 +355,9 @@ impl Locks {
     }
 
     /// Whether the shard has applied every write of `key` that had committed at `mark`.
+    #[inline]
     pub(crate) fn is_current(&self, key: &[u8], mark: PrepareSequenceNumber) -> bool {
-        self.claims.is_empty() || self.is_hash_current(xxh3_64(key), mark).is_ready()
+        self.claims.is_empty() || self.get_current_end(xxh3_64(key)) > mark
     }
 
     /// Iterates over the undecided parts that write `key`, or another key with its hash.
@@ -350,8 +369,9 @@ impl Locks {
     ///
     /// A part that was prepared after a mark committed after it, and slices apply in order. So on a
     /// busy shard no read waits for a transaction whose coordinator is slow or lost.
+    #[inline]
     fn get_current_end(&self, hash: u64) -> PrepareSequenceNumber {
-        let first_writer = self.claims.iter_holders((hash, Mode::Write)).next();
+        let first_writer = self.claims.find_first_holder((hash, Mode::Write));
         first_writer.map_or(PrepareSequenceNumber(u64::MAX), |writer| {
             writer.0.max(self.committed_mark)
         })
@@ -376,8 +396,9 @@ impl Locks {
         if self.claims.is_empty() {
             return None;
         }
-        self.iter_blocking_holders((attempt.commit.hash_ids(), Mode::Request), attempt.into())
-            .next()
+        let lock = (attempt.commit.hash_ids(), Mode::Request);
+        self.claims.find_first_holder(lock)?;
+        self.iter_blocking_holders(lock, attempt.into()).next()
     }
 
     /// Returns the undecided transaction with the ids of `commit`.
@@ -393,13 +414,25 @@ impl Locks {
             } else {
                 Cause::Holder(id)
             },
-            is_older: self.holders[&id].1 < rank,
+            is_older: self.get_rank(id) < rank,
         })
+    }
+
+    #[inline]
+    fn is_reserved(&self, lock: Lock) -> bool {
+        !self.reservations.is_empty()
+            && (self
+                .reservations
+                .range((lock, PrepareSequenceNumber::default())..)
+                .next())
+            .is_some_and(|((other, _), _)| *other == lock)
     }
 
     /// Returns what keeps `attempt` from its keys. For a transaction that is an older attempt, if any is.
     pub(crate) fn find_blocker(&self, attempt: &Attempt, waiter: Waiter) -> Option<Blocker> {
-        if self.claims.is_empty() && self.reservations.is_empty() {
+        let is_taken =
+            |lock| self.claims.find_first_holder(lock).is_some() || self.is_reserved(lock);
+        if !iter_key_locks(&attempt.commit).any(|lock| is_taken(get_conflicting_lock(lock))) {
             return None;
         }
         let (rank, is_part) = (Rank::from(attempt), attempt.get_part().is_some());
@@ -424,11 +457,7 @@ impl Locks {
         let mut seen_locks = BTreeSet::new();
         let mut blockers = iter_key_locks(&attempt.commit)
             .map(get_conflicting_lock)
-            .filter(|&lock| {
-                let is_taken = self.claims.iter_holders(lock).next().is_some()
-                    || !self.reservations.is_empty();
-                is_taken && seen_locks.insert(lock)
-            })
+            .filter(|&lock| is_taken(lock) && seen_locks.insert(lock))
             .flat_map(|lock| {
                 self.iter_blocking_holders(lock, rank)
                     .chain(iter_blocking_waiters(lock))
@@ -443,7 +472,7 @@ impl Locks {
     /// Holds once `waiter` need no longer wait for `blocker`.
     pub fn is_released(&self, blocker: Blocker, waiter: Waiter) -> Condition {
         match blocker.cause {
-            Cause::Holder(id) => RELEASED.with(&id).until(!self.holders.contains_key(&id)),
+            Cause::Holder(id) => RELEASED.with(&id).until(!self.is_holder(id)),
             Cause::Writers(hash) => self.is_hash_current(hash, waiter.last_mark),
             Cause::Reservation(lock, mark) => UNRESERVED
                 .with(&mark.0)

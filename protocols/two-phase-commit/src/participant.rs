@@ -5,7 +5,7 @@ use crate::outcome_ages::OUTCOME_MARK_COUNT;
 use crate::transaction::{Vote, VoteOutcome};
 use crate::{
     Action, Attempt, Blocker, Commit, CommitReply, Header, Outcome, Part, Participant,
-    RefusalReason, Reply, UndoQueue, Waiter, Write,
+    RefusalReason, Reply, UndoQueue, Waiter,
 };
 use pavane::prelude::*;
 use sequencer::{Decision, Progress, Transaction, TransactionId};
@@ -63,7 +63,7 @@ impl Participant {
         prepared: Table<TransactionId, shard_store::LegacyPart>,
     ) {
         for part in prepared.values() {
-            self.store.prepare_part(part.clone().into());
+            self.store.prepare_part(&part.clone().into());
         }
     }
 
@@ -156,13 +156,13 @@ impl Participant {
     /// higher version. It is then prepared like a transaction, and added to `prepared`.
     pub(crate) fn execute_commit(
         &mut self,
-        commit: Commit,
+        commit: &mut Commit,
         content_hash: u64,
         prepared: &mut Vec<Transaction>,
         context: &mut Context,
     ) -> Reply {
-        if !self.locks.has_concurrent_writer(&commit) {
-            let (index, version) = self.append_commit(&commit, Some(content_hash));
+        if !self.locks.has_concurrent_writer(commit) {
+            let (index, version) = self.append_commit(commit, Some(content_hash));
             return Reply::Appended { index, version };
         }
         self.own_part_count += 1;
@@ -190,7 +190,10 @@ impl Participant {
             header,
             content_hash,
         };
-        self.store_part(Attempt::new(commit, Action::Prepare(part)), context);
+        self.store_part(
+            Attempt::new(std::mem::take(commit), Action::Prepare(part)),
+            context,
+        );
         Reply::Prepared
     }
 
@@ -287,8 +290,11 @@ impl Participant {
         self.source.set_progress(counters.progress);
 
         self.uncovered_versions.push_back(version);
-        self.uncovered_sizes
-            .add_entry(commit.writes.iter().map(Write::count_bytes));
+        let writes = commit
+            .writes
+            .iter()
+            .map(|write| (&*write.key, write.count_bytes()));
+        self.uncovered_sizes.add_entry(writes);
         for write in commit.writes.iter().filter(|write| write.value.is_none()) {
             self.uncovered_deletions
                 .add_key(&write.key, index + 1, self.source.applied.count);
@@ -353,7 +359,7 @@ impl Participant {
         if attempt.is_retry {
             self.watch_retry(id, context);
         }
-        self.store.prepare_part(attempt);
+        self.store.prepare_part(&attempt);
         self.prepare_timers.set(id, timeout, context);
         self.source.has_prepared = true;
     }
@@ -422,7 +428,7 @@ impl Participant {
     }
 
     pub(crate) fn find_header(&self, id: TransactionId) -> Option<Header> {
-        Some(self.store.get_parts().get(&id)?.get_part()?.header)
+        Some(self.store.get_parts().get(&id)?.decode_header())
     }
 
     /// A participant cannot abort a part that it has voted for. It asks the sequencer to.
@@ -474,9 +480,7 @@ impl Participant {
         context: &mut Context,
     ) -> usize {
         let old_weight = self.locks.get_weight();
-        let commit = &self.store.get_parts()[&id].commit;
-        self.locks
-            .release_locks(id, commit, decision.is_some(), context);
+        self.locks.release_locks(id, decision.is_some(), context);
         self.notify_capacity(context);
         match decision {
             Some(decision) => {

@@ -3,7 +3,7 @@
 use crate::participant::TRANSACTION_APPLIED;
 use crate::undo::Selection;
 use crate::{Item, Key, Participant, PrepareSequenceNumber};
-use pavane::prelude::*;
+use pavane::{EncodedList, prelude::*};
 use sequencer::Frontier;
 use shard_store::Entry;
 use std::ops::Range;
@@ -127,6 +127,7 @@ impl Participant {
     }
 
     /// Appends the value of `key` to `values`.
+    #[inline]
     fn read_newest(
         &mut self,
         key: &[u8],
@@ -158,14 +159,14 @@ impl Participant {
     /// wait for `reply_bytes_per_second`, or for a link that `is_congested`.
     pub(crate) fn read_current_keys(
         &mut self,
-        keys: &[Key],
+        keys: &EncodedList<Key>,
         mark: PrepareSequenceNumber,
         is_congested: bool,
         values: &mut Vec<u8>,
         context: &mut Context,
     ) -> Vec<Option<ReadResult>> {
         let is_serving = self.source.is_serving();
-        let read_key = |key: &Key| {
+        let read_key = |key: &[u8]| {
             let is_readable = is_serving
                 && values.len() <= BATCH_BYTES
                 && (self.locks.is_current(key, mark) || self.find_committed_write(key).is_some());
@@ -180,7 +181,7 @@ impl Participant {
             self.count_reply(result.value.as_ref().map_or(0, ExactSizeIterator::len));
             Some(result)
         };
-        keys.iter().map(read_key).collect()
+        keys.iter_views().map(read_key).collect()
     }
 
     /// Holds once this shard has applied the transactions of `frontier`.

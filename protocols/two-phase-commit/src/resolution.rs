@@ -32,7 +32,8 @@ impl Participant {
 
     pub(crate) fn create_decision_query(&self) -> DecisionQuery {
         let parts = self.store.get_parts().iter();
-        let requests = parts.map(|(&id, attempt)| (RequestContent::from_attempt(attempt), id));
+        let requests =
+            parts.map(|(&id, part)| (RequestContent::from_attempt(&part.decode_attempt()), id));
         (
             requests.collect(),
             self.source.get_first_undecided_position(),
@@ -70,7 +71,7 @@ impl Participant {
                 position,
                 version,
             };
-            self.confirm_decision(self.store.get_parts().get(&id)?, decision)
+            self.confirm_decision(&self.store.get_parts().get(&id)?.decode_attempt(), decision)
         });
         let decisions = decisions.collect();
         self.source.end_resolution(decisions);

@@ -304,8 +304,8 @@ impl Participant {
         else {
             return false;
         };
-        let parts = self.store.get_parts().iter().filter(|(_, attempt)| {
-            attempt
+        let parts = self.store.get_parts().iter().filter(|(_, part)| {
+            part.decode_attempt()
                 .commit
                 .iter_keys()
                 .any(|key| export.interval.contains_key(key))

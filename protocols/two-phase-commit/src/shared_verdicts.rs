@@ -78,6 +78,7 @@ impl Participant {
     }
 
     /// Returns the last write of `key` among its prepared writers, if all of them are known to have committed.
+    #[inline]
     pub(crate) fn find_committed_write<'a>(&'a self, key: &'a [u8]) -> Option<Entry<'a>> {
         if !self.has_shared_verdicts() {
             return None;
@@ -88,18 +89,7 @@ impl Participant {
             last_writer = last_writer.max(Some((version, id)));
         }
         let (version, id) = last_writer?;
-        let writes = &self.store.get_parts()[&id].commit.writes;
-        let write = writes.iter().rfind(|write| *write.key == *key)?;
-        Some(
-            write
-                .value
-                .as_ref()
-                .map_or(Entry::create_absent(key), |value| Entry {
-                    version,
-                    key,
-                    value,
-                }),
-        )
+        self.store.get_parts()[&id].find_write(key, version)
     }
 
     /// Returns a watermark that covers the results of reads.

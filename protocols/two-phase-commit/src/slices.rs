@@ -8,6 +8,9 @@ use crate::locks::compute_weight;
 use pavane::prelude::*;
 use sequencer::{AppliedState, Decision, TransactionId};
 
+/// The decisions whose cache misses are overlapped.
+const PREFETCH_DECISION_COUNT: usize = 48;
+
 /// The passes over the prepared parts that a shard has yet to finish.
 #[pavane::data]
 #[derive(Default)]
@@ -31,8 +34,10 @@ impl Participant {
     }
 
     /// Applies the slices that have arrived, or as many as `step_weight_limit` allows.
+    #[inline]
     pub fn apply_slices(&mut self, context: &mut Context) {
-        if !self.passes.has_backlog {
+        // A step without a backlog has completed all other stages.
+        if !self.passes.has_backlog && !self.source.inbox.is_empty() {
             self.run_bounded_step(context);
         }
     }
@@ -54,11 +59,12 @@ impl Participant {
         if !self.restore_uncovered_entries(budget) {
             return;
         }
-        for (&id, attempt) in self.store.get_parts().range(start..) {
+        for (&id, part) in self.store.get_parts().range(start..) {
             if *budget == 0 {
                 self.passes.restore_cursor = Some(id);
                 return;
             }
+            let attempt = &part.decode_attempt();
             *budget = budget.saturating_sub(compute_weight(&attempt.commit));
             self.locks.restore_locks(id, attempt);
             // Its vote or its coordinator may have been lost with the previous leader.
@@ -100,8 +106,12 @@ impl Participant {
             if let Some(writer) = &mut self.archive_writer {
                 writer.add_run(slice.run);
             }
-            for decision in slice.decisions {
+            for (index, &decision) in slice.decisions.iter().enumerate() {
                 if *budget > 0 {
+                    if index % PREFETCH_DECISION_COUNT == 0 {
+                        let end = slice.decisions.len().min(index + PREFETCH_DECISION_COUNT);
+                        self.store.prefetch_decisions(&slice.decisions[index..end]);
+                    }
                     self.apply_decision(decision, budget, context);
                 } else {
                     self.deferred_decisions.push(decision);

@@ -44,23 +44,39 @@ impl Deletions {
     }
 }
 
-/// The memory of the log's last entries.
+fn hash_sole_key(key: &[u8]) -> u64 {
+    xxh3_64(key).max(1)
+}
+
+/// The memory and the keys of the log's last entries.
 #[pavane::data]
 #[derive(Default)]
 pub struct Sizes {
     byte_counts: VecDeque<u32>,
+    /// For each of them, [`hash_sole_key`] if it has one write, and otherwise 0.
+    sole_key_hashes: VecDeque<u64>,
     total_bytes: u64,
 }
 
 impl Sizes {
-    /// Adds an entry whose writes have `byte_counts`.
-    pub(crate) fn add_entry(&mut self, byte_counts: impl Iterator<Item = usize>) {
-        let byte_count = ENTRY_BYTES + byte_counts.map(|count| count + WRITE_BYTES).sum::<usize>();
+    /// Adds an entry, by the key and the size of each of its `writes`.
+    #[inline]
+    pub(crate) fn add_entry<'a>(
+        &mut self,
+        writes: impl ExactSizeIterator<Item = (&'a [u8], usize)>,
+    ) {
+        let (has_one_write, mut byte_count, mut key_hash) = (writes.len() == 1, ENTRY_BYTES, 0);
+        for (key, write_bytes) in writes {
+            byte_count += write_bytes + WRITE_BYTES;
+            key_hash = if has_one_write { hash_sole_key(key) } else { 0 };
+        }
+        self.sole_key_hashes.push_back(key_hash);
         self.byte_counts.push_back(byte_count as u32);
         self.total_bytes += byte_count as u64;
     }
 
     fn drop_entries(&mut self, entry_count: usize) {
+        self.sole_key_hashes.drain(..entry_count);
         self.total_bytes -= self
             .byte_counts
             .drain(..entry_count)
@@ -77,6 +93,7 @@ impl Participant {
 
     /// Returns the number of entries that need positions before `entry` may be revealed, or 0.
     /// Otherwise a later read at a cut could return an older version.
+    #[inline]
     pub(crate) fn get_required_count(&self, entry: Entry) -> u64 {
         let (versions, deletions) = (&self.uncovered_versions, &self.uncovered_deletions.counts);
         match entry.get_version() {
@@ -100,7 +117,13 @@ impl Participant {
             .then(|| self.counters.progress.count - (versions.len() - index) as u64)
     }
 
+    /// A collision of hashes only makes a read wait.
     fn has_write(&self, index: u64, key: &[u8]) -> bool {
+        let hashes = &self.uncovered_sizes.sole_key_hashes;
+        let hash = hashes[hashes.len() - (self.counters.progress.count - index) as usize];
+        if hash != 0 {
+            return hash == hash_sole_key(key);
+        }
         let (_, mut entries) = (self.store.iter_singles(index).next())
             .expect("a commit without a position is retained");
         entries.any(|entry| entry.key == key)
@@ -144,7 +167,10 @@ impl Participant {
             let version = self.counters.version.max(self.source.get_version_floor()) + 1;
             self.counters.version = version;
             (self.store).renumber_commit(index, version, |key| self.owned_shards.contains_key(key));
-            self.uncovered_versions[(index - self.source.applied.count) as usize] = version;
+            let offset = (index - self.source.applied.count) as usize;
+            self.uncovered_versions[offset] = version;
+            // The entry may have lost its write.
+            self.uncovered_sizes.sole_key_hashes[offset] = 0;
         }
     }
 
@@ -163,7 +189,7 @@ impl Participant {
             }
             let entries = Vec::from_iter(entries);
             self.uncovered_sizes
-                .add_entry(entries.iter().map(|entry| entry.count_bytes()));
+                .add_entry(entries.iter().map(|entry| (entry.key, entry.count_bytes())));
             for entry in entries {
                 *budget = budget.saturating_sub(1);
                 if entry.get_version().is_none() {

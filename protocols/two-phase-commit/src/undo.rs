@@ -7,6 +7,8 @@ use std::ops::Range;
 
 /// The queue drops its oldest entries beyond this size, whatever their age.
 const BYTE_LIMIT: usize = 32 << 20;
+/// It then drops this fraction of them at once, so that their cache misses overlap.
+const DROP_DIVISOR: usize = 1024;
 /// The memory of one element beyond its key and value.
 const ELEMENT_BYTES: usize = 52;
 /// The consecutive elements that share an [`Index`].
@@ -99,10 +101,11 @@ impl UndoQueue {
         self.elements.is_empty()
     }
 
+    #[inline]
     pub(crate) fn push(&mut self, location: Location, previous: Entry) {
         let byte_count = ELEMENT_BYTES + previous.count_bytes();
         self.entries
-            .push_encoded(self.entries.start + self.elements.len() as u64, &previous);
+            .push_entry(self.entries.start + self.elements.len() as u64, previous);
         let (mut count, mut transaction_position) = (self.elements.back())
             .map_or((self.min_count, self.min_transaction_position), |last| {
                 (last.count, last.transaction_position)
@@ -119,7 +122,7 @@ impl UndoQueue {
         });
         self.byte_count += byte_count;
         while self.byte_count > BYTE_LIMIT {
-            self.drop_oldest(1);
+            self.drop_oldest(self.elements.len().div_ceil(DROP_DIVISOR));
         }
     }
 

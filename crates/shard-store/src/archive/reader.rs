@@ -5,8 +5,8 @@
 
 use super::{Archive, Span};
 use crate::history::{History, merge_histories};
-use crate::record::{Change, Record, read_change, read_integer, write_payload};
-use crate::{Attempt, Payload};
+use crate::record::{Change, Record, read_change, read_integer};
+use crate::{Payload, PreparedPart};
 use global_order::{Run, TransactionId};
 use pavane::bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -40,7 +40,7 @@ struct Scan {
     next_index: u64,
     singles: History,
     transactions: History,
-    parts: BTreeMap<TransactionId, Attempt>,
+    parts: BTreeMap<TransactionId, PreparedPart>,
 }
 
 /// The spans of an [`Archive`] that a leader has loaded for readers, or is about to.
@@ -234,20 +234,13 @@ impl Scan {
                     Change::Commit {
                         location, payload, ..
                     } => self.singles.push(location.get_number(), payload.bytes),
-                    Change::Prepare(id, attempt) => _ = self.parts.insert(id, *attempt),
+                    Change::Prepare(id, part) => _ = self.parts.insert(id, part),
                     Change::Decision(decision, _) if decision.position >= span.start => {
-                        let attempt = self
-                            .parts
-                            .remove(&decision.id)
-                            .ok_or(io::ErrorKind::NotFound)?;
-                        let part = attempt.get_part().ok_or(io::ErrorKind::InvalidData)?;
+                        let part =
+                            (self.parts.remove(&decision.id)).ok_or(io::ErrorKind::NotFound)?;
                         let mut bytes = Vec::new();
-                        write_payload(
-                            &attempt.commit,
-                            decision.version,
-                            &part.write_indices,
-                            &mut bytes,
-                        );
+                        (part.decode_prefix().payload)
+                            .write_with_version(decision.version, &mut bytes);
                         self.transactions.push(decision.position, &bytes);
                     }
                     Change::Converted(bytes) => {

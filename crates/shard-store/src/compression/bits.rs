@@ -34,7 +34,6 @@ fn get_low_bits(value: u64, count: u32) -> u64 {
     value & ((1 << count) - 1)
 }
 
-#[derive(Default)]
 pub(super) struct BitWriter {
     bytes: Vec<u8>,
     /// The bits after `bytes`, of which there are fewer than [`MAX_BIT_COUNT`].
@@ -43,13 +42,22 @@ pub(super) struct BitWriter {
 }
 
 impl BitWriter {
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(byte_count),
+            pending_bits: 0,
+            pending_count: 0,
+        }
+    }
+
     /// `value` has no bits above `count`.
     #[inline(always)]
     pub fn write_bits(&mut self, value: u64, count: u32) {
         self.pending_bits |= value << self.pending_count;
         self.pending_count += count;
         if self.pending_count >= MAX_BIT_COUNT {
-            self.bytes.extend((self.pending_bits as u32).to_le_bytes());
+            self.bytes
+                .extend_from_slice(&(self.pending_bits as u32).to_le_bytes());
             self.pending_bits >>= MAX_BIT_COUNT;
             self.pending_count -= MAX_BIT_COUNT;
         }
@@ -71,9 +79,15 @@ impl BitWriter {
         let width = get_width(residual);
         let code = encode_zigzag(u64::from(width).wrapping_sub(previous_width)) + 1;
         let count = code.ilog2();
-        self.write_bits((get_low_bits(code, count) << 1 | 1) << count, 2 * count + 1);
+        let (code_bits, code_count) =
+            ((get_low_bits(code, count) << 1 | 1) << count, 2 * count + 1);
         let count = width.saturating_sub(1);
         let bits = get_low_bits(residual, count);
+        if code_count + count <= MAX_BIT_COUNT {
+            self.write_bits(code_bits | bits << code_count, code_count + count);
+            return width.into();
+        }
+        self.write_bits(code_bits, code_count);
         self.write_bits(get_low_bits(bits, MAX_BIT_COUNT), count.min(MAX_BIT_COUNT));
         if count > MAX_BIT_COUNT {
             self.write_bits(bits >> MAX_BIT_COUNT, count - MAX_BIT_COUNT);
@@ -149,14 +163,20 @@ impl<'a> BitReader<'a> {
     }
 
     /// `bits` are the next ones. It replaces the previous `width`.
+    #[inline]
     fn read_residual(&mut self, bits: u64, width: &mut u64) -> Option<u64> {
         let count = Some(bits.trailing_zeros()).filter(|&count| count <= MAX_GAMMA_BIT_COUNT)?;
         let code = 1 << count | get_low_bits(bits >> (count + 1), count);
         self.bit_index += 2 * count as usize + 1;
         *width = width.wrapping_add(decode_zigzag(code - 1));
         let count = match *width {
-            0 => return Some(0),
-            1..=64 => *width as u32 - 1,
+            // The longest code leaves so many of `bits`.
+            0..=42 => {
+                let (highest_bit, rest) = ((1 << *width) >> 1, bits >> (2 * count + 1));
+                self.bit_index += width.saturating_sub(1) as usize;
+                return Some(highest_bit | rest & u64::saturating_sub(highest_bit, 1));
+            }
+            43..=64 => *width as u32 - 1,
             _ => return None,
         };
         let mut residual = 1 << count | self.read_bits(count.min(MAX_BIT_COUNT));
@@ -183,7 +203,7 @@ mod tests {
         #[test]
         fn integers_of_every_width_survive_the_stream(inputs in vec((any::<u64>(), 0..=64u32), 0..40)) {
             let values = inputs.iter().map(|&(bits, shift)| bits.checked_shr(shift).unwrap_or(0));
-            let (mut writer, mut model, mut bytes) = (BitWriter::default(), IntegerModel::default(), vec![7]);
+            let (mut writer, mut model, mut bytes) = (BitWriter::with_capacity(0), IntegerModel::default(), vec![7]);
             values.clone().for_each(|value| writer.write_integer(value, 0, &mut model));
             writer.finish_stream(&mut bytes);
 

@@ -9,7 +9,7 @@ mod packer;
 mod unpacker;
 
 use crate::parts::{VERSION_FLAG, WRITTEN_KEY_FLAG};
-use crate::record::{LINK_FLAG, Record, read_bytes};
+use crate::record::{COMMIT_TAG, DECISION_TAG, LINK_FLAG, PREPARE_TAG, Record, read_bytes};
 use borsh::BorshDeserialize;
 use std::{io, ops::Range};
 
@@ -21,6 +21,7 @@ const CONTENT_HASH_BYTES: u64 = 6;
 const WORD_BYTES: u64 = 8;
 /// A longer prefix would let a few bits expand without bound.
 const MAX_SHARED_BYTES: usize = 0xFF;
+const SHORT_TEXT_BYTES: usize = 32;
 /// The distinct boot nonces and coordinators of a batch that later records can refer to.
 const MAX_WORD_COUNT: usize = 63;
 
@@ -153,6 +154,7 @@ trait Codec {
     }
 
     /// Converts a payload up to its write indices.
+    #[inline(always)]
     fn convert_writes(&mut self, is_part: bool) -> io::Result<()> {
         self.convert_string(Text::ClientId, Integer::ClientIdLength)?;
         self.convert_integer(Integer::RequestId)?;
@@ -182,18 +184,28 @@ trait Codec {
 fn read_tag<'a>(input: &mut &'a [u8]) -> io::Result<(RecordKind, &'a [u8])> {
     let mut rest = *input;
     let kind = match rest {
-        [] => RecordKind::End,
+        [] => return Ok((RecordKind::End, rest)),
+        [COMMIT_TAG, ..] => RecordKind::Commit,
+        [PREPARE_TAG, ..] => RecordKind::Prepare,
+        [DECISION_TAG, ..] => RecordKind::Decision,
         _ => match Record::deserialize(&mut rest)? {
-            Record::Commit => RecordKind::Commit,
-            Record::Prepare => RecordKind::Prepare,
-            Record::Decision => RecordKind::Decision,
             Record::Compressed | Record::Packed => {
                 return Err(io::Error::other("the changes are compressed twice"));
             }
             _ => RecordKind::Other,
         },
     };
-    Ok((kind, read_bytes((input.len() - rest.len()) as u64, input)?))
+    Ok((
+        kind,
+        read_bytes((input.len() - rest.len()).max(1) as u64, input)?,
+    ))
+}
+
+#[cold]
+fn create_prefix_error(shared_length: u64) -> io::Error {
+    io::Error::other(format!(
+        "a shared prefix of {shared_length} bytes is too long"
+    ))
 }
 
 /// The expanded changes so far.
@@ -216,10 +228,17 @@ impl Expansion {
     fn copy_prefix(&mut self, kind: Text, shared_length: u64, length: u64) -> io::Result<()> {
         let (previous, start) = (self.text_ranges[kind as usize].clone(), self.bytes.len());
         if shared_length > length.min(previous.len().min(MAX_SHARED_BYTES) as u64) {
-            let message = format!("a shared prefix of {shared_length} bytes is too long");
-            return Err(io::Error::other(message));
+            return Err(create_prefix_error(shared_length));
         }
-        (self.bytes).extend_from_within(previous.start..previous.start + shared_length as usize);
+        // A copy of a constant length needs no call.
+        match self.bytes[previous.start..].first_chunk::<SHORT_TEXT_BYTES>() {
+            Some(&text) if shared_length as usize <= SHORT_TEXT_BYTES => {
+                self.bytes.extend_from_slice(&text);
+                self.bytes.truncate(start + shared_length as usize);
+            }
+            _ => (self.bytes)
+                .extend_from_within(previous.start..previous.start + shared_length as usize),
+        }
         self.text_ranges[kind as usize] = start..start.saturating_add(length as usize);
         Ok(())
     }

@@ -17,6 +17,18 @@ use borsh::BorshDeserialize;
 use pavane::{encode_into, read_slice};
 use std::io;
 
+const NO_DIGIT: u8 = u8::MAX;
+
+/// By byte, its value as a lowercase hexadecimal digit.
+static DIGIT_VALUES: [u8; 256] = {
+    let (mut values, mut value) = ([NO_DIGIT; 256], 0);
+    while value < 16 {
+        values[b"0123456789abcdef"[value] as usize] = value as u8;
+        value += 1;
+    }
+    values
+};
+
 struct Packer<'a> {
     input: &'a [u8],
     output: &'a mut Vec<u8>,
@@ -29,11 +41,12 @@ struct Packer<'a> {
 
 /// Appends the packed form of `changes`, which this build has encoded.
 pub fn pack_changes(changes: &[u8], output: &mut Vec<u8>) {
+    output.reserve(changes.len());
     encode_into(&Record::Packed, output);
     let mut packer = Packer {
         input: changes,
         output,
-        bits: BitWriter::default(),
+        bits: BitWriter::with_capacity(changes.len() / 16),
         integers: Default::default(),
         texts: Default::default(),
         words: Vec::new(),
@@ -65,6 +78,7 @@ impl Codec for Packer<'_> {
         Ok(value)
     }
 
+    #[inline(always)]
     fn convert_text(&mut self, kind: Text, length: u64) -> io::Result<()> {
         let bytes = read_bytes(length, &mut self.input)?;
         let (previous, model) = &mut self.texts[kind as usize];
@@ -73,18 +87,17 @@ impl Codec for Packer<'_> {
         self.bits
             .write_integer(shared_length as u64, model.value, model);
         let suffix = &bytes[shared_length..];
-        let is_hexadecimal = suffix
-            .iter()
-            .all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+        let get_value = |byte: &u8| DIGIT_VALUES[usize::from(*byte)];
+        let is_hexadecimal = suffix.iter().all(|byte| get_value(byte) != NO_DIGIT);
         self.bits.write_bits(is_hexadecimal.into(), 1);
         if !is_hexadecimal {
             self.output.extend_from_slice(suffix);
             return Ok(());
         }
         for digits in suffix.chunks(MAX_BIT_COUNT as usize / 4) {
-            let add_digit = |bits, digit: &u8| bits << 4 | u64::from(digit % 16 + digit / 64 * 9);
-            self.bits
-                .write_bits(digits.iter().rfold(0, add_digit), 4 * digits.len() as u32);
+            let bits =
+                (digits.iter()).rfold(0, |bits, digit| bits << 4 | u64::from(get_value(digit)));
+            self.bits.write_bits(bits, 4 * digits.len() as u32);
         }
         Ok(())
     }

@@ -5,11 +5,20 @@ use super::{
     Codec, Expansion, INTEGER_COUNT, Integer, MAX_WORD_COUNT, RecordKind, TEXT_COUNT, Text,
     WORD_BYTES, read_tag,
 };
-use crate::record::{Record, read_bytes, write_integer};
-use pavane::encode_into;
+use crate::record::{COMMIT_TAG, DECISION_TAG, PREPARE_TAG, read_bytes, write_integer};
 use std::io;
 
-const DIGITS: &[u8; 16] = b"0123456789abcdef";
+/// Returns the hexadecimal digit of each four bits, from the lowest.
+#[inline(always)]
+fn format_digits(bits: u32) -> [u8; 8] {
+    const ONES: u64 = u64::MAX / 0xFF;
+    let word = u64::from(bits);
+    let word = (word | word << 16) & 0xFFFF_0000_FFFF;
+    let word = (word | word << 8) & 0xFF_00FF_00FF_00FF;
+    let word = (word | word << 4) & (0xF * ONES);
+    let letter_flags = (word + 6 * ONES) >> 4 & ONES;
+    (word + u64::from(b'0') * ONES + letter_flags * u64::from(b'a' - b'9' - 1)).to_le_bytes()
+}
 
 struct Unpacker<'a> {
     /// The copied bytes.
@@ -63,9 +72,9 @@ impl Codec for Unpacker<'_> {
         match kind {
             End => {}
             Other => output.extend_from_slice(read_tag(&mut self.input)?.1),
-            Prepare => encode_into(&Record::Prepare, output),
-            Decision => encode_into(&Record::Decision, output),
-            Commit => encode_into(&Record::Commit, output),
+            Prepare => output.push(PREPARE_TAG),
+            Decision => output.push(DECISION_TAG),
+            Commit => output.push(COMMIT_TAG),
         }
         Ok(kind)
     }
@@ -77,6 +86,7 @@ impl Codec for Unpacker<'_> {
         Ok(value)
     }
 
+    #[inline(always)]
     fn convert_text(&mut self, kind: Text, length: u64) -> io::Result<()> {
         let model = &mut self.shared_lengths[kind as usize];
         let shared_length = self.bits.read_integer(model.value, model)?;
@@ -91,8 +101,11 @@ impl Codec for Unpacker<'_> {
         while remaining_length > 0 {
             let count = remaining_length.min(u64::from(MAX_BIT_COUNT) / 4) as u32;
             let bits = self.bits.read_bits(4 * count);
-            (self.output.bytes)
-                .extend((0..count).map(|index| DIGITS[(bits >> (4 * index)) as usize % 16]));
+            let end = self.output.bytes.len() + count as usize;
+            self.output
+                .bytes
+                .extend_from_slice(&format_digits(bits as u32));
+            self.output.bytes.truncate(end);
             remaining_length -= u64::from(count);
         }
         Ok(())

@@ -418,8 +418,12 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_node_invariant("a group owns the keys of its prepared parts", |node| {
                 node.get_role::<Participant>().is_none_or(|group| {
                     let parts = group.store.get_parts().values();
-                    let mut keys = parts.flat_map(|attempt| attempt.commit.iter_keys());
-                    keys.all(|key| group.owned_shards.contains_key(key))
+                    let mut commits = parts.map(|part| part.decode_attempt().commit);
+                    commits.all(|commit| {
+                        commit
+                            .iter_keys()
+                            .all(|key| group.owned_shards.contains_key(key))
+                    })
                 })
             }),
         create_running_move("rerouted-transaction-during-move")

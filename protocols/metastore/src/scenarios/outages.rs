@@ -308,7 +308,7 @@ fn list_commit_scenarios() -> Vec<Scenario> {
                         .store
                         .get_parts()
                         .values()
-                        .any(|attempt| attempt.is_retry)
+                        .any(|part| part.decode_attempt().is_retry)
                 })
             }),
         create_plain_store("log-read-after-split-slices", 1, 1)

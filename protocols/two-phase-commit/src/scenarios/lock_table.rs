@@ -218,8 +218,7 @@ impl Arbiter {
         self.holders.remove(&number);
         let id = create_id(number);
         let shard = &mut self.shard;
-        let commit = &shard.store.get_parts()[&id].commit;
-        shard.locks.release_locks(id, commit, is_committed, context);
+        shard.locks.release_locks(id, is_committed, context);
         shard.store.abort_part(id);
         shard.prepare_timers.cancel(&id);
         if is_committed {

@@ -419,7 +419,7 @@ fn get_view(node: &NodeView) -> Option<View> {
                 .store
                 .get_parts()
                 .values()
-                .map(|attempt| attempt.commit.request_id)
+                .map(|part| part.decode_attempt().commit.request_id)
                 .collect(),
         ),
     })
@@ -455,7 +455,10 @@ fn create_nodes(name: &str, shard_count: usize, timeout_limit: u64, busy_limit: 
         .add_node_invariant("a prepared condition excludes other writers", |node| {
             node.get_role::<Participant>().is_none_or(|shard| {
                 let parts = shard.store.get_parts();
-                parts.len() <= 1 || parts.values().all(|part| part.commit.conditions.is_empty())
+                parts.len() <= 1
+                    || parts
+                        .values()
+                        .all(|part| part.decode_attempt().commit.conditions.is_empty())
             })
         })
 }

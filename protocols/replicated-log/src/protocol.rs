@@ -234,7 +234,8 @@ choreography! {
         parameter quorum_timeout: Duration = QUORUM_TIMEOUT,
         /// The time between a leader's probes. All delays of the transfer policy are multiples of it.
         parameter health_interval: Duration = Duration::from_millis(125),
-        /// The time for which a round waits for a full replica, beyond twice a round trip and a sync.
+        /// The time for which a round waits for a full replica, beyond twice a round trip and a sync. A group
+        /// on one machine with many others waits up to three times that sum.
         parameter witness_delay: Duration = Duration::from_millis(10),
         /// As in `Replica`.
         parameter election_rank: u32 = PLACEMENT_RANK,
@@ -483,7 +484,7 @@ choreography! {
         let replicas: [Replica] = leader.(context.list_group());
         leader.(self.create_probe(entry, context)) -> replicas.probe: LeaderMessage;
         replicas.(self.accept_probe(probe, leader, context))? -> leader.confirmations: join ()
-            until count(self.count_full_replicas(context)) or timeout (self.get_lateness_timeout());
+            until count(self.count_full_replicas(context)) or timeout (self.get_probe_timeout(context));
         leader.{ self.record_probe(entry, confirmations.is_met(), context); }
     }
 

@@ -3,14 +3,45 @@
 //! While all full replicas answer promptly, the witnesses are *released*: a round goes to the full replicas and
 //! needs all of them, which are a majority. Otherwise the witnesses are *engaged*: a round goes to the whole group
 //! and needs any majority. Each term begins that way. An entry is *stable* once every full replica has stored it.
+//!
+//! Separate machines slow down independently, so the witnesses stay engaged while even a few probes are late. On one
+//! machine they share the disk and cores that delay the full replicas, and their writes delay every other group.
 
 use crate::Leader;
 use crate::messages::{Append, Entry, EntryId, LeaderMessage, Retention};
 use pavane::prelude::*;
 use std::collections::VecDeque;
 
-/// The consecutive prompt probes that release the witnesses.
-const RELEASE_PROBE_COUNT: u8 = 2;
+/// On one machine, a round waits one lateness timeout for this many of its groups, and at most so many timeouts.
+const GROUPS_PER_TIMEOUT: usize = 3;
+const MAX_TIMEOUT_FACTOR: usize = 3;
+
+/// When a leader engages and releases its witnesses.
+struct EngagementPolicy {
+    /// Multiplies the time after which a round or a probe is late.
+    timeout_factor: u32,
+    /// Divides the `witness_delay` of a probe.
+    probe_delay_divisor: u32,
+    /// The consecutive prompt probes that release the witnesses.
+    release_probe_count: u8,
+}
+
+fn get_engagement_policy(context: &Context) -> EngagementPolicy {
+    let port = context.get_port();
+    match port.spans_machines() {
+        true => EngagementPolicy {
+            timeout_factor: 1,
+            probe_delay_divisor: 3,
+            release_probe_count: 30,
+        },
+        false => EngagementPolicy {
+            timeout_factor: (port.count_local_groups() / GROUPS_PER_TIMEOUT)
+                .clamp(1, MAX_TIMEOUT_FACTOR) as u32,
+            probe_delay_divisor: 1,
+            release_probe_count: 2,
+        },
+    }
+}
 
 /// The acknowledgements that a round needs.
 #[pavane::data]
@@ -31,13 +62,15 @@ pub struct FullReplicaProgress {
     pub(crate) stable: EntryId,
     /// The end of the log that is not stable, and was sent to no witness.
     withheld_entries: VecDeque<Entry>,
+    has_released_witnesses: bool,
+    /// The consecutive prompt probes while the witnesses are engaged.
     prompt_probe_count: u8,
 }
 
 impl Leader {
     /// Whether rounds go only to the full replicas.
     pub fn has_released_witnesses(&self) -> bool {
-        self.full_replicas.prompt_probe_count == RELEASE_PROBE_COUNT
+        self.full_replicas.has_released_witnesses
     }
 
     /// Returns the quorum of the round that is about to send `append`.
@@ -76,14 +109,22 @@ impl Leader {
     }
 
     /// Returns the time after which a full replica is late. Its reply may wait for two syncs.
-    pub(crate) fn get_lateness_timeout(&self) -> Duration {
-        self.witness_delay + 2 * self.health.estimate_round_time()
+    fn compute_lateness_timeout(&self, delay: Duration, context: &Context) -> Duration {
+        (delay + 2 * self.health.estimate_round_time())
+            * get_engagement_policy(context).timeout_factor
+    }
+
+    pub(crate) fn get_probe_timeout(&self, context: &Context) -> Duration {
+        let divisor = get_engagement_policy(context).probe_delay_divisor;
+        self.compute_lateness_timeout(self.witness_delay / divisor, context)
     }
 
     fn restart_late_round_timer(&mut self, context: &Context) {
         if self.has_released_witnesses() && self.count_uncommitted_batches() > 0 {
-            self.late_round_timer
-                .set(self.get_lateness_timeout(), context);
+            self.late_round_timer.set(
+                self.compute_lateness_timeout(self.witness_delay, context),
+                context,
+            );
         } else {
             self.late_round_timer.cancel();
         }
@@ -112,7 +153,10 @@ impl Leader {
 
     /// Makes all later rounds go to the whole group, and returns an append of the entries that the witnesses lack.
     pub(crate) fn engage_witnesses(&mut self, context: &Context) -> Append {
-        self.full_replicas.prompt_probe_count = 0;
+        (
+            self.full_replicas.has_released_witnesses,
+            self.full_replicas.prompt_probe_count,
+        ) = (false, 0);
         let mut append = self.create_heartbeat(context);
         append.entries = std::mem::take(&mut self.full_replicas.withheld_entries).into();
         // The first entry of a term is never withheld, so the entry before these has the same term.
@@ -142,8 +186,11 @@ impl Leader {
         }
         if is_prompt {
             self.record_stable_entry(entry);
-            let count = &mut self.full_replicas.prompt_probe_count;
-            *count = RELEASE_PROBE_COUNT.min(*count + 1);
+            let progress = &mut self.full_replicas;
+            progress.prompt_probe_count += u8::from(!progress.has_released_witnesses);
+            if progress.prompt_probe_count == get_engagement_policy(context).release_probe_count {
+                (progress.has_released_witnesses, progress.prompt_probe_count) = (true, 0);
+            }
         } else if self.has_released_witnesses() {
             self.late_round_timer.set(Duration::ZERO, context);
         } else {

@@ -25,6 +25,8 @@ pub enum Setup<'a> {
     Rank(u32),
     /// The result of [`crate::ReplicatedStateMachine::count_local_groups`].
     LocalGroupCount(usize),
+    /// The result of [`crate::ReplicatedStateMachine::spans_machines`].
+    SpansMachines(bool),
     /// The threads that do the deferred work of the replicated role.
     WorkerPool(WorkerPool),
     /// The version that the cluster is known to have enabled, which the build supports. The default is the
@@ -98,8 +100,11 @@ impl Node {
             (Setup::Epoch(epoch), _) => environment.pacing.epoch = epoch,
             (Setup::Rank(rank), _) => environment.hints.rank = Some(rank),
             (Setup::LocalGroupCount(count), Some(port)) => port.local_group_count = count.max(1),
+            (Setup::SpansMachines(spans_machines), Some(port)) => {
+                port.spans_machines = spans_machines
+            }
             (Setup::WorkerPool(pool), Some(port)) => port.worker_pool = pool,
-            (Setup::LocalGroupCount(_) | Setup::WorkerPool(_), None) => {}
+            (Setup::LocalGroupCount(_) | Setup::SpansMachines(_) | Setup::WorkerPool(_), None) => {}
             (Setup::Suspensions(suspensions), _) => {
                 for host_index in 0..self.count_hosts() {
                     self.get_host(host_index).0.set_suspensions(suspensions);

@@ -26,6 +26,7 @@ pub struct ReplicatedStateMachine {
     pub(crate) is_paused: bool,
     pub(crate) worker_pool: crate::WorkerPool,
     pub(crate) local_group_count: usize,
+    pub(crate) spans_machines: bool,
     has_deferred_work: bool,
     /// Why the role takes no step in this term. The log sees it as running, and transfers it.
     pub(crate) start_refusal: Option<String>,
@@ -44,6 +45,7 @@ impl ReplicatedStateMachine {
             is_paused: false,
             worker_pool: Default::default(),
             local_group_count: group_count.max(1),
+            spans_machines: false,
             has_deferred_work: false,
             start_refusal: None,
             batch_counts: BatchCounts::default(),
@@ -99,6 +101,11 @@ impl ReplicatedStateMachine {
     /// placement it counts all groups.
     pub fn count_local_groups(&self) -> usize {
         self.local_group_count
+    }
+
+    /// Whether the group has a replica on another machine, for timing only. It is false without a placement.
+    pub fn spans_machines(&self) -> bool {
+        self.spans_machines
     }
 
     /// Calls [`crate::Durable::run_deferred_work`] on each field. After a call with `has_caught_up`, an entry

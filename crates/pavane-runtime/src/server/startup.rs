@@ -95,10 +95,13 @@ impl Server {
             local_nodes.filter_map(|other| other.group.as_ref()),
         );
         let rank = manifest.rank_replicas()[node_index] as u32;
+        let spans_machines = (manifest.nodes.iter())
+            .any(|other| other.group == entry.group && other.get_host() != entry.get_host());
         let create_node = || {
             let mut node = Node::new(kind, config.clone());
             node.configure(Setup::Rank(rank));
             node.configure(Setup::LocalGroupCount(local_groups.len()));
+            node.configure(Setup::SpansMachines(spans_machines));
             node.configure(Setup::WorkerPool(crate::workers::create_worker_pool()));
             if settings.disk_limit_bytes < u64::MAX {
                 node.configure(Setup::DiskLimit(settings.disk_limit_bytes));

@@ -9,7 +9,7 @@ use pavane::prelude::*;
 /// each application has a fixed cost (journal/shard-cost.md).
 const APPLY_BATCH_COUNT: u64 = 16;
 /// A larger batch does not wait for the acknowledgement, because that sync may evict its payloads.
-const MAX_DEFERRED_BYTES: usize = 512 << 10;
+const MAX_DEFERRED_BYTES: usize = 2 << 20;
 /// Any positive delay ends after the turn that acknowledges the append, or starts its sync.
 const APPLY_DELAY: Duration = Duration::from_micros(1);
 

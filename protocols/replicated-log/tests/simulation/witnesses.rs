@@ -7,7 +7,7 @@ use crate::recovery::{
 };
 use crate::{SECOND, assert_stable_leader, assert_value, wait_for_new_leader, write_value};
 use pavane::Recovery;
-use pavane_core::{Input, ParameterValue};
+use pavane_core::{Input, ParameterValue, Setup};
 use pavane_simulation::{Records, TICK};
 use replicated_log::Leader;
 
@@ -239,4 +239,48 @@ fn stopping_leader_transfers_to_a_full_replica() {
         wait_for_new_leader(&mut cluster, term, 100 * TICK);
         assert!(cluster.find_leader().unwrap().1 < 3);
     }
+}
+
+/// Delays a full replica's syncs by 25 ms for 300 ms of each second. Returns whether the witnesses
+/// were released after each write from the second delay on, and the longest latency of those writes.
+fn run_recurring_delays(create_setup: fn() -> Setup<'static>) -> (Vec<bool>, std::time::Duration) {
+    let mut cluster = start_with_witnesses(5, 2, 0, &[]);
+    (0..5).for_each(|index| cluster.get_node(index).configure(create_setup()));
+    let (follower, start_time) = (find_full_follower(&cluster), cluster.now);
+    let (mut released_flags, mut max_latency) = (Vec::new(), Default::default());
+    while cluster.now < start_time + 6 * SECOND {
+        let write_time = cluster.now;
+        let is_delayed = (write_time - start_time).subsec_millis() < 300;
+        cluster.machines[follower].sync_latency = if is_delayed { 25 * TICK } else { 2 * TICK };
+        write_value(&mut cluster, 0, "a");
+        if write_time >= start_time + SECOND {
+            max_latency = (cluster.now - write_time).max(max_latency);
+            let leader = cluster.find_leader().unwrap().1;
+            released_flags.push(
+                (cluster.get_node(leader).get_role()).is_some_and(Leader::has_released_witnesses),
+            );
+        }
+    }
+    (released_flags, max_latency)
+}
+
+#[test]
+fn recurring_delays_keep_the_witnesses_of_separate_machines_engaged() {
+    let (released_flags, max_latency) = run_recurring_delays(|| Setup::SpansMachines(true));
+    assert!(!released_flags.contains(&true));
+    assert!(max_latency < 10 * TICK, "{max_latency:?}");
+}
+
+#[test]
+fn short_delays_engage_no_witness_on_a_machine_with_many_groups() {
+    assert!(
+        !run_recurring_delays(|| Setup::LocalGroupCount(9))
+            .0
+            .contains(&false)
+    );
+    assert!(
+        run_recurring_delays(|| Setup::LocalGroupCount(1))
+            .0
+            .contains(&false)
+    );
 }

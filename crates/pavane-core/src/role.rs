@@ -88,6 +88,12 @@ pub trait RoleState: Any {
         self.visit_fields(visit);
     }
 
+    /// Passes the fields of [`Self::visit_durable_fields`] to `scan`.
+    #[doc(hidden)]
+    fn scan_durable_fields(&mut self, scan: &mut crate::FieldScan) {
+        self.visit_durable_fields(&mut |_, field| scan.add_field(field));
+    }
+
     /// Adds the types of the durable fields, and the migrations of earlier ones.
     fn describe_fields(&self, _schema: &mut RoleSchema) {}
 

@@ -93,6 +93,19 @@ pub(super) fn emit_role(
             _ => TokenStream::new(),
         }
     });
+    let durable_scans = role.fields.iter().map(|field| {
+        let name = &get_rust_name(field);
+        match field.kind {
+            FieldKind::Durable => {
+                let value = code!(@field.ty => &mut self.#name);
+                code!(scan.add_field(pavane_core::Field::Durable(#value));)
+            }
+            FieldKind::Include => {
+                code!(pavane_core::RoleState::scan_durable_fields(&mut self.#name, scan);)
+            }
+            _ => TokenStream::new(),
+        }
+    });
     let (family, ordered_impl) = match role.cardinality {
         Cardinality::Single => (code!(Single), None),
         Cardinality::Family => (code!(Unordered), None),
@@ -158,6 +171,11 @@ pub(super) fn emit_role(
             #[allow(unused_variables)]
             fn visit_durable_fields(&mut self, visit: &mut dyn FnMut(&'static str, pavane_core::Field)) {
                 #(#durable_visits)*
+            }
+
+            #[inline]
+            fn scan_durable_fields(&mut self, scan: &mut pavane_core::FieldScan) {
+                #(#durable_scans)*
             }
 
             #describe_fields

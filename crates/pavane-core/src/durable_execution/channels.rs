@@ -43,7 +43,8 @@ pub(crate) struct Channels {
 }
 
 impl Channels {
-    pub fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
+    #[inline(always)]
+    pub fn visit_durable(&mut self, visit: &mut impl FnMut(&'static str, &mut dyn Durable)) {
         visit("Node.unacknowledged", &mut self.unacknowledged);
         visit("Node.delivered", &mut self.delivered);
         visit("Node.delivered.indices", &mut self.delivered_indices);

@@ -45,7 +45,8 @@ pub(crate) struct DurableExecution {
 
 impl DurableExecution {
     /// Visits the stored fields that describe the build and the clock of `stored_frames`.
-    pub fn visit_metadata(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
+    #[inline(always)]
+    pub fn visit_metadata(&mut self, visit: &mut impl FnMut(&'static str, &mut dyn Durable)) {
         visit("Node.frames.build", &mut self.stored_build.writer);
         visit("Node.frames.code", &mut self.stored_keys.rows);
         visit("Node.frames.uptime", &mut self.uptime.stored_us);

@@ -21,7 +21,8 @@ pub(crate) struct StoredFrames {
 }
 
 impl StoredFrames {
-    pub fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
+    #[inline(always)]
+    pub fn visit_durable(&mut self, visit: &mut impl FnMut(&'static str, &mut dyn Durable)) {
         visit("Node.frames", &mut self.frames);
         visit("Node.frames.messages", &mut self.messages);
     }

@@ -594,6 +594,12 @@ impl RoleExecutor {
     /// `part` starts a timer or condition procedure.
     #[inline]
     pub(crate) fn is_trigger_suspended(&self, part: &PartInfo) -> bool {
+        !self.durable.suspended.shared.by_frame.borrow().is_empty()
+            && self.has_suspended_trigger(part)
+    }
+
+    #[cold]
+    fn has_suspended_trigger(&self, part: &PartInfo) -> bool {
         self.durable
             .suspended
             .shared

@@ -24,7 +24,9 @@ use crate::environment::Environment;
 use crate::frames::{Frames, entry::Handle};
 use crate::replication::RoleLog;
 use crate::settings::Settings;
-use crate::storage::{DurableFields, RoleInstance, Storage};
+use crate::storage::{
+    DurableFields, FieldSummary, IndexedVisitor, RoleInstance, Selection, Storage,
+};
 use crate::{
     ClusterVersion, Context, Durable, Field, FrameId, Member, Parameters, PartInfo,
     ReplicatedStateMachine, RoleProgram, RoleState,
@@ -114,15 +116,42 @@ pub(crate) struct AllFields<'a> {
     channels: &'a mut Channels,
 }
 
+impl AllFields<'_> {
+    #[inline(always)]
+    fn visit_node_fields(&mut self, mut visit: impl FnMut(&'static str, &mut dyn Durable)) {
+        self.durable.stored_frames.visit_durable(&mut visit);
+        self.channels.visit_durable(&mut visit);
+        // The checker runs one build, and has no clock.
+        if self.get_schema().is_some() {
+            self.durable.visit_metadata(&mut visit);
+        }
+    }
+}
+
 impl DurableFields for AllFields<'_> {
     fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
         self.role.state.visit_durable(visit);
-        self.durable.stored_frames.visit_durable(visit);
-        self.channels.visit_durable(visit);
-        // The checker runs one build, and has no clock.
-        if self.get_schema().is_some() {
-            self.durable.visit_metadata(visit);
-        }
+        self.visit_node_fields(visit);
+    }
+
+    fn visit_selected(&mut self, selection: Selection, visit: &mut IndexedVisitor) {
+        let mut index = self.role.state.visit_selected(selection, visit);
+        self.visit_node_fields(|name, field| {
+            let is_selected = match selection {
+                Selection::Changed => field.has_changes(),
+                Selection::Active => false,
+                Selection::Named(selected) => name.as_bytes() == selected,
+            };
+            if is_selected {
+                visit(index, name, field);
+            }
+            index += 1;
+        });
+    }
+
+    /// The node's own fields are tables and cells, which add nothing.
+    fn summarize_fields(&mut self) -> FieldSummary {
+        self.role.state.summarize_fields()
     }
 
     fn reset_fields(&mut self) {

@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::codec::create_error;
+use crate::storage::Selection;
 use crate::{BackupProcedure, Output, Recovery, ShortageLevel, encode};
 use std::io;
 
@@ -64,8 +65,9 @@ impl LogMaintenance<'_> {
     pub fn list_payload_ranges(&mut self, offset: u64) -> Vec<std::ops::Range<u64>> {
         let mut ranges = Vec::new();
         for host in &mut self.node.hosts {
-            (host.role.state)
-                .visit_durable(&mut |_, field| field.collect_payload_ranges(offset, &mut ranges));
+            (host.role.state).visit_selected(Selection::Active, &mut |_, _, field| {
+                field.collect_payload_ranges(offset, &mut ranges)
+            });
         }
         ranges.sort_unstable_by_key(|range| range.start);
         ranges

@@ -1,7 +1,7 @@
 //! The rule that nothing leaves a role until its earlier durable writes are stored.
 
 use crate::executor::RoleExecutor;
-use crate::storage::{self, DurableFields, Markers};
+use crate::storage::{self, DurableFields, Markers, Selection};
 use crate::{DroppedEvents, Event, Output, Refusal, RefusalKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -109,7 +109,7 @@ impl RoleExecutor {
         if !self.has_fragments() {
             let (byte_limit, start) = (self.log.storage.get_entry_limit(), output.len());
             let mut changed_names = Vec::new();
-            (self.role.state).visit_durable(&mut |name, field| {
+            (self.role.state).visit_selected(Selection::Changed, &mut |_, name, field| {
                 changed_names.extend(field.has_changes().then_some(name))
             });
             self.write_record(output, Some(offset), foreign_bytes);
@@ -253,7 +253,7 @@ impl RoleExecutor {
         let markers =
             Some(storage.write_record(&mut fields, &settings, output, offset, foreign_bytes));
         // A replicated role has no offsets in the write-ahead log.
-        let retained_offset = offset.and_then(|_| storage::get_retained_offset(&mut fields));
+        let retained_offset = offset.and_then(|_| fields.summarize_fields().retained_offset);
         self.durable.suspended.shared.is_writing_record.set(false);
         self.log.has_changes = false;
         self.note_stored_responders(&output[start..]);
@@ -320,9 +320,9 @@ impl RoleExecutor {
         {
             self.release_oldest(batch.offset);
         }
-        self.split_storage()
-            .1
-            .visit_durable(&mut |_, field| field.handle_synced(end_offset));
+        (self.role.state).visit_selected(Selection::Active, &mut |_, _, field| {
+            field.handle_synced(end_offset)
+        });
     }
 
     /// Lets the outputs of a role on the write-ahead log without pending changes follow its last record.
@@ -371,7 +371,7 @@ impl RoleExecutor {
     pub fn finish_recovery(&mut self) {
         // A migration may move a value with spilled payloads into a field.
         let retired_offset = self.log.storage.get_retired_offset();
-        let offset = storage::get_retained_offset(&mut self.split_storage().1);
+        let offset = self.role.state.summarize_fields().retained_offset;
         self.log.held.retained_offset = offset.into_iter().chain(retired_offset).min();
     }
 

@@ -92,9 +92,7 @@ impl ReplicatedStateMachine {
     }
 
     fn detect_deferred_work(&mut self) {
-        self.has_deferred_work = false;
-        (self.host.role.state)
-            .visit_durable(&mut |_, field| self.has_deferred_work |= field.has_deferred_work());
+        self.has_deferred_work = self.host.role.state.summarize_fields().has_deferred_work;
     }
 
     /// Returns the number of groups with a replica on this machine, for pacing only. Without a
@@ -113,7 +111,9 @@ impl ReplicatedStateMachine {
     pub fn run_deferred_work(&mut self, has_caught_up: bool) {
         let pool = self.worker_pool;
         (self.host.role.state)
-            .visit_durable(&mut |_, field| field.run_deferred_work(pool, has_caught_up));
+            .visit_selected(crate::storage::Selection::Active, &mut |_, _, field| {
+                field.run_deferred_work(pool, has_caught_up)
+            });
         if self.has_deferred_work {
             self.detect_deferred_work();
         }

@@ -1,6 +1,7 @@
 //! A role's fields, with the knowledge of which values their log describes.
 
-use super::verification::Verifier;
+use super::summary::{FieldMask, FieldScan, FieldSummary, Selection};
+use super::{IndexedVisitor, verification::Verifier};
 use crate::durable::{discard_default_changes, is_custom_type, is_unbatched};
 use crate::schema::Restriction;
 use crate::version::EncodingScope;
@@ -15,7 +16,7 @@ pub(crate) struct RoleInstance {
     pub version: ClusterVersion,
     /// Whether `schema` has restrictions.
     pub is_restricted: bool,
-    /// For each field, the token of the value that it held at the last visit.
+    /// For each durable field, the token of the value that it held at its last visit.
     tokens: Vec<u64>,
     last_token: u64,
     /// The indices of the durable fields among all.
@@ -138,12 +139,12 @@ impl RoleInstance {
 
     /// Ties the fields of custom types whose names satisfy `is_selected` to the values that they hold.
     pub fn accept_custom_values(&mut self, is_selected: impl Fn(&str) -> bool) {
-        let mut indices = self.durable_indices.iter();
+        let mut tokens = self.tokens.iter();
         self.state.visit_durable_fields(&mut |name, field| {
             if let Field::Durable(field) = field {
-                let index = *indices.next().expect("a role has a fixed list of fields");
+                let token = *tokens.next().expect("a role has a fixed list of fields");
                 if is_custom_type(field) && is_selected(name) {
-                    field.get_identity().token = self.tokens[index];
+                    field.get_identity().token = token;
                 }
             }
         });
@@ -152,10 +153,8 @@ impl RoleInstance {
     fn bind_fields(&mut self) {
         self.tokens.clear();
         self.durable_indices.clear();
+        let mut field_count = 0;
         self.state.visit_fields(&mut |_, field| {
-            if matches!(field, Field::Durable(_)) {
-                self.durable_indices.push(self.tokens.len());
-            }
             self.last_token += 1;
             let mut token = self.last_token;
             if let Field::Durable(field) = field {
@@ -164,8 +163,10 @@ impl RoleInstance {
                     token |= ValueIdentity::CUSTOM_TOKEN_BIT;
                 }
                 field.get_identity().token = token;
+                self.durable_indices.push(field_count);
+                self.tokens.push(token);
             }
-            self.tokens.push(token);
+            field_count += 1;
         });
     }
 
@@ -206,7 +207,11 @@ impl RoleInstance {
     /// # Panics
     /// If that field has a custom type.
     pub fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, Field)) {
-        self.visit_with(|state, visit| state.visit_fields(visit), visit);
+        self.visit_with(
+            |state, visit| state.visit_fields(visit),
+            |_, _| true,
+            |_, name, field| visit(name, field),
+        );
     }
 
     /// Like [`Self::visit_fields`], for the durable fields that the version stores, in its encoding.
@@ -232,7 +237,8 @@ impl RoleInstance {
     fn visit_all_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
         self.visit_with(
             |state, visit| state.visit_durable_fields(visit),
-            |name, field| {
+            |_, _| true,
+            |_, name, field| {
                 if let Field::Durable(field) = field {
                     visit(name, field);
                 }
@@ -240,18 +246,85 @@ impl RoleInstance {
         );
     }
 
+    /// Whether each visit must reach every field, for the checker's verification or the restrictions of a version.
+    #[inline]
+    fn needs_full_visits(&self) -> bool {
+        self.is_restricted || !self.verifiers.is_empty()
+    }
+
+    #[inline]
+    fn scan_fields(&mut self) -> FieldScan<'_> {
+        let mut scan = FieldScan::new(&self.tokens);
+        self.state.scan_durable_fields(&mut scan);
+        scan
+    }
+
+    /// Combines the fields of [`Self::visit_durable`].
+    pub fn summarize_fields(&mut self) -> FieldSummary {
+        if !self.needs_full_visits() {
+            return self.scan_fields().summary;
+        }
+        let mut summary = FieldSummary::default();
+        self.visit_durable(&mut |_, field| summary.add_field(field));
+        summary
+    }
+
+    /// See [`super::DurableFields::visit_selected`]. Returns the number of fields of [`Self::visit_durable`].
+    pub fn visit_selected(&mut self, selection: Selection, visit: &mut IndexedVisitor) -> usize {
+        if self.needs_full_visits() {
+            let mut field_count = 0;
+            self.visit_durable(&mut |name, field| {
+                visit(field_count, name, field);
+                field_count += 1;
+            });
+            return field_count;
+        }
+        let mask = match selection {
+            Selection::Changed => self.scan_fields().changed_fields,
+            Selection::Active => self.scan_fields().active_fields,
+            Selection::Named(selected) => {
+                self.visit_durable_if(|_, name| name.as_bytes() == selected, visit);
+                FieldMask::default()
+            }
+        };
+        if mask != FieldMask::default() {
+            self.visit_durable_if(|index, _| mask.contains_index(index), visit);
+        }
+        self.tokens.len()
+    }
+
+    fn visit_durable_if(
+        &mut self,
+        is_selected: impl Fn(usize, &str) -> bool,
+        visit: &mut IndexedVisitor,
+    ) {
+        self.visit_with(
+            |state, visit| state.visit_durable_fields(visit),
+            is_selected,
+            |index, name, field| {
+                if let Field::Durable(field) = field {
+                    visit(index, name, field);
+                }
+            },
+        );
+    }
+
+    /// `is_selected` and `visit` get the index of a durable field among those, and its name.
     fn visit_with(
         &mut self,
         traverse: impl FnOnce(&mut dyn RoleState, &mut dyn FnMut(&'static str, Field)),
-        mut visit: impl FnMut(&'static str, Field),
+        is_selected: impl Fn(usize, &str) -> bool,
+        mut visit: impl FnMut(usize, &'static str, Field),
     ) {
-        let mut indices = self.durable_indices.iter();
-        traverse(&mut *self.state, &mut |name, field| {
+        let mut visit_field = |index: usize, name, field: Field| {
             let Field::Durable(field) = field else {
-                return visit(name, field);
+                return visit(index, name, field);
             };
-            let index = *indices.next().expect("a role has a fixed list of fields");
-            let (token, verifier) = (&mut self.tokens[index], self.verifiers.get_mut(index));
+            let (token, verifier) = (
+                &mut self.tokens[index],
+                self.verifiers.get_mut(self.durable_indices[index]),
+            );
+            let mut visit = |name, field: Field| visit(index, name, field);
             let is_custom = match field.get_binding() {
                 Some(binding) => {
                     if binding.identity.token != *token {
@@ -279,6 +352,16 @@ impl RoleInstance {
                     }
                 }
             }
+        };
+        let mut index = 0;
+        traverse(&mut *self.state, &mut |name, field| match field {
+            Field::Volatile(_) => visit_field(index, name, field),
+            Field::Durable(_) => {
+                index += 1;
+                if is_selected(index - 1, name) {
+                    visit_field(index - 1, name, field);
+                }
+            }
         });
     }
 
@@ -297,12 +380,13 @@ impl RoleInstance {
                 "local code changes the parameter `{name}`, which is a constant; keep the changing value in a field"
             );
         });
-        let mut verifiers = self.verifiers.iter_mut().zip(&self.tokens);
+        let (mut verifiers, mut tokens) = (self.verifiers.iter_mut(), self.tokens.iter());
         self.state
             .visit_fields(&mut |name, field| match (verifiers.next(), field) {
                 (None, _) => {}
-                (Some((verifier, _)), Field::Volatile(field)) => verifier.verify_encoding(field),
-                (Some((verifier, &token)), Field::Durable(field)) => {
+                (Some(verifier), Field::Volatile(field)) => verifier.verify_encoding(field),
+                (Some(verifier), Field::Durable(field)) => {
+                    let token = *tokens.next().expect("a role has a fixed list of fields");
                     if is_custom_type(field) {
                         verify_identity(name, field, token);
                     }

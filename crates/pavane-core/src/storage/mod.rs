@@ -12,6 +12,7 @@ mod replay;
 mod resumption;
 mod retention;
 mod routes;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod undo;
@@ -20,6 +21,8 @@ mod versions;
 
 pub(crate) use fragments::{PartialRecord, split_record};
 pub(crate) use instance::RoleInstance;
+pub use summary::FieldScan;
+pub(crate) use summary::{FieldSummary, Selection};
 
 use crate::codec::{create_error, read_slice, write_slice};
 use crate::durable::KeyCollision;
@@ -72,6 +75,9 @@ enum Section {
     VersionedSchemas,
 }
 
+/// Takes the index of a field among the visited ones, its name, and its value.
+pub(crate) type IndexedVisitor<'a> = dyn FnMut(usize, &'static str, &mut dyn Durable) + 'a;
+
 /// The durable fields of a role.
 pub(crate) trait DurableFields {
     fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable));
@@ -99,21 +105,26 @@ pub(crate) trait DurableFields {
     /// Like `reset_fields`, for one field of the schema.
     fn reset_field(&mut self, _name: &str) {}
 
+    /// Like `visit_durable`, with the index of each field. It may omit those outside `selection`.
+    fn visit_selected(&mut self, _selection: Selection, visit: &mut IndexedVisitor) {
+        let mut indices = 0..;
+        self.visit_durable(&mut |name, field| {
+            visit(indices.next().unwrap_or_default(), name, field)
+        });
+    }
+
     fn has_changes(&mut self) -> bool {
         let mut has_changes = false;
-        self.visit_durable(&mut |_, field| has_changes |= field.has_changes());
+        self.visit_selected(Selection::Changed, &mut |_, _, field| {
+            has_changes |= field.has_changes()
+        });
         has_changes
     }
 
-    /// Returns the size of the phased fields, if there are any.
-    fn get_phased_bytes(&mut self) -> Option<u64> {
-        let mut total = None;
-        self.visit_durable(&mut |_, field| {
-            if let Some(byte_count) = field.get_phased_bytes() {
-                *total.get_or_insert(0) += byte_count;
-            }
-        });
-        total
+    fn summarize_fields(&mut self) -> FieldSummary {
+        let mut summary = FieldSummary::default();
+        self.visit_durable(&mut |_, field| summary.add_field(field));
+        summary
     }
 }
 
@@ -316,7 +327,7 @@ impl Storage {
     /// Whether the next record starts or continues a pass. A pass starts once the log has grown by
     /// the size of the last one, which bounds both write amplification and the length of the log.
     pub fn is_pass_due(&self, fields: &mut dyn DurableFields, settings: &Settings) -> bool {
-        let interval_bytes = match fields.get_phased_bytes() {
+        let interval_bytes = match fields.summarize_fields().phased_bytes {
             None => settings.checkpoint_bytes,
             Some(_) => {
                 (self.retention).get_interval_bytes(self.checkpoint_position.unwrap_or(0), settings)
@@ -418,7 +429,7 @@ impl Storage {
     /// Whether spilled payloads keep the start of the last pass, so that a new one frees nothing,
     /// and the log has grown too little for one that only shortens recovery.
     fn is_pass_postponed(&self, fields: &mut dyn DurableFields) -> bool {
-        let pinned_offset = get_retained_offset(fields);
+        let pinned_offset = fields.summarize_fields().retained_offset;
         self.pass.is_none()
             && pinned_offset.is_some()
             && pinned_offset <= self.checkpoint_position
@@ -434,7 +445,7 @@ impl Storage {
         output: &mut Vec<u8>,
     ) -> Markers {
         let has_begin = self.pass.is_none();
-        let is_phased = fields.get_phased_bytes().is_some();
+        let is_phased = fields.summarize_fields().phased_bytes.is_some();
         if has_begin {
             let mut names = Vec::new();
             fields.visit_durable(&mut |name, _| names.push(name));
@@ -722,19 +733,6 @@ impl Storage {
     }
 }
 
-/// Returns the least offset in the write-ahead log that a field may still read.
-pub(crate) fn get_retained_offset(fields: &mut dyn DurableFields) -> Option<u64> {
-    let mut least_offset = None;
-    fields.visit_durable(&mut |_, field| {
-        least_offset = field
-            .get_retained_offset()
-            .into_iter()
-            .chain(least_offset)
-            .min()
-    });
-    least_offset
-}
-
 fn hash_field_order(fields: &mut dyn DurableFields) -> u64 {
     let mut hash = 0;
     fields.visit_durable(&mut |name, _| hash = xxh3_64_with_seed(name.as_bytes(), hash));
@@ -771,8 +769,7 @@ fn write_changes(
     output: &mut Vec<u8>,
     offset: Option<u64>,
 ) {
-    let mut field_index = 0;
-    fields.visit_durable(&mut |name, field| {
+    fields.visit_selected(Selection::Changed, &mut |field_index, name, field| {
         if field.has_changes() && is_selected(field) {
             let output = &mut *output;
             match &mut undo_log {
@@ -782,7 +779,6 @@ fn write_changes(
                 None => _ = write_field_section(name, field, output, offset),
             }
         }
-        field_index += 1;
     });
 }
 

@@ -29,7 +29,7 @@ impl Storage {
         record: KeptRecord,
     ) -> io::Result<()> {
         // A rebuild begins again with each pass, and a cycle of phased ones is too long for memory.
-        if self.coverage != Coverage::Complete || fields.get_phased_bytes().is_some() {
+        if self.coverage != Coverage::Complete || fields.summarize_fields().phased_bytes.is_some() {
             self.kept_records = Vec::new();
             return Ok(());
         }

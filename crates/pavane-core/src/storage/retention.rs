@@ -72,13 +72,10 @@ pub(crate) struct Retention {
 
 impl Retention {
     pub(super) fn inspect_fields(&mut self, fields: &mut dyn DurableFields) {
-        (self.requested_index, self.phased_bytes, self.unphased_bytes) = (None, 0, 0);
-        fields.visit_durable(&mut |_, field| {
-            let indices = [self.requested_index, field.get_retained_index()];
-            self.requested_index = indices.into_iter().flatten().min();
-            self.phased_bytes += field.get_phased_bytes().unwrap_or(0);
-            self.unphased_bytes += field.get_unphased_bytes();
-        });
+        let summary = fields.summarize_fields();
+        self.requested_index = summary.retained_index;
+        (self.phased_bytes, self.unphased_bytes) =
+            (summary.phased_bytes.unwrap_or(0), summary.unphased_bytes);
     }
 
     /// Returns the approximate size of a checkpoint.

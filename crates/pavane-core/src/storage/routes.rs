@@ -376,11 +376,14 @@ impl Routes {
                 result = Some(apply(&mut **value, conversion));
             }
         }
-        fields.visit_durable(&mut |field_name, field| {
-            if result.is_none() && field_name.as_bytes() == target_name {
-                result = Some(apply(field, conversion));
-            }
-        });
+        fields.visit_selected(
+            super::Selection::Named(target_name),
+            &mut |_, field_name, field| {
+                if result.is_none() && field_name.as_bytes() == target_name {
+                    result = Some(apply(field, conversion));
+                }
+            },
+        );
         match result {
             Some(Err(error)) if KeyCollision::is_cause_of(&error) => {
                 let field_name = name.escape_ascii().to_string();

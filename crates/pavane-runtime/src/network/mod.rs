@@ -4,6 +4,7 @@ mod connections;
 mod forwarder;
 pub(crate) mod http;
 mod local_user;
+mod machine_load;
 mod pacer;
 mod peers;
 mod relay_candidates;
@@ -16,6 +17,7 @@ mod waker;
 
 pub(crate) use connections::{Connection, ConnectionId, Connections, Protocol};
 pub(crate) use local_user::{find_listening_user, is_identified_user, is_own_user};
+pub(crate) use machine_load::LoadSampler;
 pub(crate) use pacer::Share;
 pub(crate) use peers::Peers;
 pub(crate) use resolver::resolve_addresses;

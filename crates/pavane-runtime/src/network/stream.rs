@@ -41,9 +41,11 @@ impl Stream {
             return SockRef::from(self).set_send_buffer_size(UNIX_SEND_BUFFER_BYTES);
         };
         stream.set_nodelay(true)?;
-        // Loopback has no congestion, and the pacing timers of BBR would only delay each batch.
+        // BBR paces a batch at the connection's mean rate, which delays its end. Every process may select Reno.
         #[cfg(target_os = "linux")]
-        if stream.local_addr()?.ip().is_loopback() {
+        if stream.local_addr()?.ip().is_loopback()
+            || (SockRef::from(stream).tcp_congestion()).is_ok_and(|name| name.starts_with(b"bbr"))
+        {
             _ = SockRef::from(stream).set_tcp_congestion(b"reno");
         }
         Ok(())

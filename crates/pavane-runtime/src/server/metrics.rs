@@ -227,6 +227,11 @@ impl Server {
                 self.connections.get_flush_interval().as_secs_f64(),
             ),
             (
+                "machine_utilization",
+                "The busy share of the processors, as a loaded node last measured it",
+                self.connections.pacer.get_utilization(),
+            ),
+            (
                 "lead_time_seconds",
                 "How long before a leader's batch this node writes to it",
                 self.connections.schedules.get_lead_time().as_secs_f64(),

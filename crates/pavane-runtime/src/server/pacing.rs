@@ -6,7 +6,12 @@ use std::time::Duration;
 use pavane_core::{BatchCounts, BatchSchedule, Input};
 
 use super::Server;
-use crate::network::Announcement;
+use crate::network::{Announcement, LoadSampler};
+
+/// A leader whose event loop has this load reads before its batch is due, once the input that has arrived
+/// should take `MAX_HELD_WORK`. A wakeup costs about a twentieth of that.
+const MIN_EARLY_READ_LOAD: f64 = 0.25;
+const MAX_HELD_WORK: Duration = Duration::from_micros(400);
 
 /// The replicated role's batches, as the server last saw them.
 #[derive(Default)]
@@ -16,6 +21,7 @@ pub(super) struct Rounds {
     start_times: VecDeque<Duration>,
     /// The start of the turn that took the latest batch.
     pub batch_time: Duration,
+    load_sampler: LoadSampler,
 }
 
 impl Server {
@@ -25,7 +31,9 @@ impl Server {
         connections.is_leader = self.leadership.is_some();
         connections
             .pacer
-            .update_interval(self.now, connections.is_leader);
+            .update_interval(self.now, connections.is_leader, || {
+                self.rounds.load_sampler.poll_load(self.now)
+            });
         let interval = connections.pacer.get_interval();
         self.node.handle_input(Input::BatchInterval(interval));
         connections
@@ -72,7 +80,8 @@ impl Server {
     }
 
     /// Until the log takes the replicated role's next batch, whatever a message causes waits for
-    /// that batch. The turn that takes it reads first, so waking earlier would gain nothing.
+    /// that batch. The turn that takes it reads first, so waking earlier gains nothing,
+    /// unless the input's steps take long enough to delay that batch.
     pub(super) fn get_read_time(&self) -> Option<Duration> {
         let port = self.node.get_port().filter(|port| port.is_running())?;
         let wake_time = self
@@ -86,7 +95,12 @@ impl Server {
             true => pacer.get_interval().max(pacer.get_typical_round() / 2),
             false => Duration::ZERO,
         };
-        Some(wake_time.unwrap_or(self.now + wait))
+        let read_time = wake_time.unwrap_or(self.now + wait);
+        let load = self.connections.io_threads.get_loop_load();
+        if load < MIN_EARLY_READ_LOAD {
+            return Some(read_time);
+        }
+        Some(read_time.min(self.connections.last_paced_read + MAX_HELD_WORK.div_f64(load)))
     }
 
     /// Returns the future batches. A late round does not end the peers' holds, since a loaded machine needs them most.

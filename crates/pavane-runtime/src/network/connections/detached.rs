@@ -61,7 +61,7 @@ impl Connections {
                     Protocol::Peer(_) | Protocol::Client | Protocol::Http
                 )
                 && threads.should_detach(
-                    (has_many && index >= OWN_READ_COUNT)
+                    (has_many && index >= OWN_READ_COUNT && connection.channel.has_costly_calls())
                         || (index > 0 && connection.last_read_bytes >= MIN_OPERATION_BYTES),
                 )
                 && let Some(batch) = threads.find_batch(Lane::Reads, 0)
@@ -145,7 +145,7 @@ impl Connections {
             _ => return false,
         };
         if !connection.is_write_blocked
-            && (detachment.takes_small_writes
+            && ((detachment.takes_small_writes && channel.has_costly_calls())
                 || is_large
                 || channel.has_detached_write()
                 || self

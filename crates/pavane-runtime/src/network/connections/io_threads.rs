@@ -57,6 +57,8 @@ pub(crate) struct IoThreads {
     completions: (Sender<Completion>, Receiver<Completion>),
     window_start: Duration,
     busy_time: Duration,
+    /// The share of the last window in which the event loop ran.
+    loop_load: f64,
     is_loaded: bool,
 }
 
@@ -87,6 +89,7 @@ impl IoThreads {
             completions: channel(),
             window_start: Duration::ZERO,
             busy_time: Duration::ZERO,
+            loop_load: 0.0,
             is_loaded: false,
         }
     }
@@ -99,9 +102,15 @@ impl IoThreads {
             let factor = if self.is_loaded { 200 } else { 100 };
             self.is_loaded = (self.load_percent)
                 .is_some_and(|percent| self.busy_time * factor >= elapsed * percent);
+            self.loop_load = self.busy_time.div_duration_f64(elapsed);
             (self.window_start, self.busy_time) = (now, Duration::ZERO);
         }
         self.busy_time += duration;
+    }
+
+    /// Returns the recent share of the time in which the event loop ran.
+    pub fn get_loop_load(&self) -> f64 {
+        self.loop_load
     }
 
     /// Returns whether to detach operations, given whether they together cost more than waking a thread.

@@ -184,6 +184,8 @@ pub(crate) struct Connections {
     next_held_flush: Option<Duration>,
     /// The start of the current turn of the event loop.
     now: Duration,
+    /// The start of the last turn that has read a paced connection.
+    pub last_paced_read: Duration,
     next_paced_read: Duration,
     next_peer_flush: Duration,
     pub call_counts: CallCounts,
@@ -258,6 +260,7 @@ impl Connections {
             surplus: SurplusReplicas::default(),
             next_held_flush: None,
             now: Duration::ZERO,
+            last_paced_read: Duration::ZERO,
             next_paced_read: Duration::ZERO,
             next_peer_flush: Duration::ZERO,
             call_counts: CallCounts::default(),
@@ -349,6 +352,7 @@ impl Connections {
             if !connection.is_urgent {
                 self.response_timing.current_peer = connection.is_peer().then_some(id);
                 self.pacer.record_call();
+                self.last_paced_read = self.now;
                 self.next_paced_read = self.now + self.pacer.get_read_interval();
             } else if let Protocol::Peer(node_index) = connection.protocol {
                 self.surplus.record_input(node_index, self.now);

@@ -1,0 +1,62 @@
+# An interval from the measured load
+
+## Problem
+
+The [pacer](pacing.md) gave each node a fixed budget of socket calls: a tenth of its machine's cores, divided by the nodes of its kind. That ignored whether the others were busy.
+
+- Eight clients of one group among 64 drove its interval to the maximum of 21 ms, on an idle machine.
+- On a saturated machine the budget stayed the same, although CPU time was then all that mattered.
+- A gateway that fell behind made fewer calls, and so lost its interval. One wide run below shows it at 0.1 ms.
+
+## Options
+
+| Rule | Result |
+|---|---|
+| The old budget, scaled by the idle share | On paper, the lone group still gets 19 ms: its share is the error |
+| The time in which the loop does a fixed amount of work, scaled by the load | On paper, it is unstable at the sequencer, whose work is all fixed cost: the interval runs to its maximum |
+| Feedback that holds the machine at half load | On paper, every interval is at its maximum once requests alone exceed that |
+| **The least weighted sum of delay and CPU time** | Chosen |
+
+An interval `T` with `c` calls costs `c / T`, and delays one request in `n` by `T / 2`. The sum is least at `T = a * sqrt(c * n)`. The first pacer had rejected that rule because it is never zero.
+Here the price `a` is zero up to a utilization `u` of 15%, and then rises as `(u - 0.15) / (1 - u)` up to 70%.
+
+- `u` is the busy share of the usable processors in `/proc/stat`. It is at least the share of its runnable time that the loop waits, which covers a cgroup's quota, and the share that its own calls take.
+- `n` is the number of groups of the node's kind, lowered as far as the node's share of the machine's busy time exceeds an even one.
+- Only a node with 500 calls a second reads those files, ten times a second.
+
+It replaces the budgets of the machine and of the thread, and their growth rule. The terms for queueing rounds and for slow syncs stay, since they follow the disk.
+
+## Measurements
+
+1,000 nodes with 3 million keys on an idle 32-core AMD EPYC virtual machine. A temporary build switched the rule between loads of 6 or 7 s on one cluster, in the order of the rows. Each row is one load.
+The price was 220 µs, and a round counted as 40 calls. Intervals are those of gateways, the sequencer and shards.
+
+| Layout and rate | Rule | p50; p99, ms | Server µs for a commit | Intervals, ms |
+|---|---|---|---|---|
+| Packed, disk, 206,000 | New | 20.8; 32 | 61 | 3.0, 2.3, 3.5 |
+| | Old | 21.0; 48 | 67 | 1.5, 1.8, 2.8 |
+| | New | 20.6; 39 | 60 | 3.0, 1.4, 3.5 |
+| | Half the price | 19.3; 46 | 66 | 1.9, 2.8, 3.5 |
+| | Half at the gateways | 20.0; 39 | 63 | 1.9, 1.4, 3.5 |
+| | Twice the price | 22.0; 33 | 54 | 3.0, 1.8, 5.5 |
+| | Old | 20.2; 50 | 65 | 1.9, 1.8, 3.5 |
+| Packed, tmpfs, 25,000 | New | 10.7; 15 | 436 | 1.2, 0.7, 1.2 |
+| | Old | 9.8; 13 | 550 | 0, 0.4, 1.4 |
+| Packed, tmpfs, 500,000 | New | 31.3; 49 | 33 | 3.0, 2.8, 8.6 |
+| | Old | 20.8; 36 | 39 | 3.0, 0.6, 2.3 |
+| Wide, disk, 50,000 | New | 44; 91 | 298 | 3.0, 11, 13 |
+| | Old | 40; 142 | 295 | 0, 2.3, 21 |
+| Wide, disk, 206,000 | New | 61; 285 | 87 | 3.0, 5.5, 21 |
+| | Old, with a throttled disk | 199; 302 | 86 | 0.1, 21, 21 |
+| | Half the price, likewise | 193; 416 | 83 | 3.0, 21, 21 |
+| | Twice at the shards | 67; 321 | 87 | 3.0, 21, 21 |
+
+The rule saves up to a fifth of the CPU time, and costs latency at 500,000 a second. The optimum is flat: a factor of four in the price moves the p50 by 14% and the CPU time by 18%.
+
+These runs also give the cost of a round: about 0.9 ms of CPU time in its group on tmpfs, and over 2 ms with five replicas on disk, against 6 to 11 µs for a gateway's call. So a round now counts as 120 calls, and the price is 120 µs.
+That keeps the shards' intervals within a fifth, and shortens the gateways' by half below their maximum. **Those two values were not run at full size, and the rule not on separate machines.**
+
+## Restored
+
+These were measured earlier, and had been left out of 0.7.0: a batch ends at 256 KiB and a busy leader reads early ([one shard](one-shard.md)); Reno replaces BBR, and no follower is deferred
+between machines ([rounds on arrival](rounds-on-arrival.md)); small calls on Unix sockets stay in the event loop. They are in every row above.

@@ -16,4 +16,4 @@ mod witness;
 #[doc(hidden)]
 pub use client::is_permanent_refusal;
 pub use client::{Gateways, StoreClient, StoreError};
-pub use log_reader::{LogPage, LogReader};
+pub use log_reader::{LogEntryView, LogPage, LogReader};

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metastore_api::{LogEntry, LogResponse, read_log};
+use metastore_api::{ClientId, LogEntry, LogResponse, Write, read_log};
+use pavane::{SequenceView, Viewable};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
@@ -34,6 +35,60 @@ pub struct LogPage<T> {
     latency: Duration,
 }
 
+/// A [`LogEntry`] that borrows from its page.
+pub struct LogEntryView<'a> {
+    /// [`LogEntry::position`].
+    pub position: u64,
+    /// [`LogEntry::client_id`].
+    pub client_id: &'a [u8],
+    /// [`LogEntry::request_id`].
+    pub request_id: u64,
+    /// [`LogEntry::version`].
+    pub version: u64,
+    /// Iterates over the `key` and `value` of each of [`LogEntry::writes`].
+    pub writes: SequenceView<'a, Write>,
+}
+
+impl<'a> LogEntryView<'a> {
+    /// Splits the encoding of a [`LogEntry`] off `input`.
+    #[inline]
+    pub fn split_view(input: &mut &'a [u8]) -> Option<Self> {
+        Some(Self {
+            position: u64::split_view(input)?,
+            client_id: ClientId::split_view(input)?,
+            request_id: u64::split_view(input)?,
+            version: u64::split_view(input)?,
+            writes: Vec::<Write>::split_view(input)?,
+        })
+    }
+}
+
+/// Returns the number of entries in an encoded [`LogResponse`], their encodings, and its `next_position`.
+fn split_response(mut bytes: &[u8]) -> Option<(u32, &[u8], u64)> {
+    let count = u32::split_view(&mut bytes)?;
+    let (bytes, next_position) = bytes.split_last_chunk()?;
+    let (entries, _first_position) = bytes.split_last_chunk::<8>()?;
+    Some((count, entries, u64::from_le_bytes(*next_position)))
+}
+
+/// Appends the views of the entries of `response` to `views`.
+fn append_views<'a>(response: &'a [u8], views: &mut Vec<LogEntryView<'a>>) -> Option<()> {
+    let (count, mut entries, _) = split_response(response)?;
+    views.reserve(entries.len().min(count as usize));
+    for _ in 0..count {
+        views.push(LogEntryView::split_view(&mut entries)?);
+    }
+    entries.is_empty().then_some(())
+}
+
+#[cold]
+fn describe_malformed_response(response: &[u8]) -> StoreError {
+    decode_response::<LogResponse>(response).expect_err("a response that decodes has views")
+}
+
+/// Takes the first position and the encoded responses of a page.
+type Convert<T> = dyn Fn(u64, &[Vec<u8>]) -> Result<T, StoreError> + Send + Sync;
+
 /// A request for `positions`, which ends when it is dropped.
 struct PendingPage<T> {
     positions: Range<u64>,
@@ -49,7 +104,7 @@ impl<T> Drop for PendingPage<T> {
 /// Reads ahead of its caller, up to the last end of the log that it has seen.
 pub struct LogReader<T> {
     client: Arc<StoreClient>,
-    convert: Arc<dyn Fn(u64, Vec<LogEntry>) -> T + Send + Sync>,
+    convert: Arc<Convert<T>>,
     /// The positions that no page in `pending` covers.
     unrequested: Range<u64>,
     pending: VecDeque<PendingPage<T>>,
@@ -66,9 +121,41 @@ impl<T: Send + 'static> LogReader<T> {
         positions: Range<u64>,
         convert: impl Fn(u64, Vec<LogEntry>) -> T + Send + Sync + 'static,
     ) -> Self {
+        let convert = move |position, responses: &[Vec<u8>]| {
+            let mut entries = Vec::new();
+            for response in responses {
+                entries.append(&mut decode_response::<LogResponse>(response)?.entries.into());
+            }
+            Ok(convert(position, entries))
+        };
+        Self::from_conversion(client, positions, Arc::new(convert))
+    }
+
+    /// Like [`Self::new`], without an allocation or a copy for each entry.
+    pub fn with_views(
+        client: Arc<StoreClient>,
+        positions: Range<u64>,
+        convert: impl Fn(u64, &[LogEntryView]) -> T + Send + Sync + 'static,
+    ) -> Self {
+        let convert = move |position, responses: &[Vec<u8>]| {
+            let mut views = Vec::new();
+            for response in responses {
+                append_views(response, &mut views)
+                    .ok_or_else(|| describe_malformed_response(response))?;
+            }
+            Ok(convert(position, &views))
+        };
+        Self::from_conversion(client, positions, Arc::new(convert))
+    }
+
+    fn from_conversion(
+        client: Arc<StoreClient>,
+        positions: Range<u64>,
+        convert: Arc<Convert<T>>,
+    ) -> Self {
         Self {
             client,
-            convert: Arc::new(convert),
+            convert,
             unrequested: positions,
             pending: VecDeque::new(),
             log_end: 0,
@@ -145,7 +232,7 @@ impl<T: Send + 'static> LogReader<T> {
         let task = tokio::spawn(async move {
             let page = fetch_page(&client, range).await?;
             Ok(LogPage {
-                content: convert(page.positions.start, page.content),
+                content: convert(page.positions.start, &page.content)?,
                 positions: page.positions,
                 log_end: page.log_end,
                 byte_count: page.byte_count,
@@ -163,7 +250,7 @@ impl<T: Send + 'static> LogReader<T> {
 async fn fetch_page(
     client: &StoreClient,
     positions: Range<u64>,
-) -> Result<LogPage<Vec<LogEntry>>, StoreError> {
+) -> Result<LogPage<Vec<Vec<u8>>>, StoreError> {
     let mut page = LogPage {
         positions: positions.start..positions.start,
         log_end: 0,
@@ -177,17 +264,66 @@ async fn fetch_page(
         let bytes = client
             .call_undecoded(&read_log::Request { from, limit })
             .await?;
-        let response: LogResponse = decode_response(&bytes)?;
-        page.positions.end += response.entries.len() as u64;
-        page.log_end = response.next_position;
+        let (count, _, log_end) =
+            split_response(&bytes).ok_or_else(|| describe_malformed_response(&bytes))?;
+        page.positions.end += u64::from(count);
+        page.log_end = log_end;
         page.byte_count += bytes.len() as u64;
         page.latency = page.latency.max(start_time.elapsed());
-        page.content.append(&mut response.entries.into());
+        page.content.push(bytes);
         if page.positions.end == from
             || page.positions.end >= positions.end.min(page.log_end)
             || page.byte_count >= MAX_PAGE_BYTES
         {
             return Ok(page);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn views_have_the_entries_of_a_response_and_need_every_byte() {
+        let create_entry = |position| LogEntry {
+            position,
+            client_id: "client".into(),
+            request_id: 7,
+            version: 9,
+            writes: vec![
+                Write {
+                    key: "a".into(),
+                    value: Some("b".into())
+                };
+                position as usize
+            ],
+        };
+        let entries = vec![create_entry(1), create_entry(2)];
+        let bytes = pavane::encode(&LogResponse {
+            entries: entries.clone().into(),
+            first_position: 1,
+            next_position: 5,
+        });
+        let mut views = Vec::new();
+        append_views(&bytes, &mut views).unwrap();
+        let copies = views.into_iter().map(|view| LogEntry {
+            position: view.position,
+            client_id: view.client_id.into(),
+            request_id: view.request_id,
+            version: view.version,
+            writes: Vec::from_iter(view.writes.map(|write| Write {
+                key: write.key.into(),
+                value: write.value.map(Into::into),
+            })),
+        });
+        assert_eq!(
+            (Vec::from_iter(copies), split_response(&bytes).unwrap().2),
+            (entries, 5)
+        );
+        assert!(
+            (0..bytes.len())
+                .all(|length| append_views(&bytes[..length], &mut Vec::new()).is_none())
+        );
     }
 }

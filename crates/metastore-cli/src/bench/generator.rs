@@ -17,6 +17,9 @@ use metastore_client::balancer::Duplication;
 /// After this many samples on shards that a request already has, it takes a second key on one.
 const MAX_PLACEMENT_ATTEMPT_COUNT: usize = 2048;
 
+/// The keys that are drawn together, while the sampler's tables are in the cache.
+const DRAWN_KEY_COUNT: usize = 512;
+
 /// The content of a request.
 pub enum Body {
     Commit {
@@ -120,6 +123,8 @@ impl Samplers {
 struct Epoch {
     end_us: f64,
     ranking: Ranking,
+    /// Those that no request has taken yet.
+    drawn_keys: Vec<u32>,
     hot_shard_index: usize,
     hot_shard_fraction: f64,
 }
@@ -142,9 +147,19 @@ impl Epoch {
         Self {
             end_us: (epoch_index + 1.0) * interval_us,
             ranking: Ranking::new(run.workload.keys.count, seed),
+            drawn_keys: Vec::new(),
             hot_shard_index: mix_bits(seed) as usize,
             hot_shard_fraction: distribution.hot_shard_fraction,
         }
+    }
+
+    #[inline]
+    fn draw_key(&mut self, ranks: &ZipfSampler, random: &mut SmallRng) -> u32 {
+        if self.drawn_keys.is_empty() {
+            let keys = std::iter::repeat_with(|| self.ranking.get_index(ranks.sample_rank(random)));
+            self.drawn_keys.extend(keys.take(DRAWN_KEY_COUNT));
+        }
+        self.drawn_keys.pop().expect("keys were drawn")
     }
 }
 
@@ -340,9 +355,8 @@ impl<'a> Generator<'a> {
     }
 
     fn sample_first_key(&mut self, distribution_index: usize) -> u32 {
-        let (epoch, samplers) = (&self.epochs[distribution_index], self.samplers);
-        let rank = samplers.ranks[distribution_index].sample_rank(&mut self.random);
-        let key = epoch.ranking.get_index(rank);
+        let (epoch, samplers) = (&mut self.epochs[distribution_index], self.samplers);
+        let key = epoch.draw_key(&samplers.ranks[distribution_index], &mut self.random);
         if epoch.hot_shard_fraction > 0.0 && self.random.random_bool(epoch.hot_shard_fraction) {
             let hot_keys =
                 &samplers.keys_by_shard[epoch.hot_shard_index % samplers.keys_by_shard.len()];
@@ -357,17 +371,17 @@ impl<'a> Generator<'a> {
         key_count: usize,
         distribution_index: usize,
     ) -> SmallVec<[u32; 4]> {
-        let (run, ranks, ranking) = (
+        let (run, ranks, epoch) = (
             self.run,
             &self.samplers.ranks[distribution_index],
-            self.epochs[distribution_index].ranking,
+            &mut self.epochs[distribution_index],
         );
         let mut keys: SmallVec<[u32; 4]> = smallvec![first_key];
         self.used_shards.fill(false);
         self.used_shards[run.compute_shard(first_key, &mut self.key_buffer)] = true;
         let mut attempt_count = 0;
         while keys.len() < key_count {
-            let mut key = ranking.get_index(ranks.sample_rank(&mut self.random));
+            let mut key = epoch.draw_key(ranks, &mut self.random);
             while keys.contains(&key) {
                 key = (key + 1) % run.workload.keys.count;
             }

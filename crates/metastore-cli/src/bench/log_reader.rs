@@ -8,8 +8,7 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use metastore_api::LogEntry;
-use metastore_client::{LogReader, StoreClient};
+use metastore_client::{LogEntryView, LogReader, StoreClient};
 use tokio::time::Instant;
 
 use super::log_relay::{Digest, LogRelay, LogSubscription};
@@ -32,10 +31,10 @@ pub async fn follow_log<T: Send + 'static>(
     client: &Arc<StoreClient>,
     first_position: u64,
     is_stopping: impl Fn() -> bool,
-    convert: impl Fn(u64, Vec<LogEntry>) -> T + Send + Sync + 'static,
+    convert: impl Fn(u64, &[LogEntryView]) -> T + Send + Sync + 'static,
     mut handle_page: impl FnMut(T),
 ) -> Result<()> {
-    let mut reader = LogReader::new(client.clone(), first_position..u64::MAX, convert);
+    let mut reader = LogReader::with_views(client.clone(), first_position..u64::MAX, convert);
     let (mut known_end, mut final_end) = (first_position, None);
     let mut next_poll = Instant::now() + POLL_INTERVAL;
     while let Some(page) = reader.read_page().await? {
@@ -150,8 +149,9 @@ impl LogFeed {
     ) -> Result<()> {
         let (run, client) = (self.run.clone(), self.client.clone());
         let is_relayed = self.relay.is_some();
-        let convert =
-            move |position, entries: Vec<_>| digest_entries(&run, position, &entries, is_relayed);
+        let convert = move |position, entries: &[LogEntryView]| {
+            digest_entries(&run, position, entries, is_relayed)
+        };
         follow_log(
             &client,
             self.next_position,
@@ -190,24 +190,24 @@ impl LogFeed {
 fn digest_entries(
     run: &Run,
     first_position: u64,
-    entries: &[LogEntry],
+    entries: &[LogEntryView],
     is_relayed: bool,
 ) -> (LogSegment, Digest) {
     let (mut segment, mut digest) = (LogSegment::new(first_position), Digest::default());
     let mut writes = Vec::new();
     for entry in entries {
         writes.clear();
-        for write in &entry.writes {
-            let value = write.value.as_deref();
-            if let Some(key) = run.keys.parse_key(&write.key) {
+        for write in entry.writes.clone() {
+            let value = write.value;
+            if let Some(key) = run.keys.parse_key(write.key) {
                 let nonce = value.map(|value| segment.verify_value(key, value, entry.version));
                 writes.push(Write { key, nonce });
-            } else if let Some(key) = run.parse_lease_key(&write.key) {
+            } else if let Some(key) = run.parse_lease_key(write.key) {
                 let nonce = value.map(|_| Nonce::MIN);
                 writes.push(Write { key, nonce });
             }
         }
-        let identity = run.id.parse_identity(&entry.client_id, entry.request_id);
+        let identity = run.id.parse_identity(entry.client_id, entry.request_id);
         segment.add_entry(entry.position, entry.version, identity, &writes);
         if is_relayed {
             digest.add_entry(entry, &writes);

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use metastore_api::LogEntry;
+use metastore_client::LogEntryView;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{Sender, channel};
@@ -73,9 +73,9 @@ pub struct Digest {
 }
 
 impl Digest {
-    pub fn add_entry(&mut self, entry: &LogEntry, writes: &[Write]) {
+    pub fn add_entry(&mut self, entry: &LogEntryView, writes: &[Write]) {
         if let Some(run_id) = entry.client_id.first_chunk().copied().map(RunId)
-            && let Some(identity) = run_id.parse_identity(&entry.client_id, entry.request_id)
+            && let Some(identity) = run_id.parse_identity(entry.client_id, entry.request_id)
         {
             let output = self.identities.entry(run_id).or_default();
             for number in [
@@ -271,6 +271,7 @@ impl LogSubscription {
 mod tests {
     use super::*;
     use crate::bench::verifier::{KeyState, Verifier, ViolationKind};
+    use metastore_api::LogEntry;
 
     const KEY_COUNT: u32 = 4;
 
@@ -293,7 +294,10 @@ mod tests {
             .map(|(key, nonce)| Write { key, nonce });
         let (mut digest, mut frame) = (Digest::default(), Vec::new());
         for entry in &entries {
-            digest.add_entry(entry, &writes);
+            digest.add_entry(
+                &LogEntryView::split_view(&mut &pavane::encode(entry)[..]).unwrap(),
+                &writes,
+            );
         }
         digest.encode_frame(&run_id, &mut frame);
         frame.drain(..size_of::<u32>());

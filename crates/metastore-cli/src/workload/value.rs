@@ -49,7 +49,10 @@ pub fn verify_value(key: u32, value: &[u8]) -> Option<Nonce> {
     let nonce = Nonce::new(u32::from_le_bytes(*header))?;
     let (chunks, remainder) = body.as_chunks::<8>();
     let mut words = generate_words(key, nonce, value.len());
-    let is_valid = chunks.iter().all(|chunk| Some(*chunk) == words.next())
+    // Without a branch for each word, their multiplications overlap.
+    let differences = (chunks.iter().zip(&mut words))
+        .map(|(chunk, word)| u64::from_ne_bytes(*chunk) ^ u64::from_ne_bytes(word));
+    let is_valid = differences.fold(0, |all, difference| all | difference) == 0
         && words.next()?.starts_with(remainder);
     is_valid.then_some(nonce)
 }

@@ -243,12 +243,10 @@ impl Verifier {
         (self.violations, 0)
     }
 
-    /// Loads the first states of `keys` in one loop, so that their cache misses overlap.
+    /// Starts to load the first states of `keys`.
     fn prefetch_keys(&self, keys: impl Iterator<Item = u32>) {
-        let versions = keys
-            .take(PREFETCH_COUNT)
-            .map(|key| self.keys[key as usize].get_last_write_version());
-        std::hint::black_box(versions.max());
+        (keys.take(PREFETCH_COUNT))
+            .for_each(|key| pavane::prefetch_value(&self.keys[key as usize]));
     }
 
     /// Matches `entry` with the acknowledgements of its position, before it is applied.

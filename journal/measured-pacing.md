@@ -6,7 +6,7 @@ The [pacer](pacing.md) gave each node a fixed budget of socket calls: a tenth of
 
 - Eight clients of one group among 64 drove its interval to the maximum of 21 ms, on an idle machine.
 - On a saturated machine the budget stayed the same, although CPU time was then all that mattered.
-- A gateway that fell behind made fewer calls, and so lost its interval. One wide run below shows it at 0.1 ms.
+- In one wide run below, a gateway had an interval of 0.1 ms on a machine that was two thirds busy.
 
 ## Options
 

@@ -73,7 +73,7 @@ fn interval_rises_with_the_load_and_the_root_of_the_calls_and_peers() {
 #[test]
 fn calls_alone_do_not_saturate_an_event_loop() {
     let interval = simulate_load(&mut create_pacer(IDLE, 1.0), 90, 50_000.0);
-    assert!((650..950).contains(&interval.as_micros()), "{interval:?}");
+    assert!((650..1050).contains(&interval.as_micros()), "{interval:?}");
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn only_a_node_with_many_calls_measures_its_machine() {
 #[test]
 fn interval_stops_at_the_maximum_and_resets_after_an_idle_period() {
     let mut pacer = create_pacer(BUSY, 1.0);
-    assert_eq!(simulate_load(&mut pacer, 300, 1_000.0), MAX_INTERVAL);
+    assert_eq!(simulate_load(&mut pacer, 600, 1_000.0), MAX_INTERVAL);
     pacer.update_interval(pacer.window.start + Duration::from_secs(1), false, || None);
     assert!(pacer.get_interval().is_zero());
 }

@@ -10,7 +10,7 @@ use sequencer::TransactionId;
 use smallvec::SmallVec;
 use std::{collections::BTreeSet, fmt, io};
 
-/// Tables with more capacity are freed when their last holder ends.
+/// Tables that have had more locks are freed when their last holder ends.
 const MAX_IDLE_CAPACITY: usize = 1 << 12;
 
 /// The mark at the prepare of a holder, and its id.
@@ -38,6 +38,8 @@ struct HeldLock {
 pub(crate) struct Claims {
     locks: HashTable<HeldLock>,
     holders: HashTable<Holder>,
+    /// The most locks so far. It decides only when the tables are freed.
+    peak_lock_count: usize,
 }
 
 #[inline]
@@ -85,6 +87,7 @@ impl Claims {
                 }
             }
         }
+        self.peak_lock_count = self.peak_lock_count.max(self.locks.len());
         (self.holders).insert_unique(hash_id(holder.id), holder, |holder| hash_id(holder.id));
     }
 
@@ -110,7 +113,7 @@ impl Claims {
                 entry.remove();
             }
         }
-        if self.is_empty() && self.locks.capacity() > MAX_IDLE_CAPACITY {
+        if self.is_empty() && self.peak_lock_count > MAX_IDLE_CAPACITY {
             *self = Self::default();
         }
         Some(holder)

@@ -150,6 +150,7 @@ pub const fn create_part<H: Handler>(name: &'static str) -> PartInfo {
             &[PointInfo {
                 name: "message",
                 site: 0,
+                sender: ("peer", 0),
                 is_label: false,
                 is_gather: false,
                 arrival: Arrival::Starts,

@@ -134,7 +134,7 @@ impl FrameId {
     }
 
     /// Returns the number of the instance under its origin and nonce.
-    pub(crate) fn get_number(self) -> u64 {
+    pub fn get_number(self) -> u64 {
         self.counter & Self::NUMBER_MASK
     }
 

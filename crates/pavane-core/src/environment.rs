@@ -227,6 +227,12 @@ impl io::Write for SlackWriter<'_> {
 }
 
 impl Environment {
+    /// Returns the wall-clock time, within a second. Only reports may depend on it.
+    #[inline]
+    pub fn get_wall_seconds(&self) -> u32 {
+        (self.pacing.epoch.as_secs() + self.now.as_secs()) as u32
+    }
+
     pub fn new(config: NodeConfig) -> Self {
         Self {
             settings: Settings::new(&config.parameters, config.mode),

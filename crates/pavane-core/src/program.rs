@@ -294,6 +294,8 @@ pub struct PointInfo {
     pub name: &'static str,
     /// The statement, in [`ProcedureInfo::sites`].
     pub site: u32,
+    /// The sending name, and the index of its part.
+    pub sender: (&'static str, u8),
     /// Whether the message carries only knowledge of a choice.
     pub is_label: bool,
     /// Whether the point is a gather. A reply that does not complete it changes only the frame's

@@ -1,5 +1,8 @@
 //! The requests that the runtime answers itself, and their results.
 
+use std::collections::BTreeSet;
+
+use pavane_core::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::config::ClusterId;
@@ -12,6 +15,7 @@ pub(crate) enum AdminRequest {
     /// Asks for the `NodeList` of a node kind.
     ListNodes(String),
     SetPartition(PartitionRequest),
+    ListInstances(InstanceQuery),
 }
 
 /// The body of `POST /partition`.
@@ -61,6 +65,12 @@ pub struct NodeStatus {
     /// The id of the build.
     #[serde(default)]
     pub build_id: String,
+    /// The latest cluster version that the build supports.
+    #[serde(default)]
+    pub build_version: ClusterVersion,
+    /// The cluster versions that it has finalized and enabled.
+    #[serde(default)]
+    pub versions: crate::VersionState,
     /// A hash of the nodes and generations that it knows.
     pub placement_hash: String,
     /// The wire versions that it speaks.
@@ -159,4 +169,52 @@ pub struct StuckInstance {
     pub may_be_orphaned: bool,
     /// The number of frames.
     pub count: usize,
+}
+
+/// Selects the instances of an [`InstanceList`]. The default selects the durable ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct InstanceQuery {
+    /// Whether volatile instances are listed too.
+    pub includes_volatile: bool,
+    /// Whether only those of a version before the node's are listed.
+    pub is_earlier_only: bool,
+    /// The name of their procedure, with or without `Protocol::`.
+    pub procedure: Option<String>,
+}
+
+/// The instances that wait on one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstanceList {
+    /// The oldest of those that the query selects.
+    pub instances: Vec<Instance>,
+    /// The number of all that it selects.
+    pub count: usize,
+    /// By version before the node's, the procedures that its instances run or can still call, whatever the query.
+    pub earlier_procedures: Vec<(ClusterVersion, BTreeSet<String>)>,
+}
+
+/// What one part of an instance waits for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Instance {
+    /// The member that started it, its boot nonce or term, and a number. With the procedure, it is unique.
+    pub id: String,
+    /// The outermost procedure that runs on the node, as `Protocol::procedure`.
+    pub procedure: String,
+    /// The cluster version at which it started.
+    pub version: ClusterVersion,
+    /// Whether it survives a restart.
+    pub is_durable: bool,
+    /// The time since it reached the node. Unknown if only its unacknowledged messages are left.
+    pub age_seconds: Option<u64>,
+    /// The name whose part waits.
+    pub name: Option<String>,
+    /// The statement at which it waits, as `file:line`.
+    pub location: Option<String>,
+    /// The start of that statement's text.
+    pub statement: Option<String>,
+    /// The kind of event that it waits for.
+    pub waits_for: String,
+    /// The nodes and groups that it is known to wait for.
+    pub peers: Vec<String>,
 }

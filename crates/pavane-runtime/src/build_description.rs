@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pavane_core::{BuildIdentity, NodeKind, StorageDescription, System};
+use pavane_core::{BuildIdentity, ClusterVersion, NodeKind, StorageDescription, System};
 use serde::{Deserialize, Serialize};
 
-/// The properties of a build of one node kind that decide how it can be deployed.
+/// The properties of a build of one node kind that decide how it can be deployed. Those that marks change
+/// are of its latest version, unless [`Self::select_version`] has returned it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BuildDescription {
     /// The node kind.
@@ -16,6 +17,12 @@ pub struct BuildDescription {
     /// The latest version of the wire protocol that it speaks, or 0 for release 0.6.0 and earlier.
     #[serde(default, skip_serializing_if = "is_unknown_version")]
     wire_version: u8,
+    /// The latest cluster version that it supports.
+    #[serde(default, skip_serializing_if = "ClusterVersion::is_initial")]
+    pub version: ClusterVersion,
+    /// Describes a mark with which its nodes would not start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub invalid_mark: Option<String>,
     /// The kinds of the protocol that are declared `#[scalable]`.
     pub scalable_kinds: BTreeSet<String>,
     /// Whether the kind has a replicated role.
@@ -39,6 +46,12 @@ pub struct BuildDescription {
     /// By callee, the hash of the key type of the keyed calls.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     key_types: BTreeMap<String, u64>,
+    /// The `on upgrade` procedures that the kind starts.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub upgrade_procedures: BTreeSet<String>,
+    /// If it has marks, the description of each version at which one takes effect, in ascending order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    variants: Vec<(ClusterVersion, Self)>,
 }
 
 fn is_unknown_version(version: &u8) -> bool {
@@ -52,18 +65,60 @@ impl BuildDescription {
     }
 
     pub(crate) fn new(system: &System, kind: &NodeKind) -> Self {
-        let protocols = system.list_protocols().into_iter();
-        let fingerprints = protocols
-            .flat_map(|protocol| protocol.procedures)
-            .map(|procedure| {
-                (
-                    procedure.format_name(),
-                    procedure.fingerprint ^ procedure.schema.get(),
-                )
-            });
+        let versions =
+            Some(kind.list_distinct_versions(system)).filter(|versions| versions.len() > 1);
+        let describe = |version| Self::describe_version(system, kind, version);
+        Self {
+            invalid_mark: kind.find_invalid_mark(system),
+            variants: versions
+                .into_iter()
+                .flatten()
+                .map(|version| (version, describe(version)))
+                .collect(),
+            ..describe(system.get_version())
+        }
+    }
+
+    /// Returns the description of the build while the cluster runs `version`.
+    pub fn select_version(&self, version: ClusterVersion) -> Self {
+        let variant = (self.variants.iter()).rfind(|variant| version.includes(variant.0));
+        let mut description = variant.map_or(self, |variant| &variant.1).clone();
+        description.storage.version = version;
+        description
+    }
+
+    /// Returns whether any version has the procedure `name`, which may omit `Protocol::`.
+    pub fn has_procedure(&self, name: &str) -> bool {
+        let is_named = |listed: &String| {
+            listed == name || listed.split_once("::").is_some_and(|pair| pair.1 == name)
+        };
+        self.fingerprints.keys().any(is_named)
+            || self
+                .variants
+                .iter()
+                .any(|variant| variant.1.has_procedure(name))
+    }
+
+    /// Returns whether the procedure `name` has one fingerprint in both descriptions.
+    pub fn has_same_variant(&self, other: &Self, name: &str) -> bool {
+        self.fingerprints.get(name) == other.fingerprints.get(name)
+    }
+
+    fn describe_version(system: &System, kind: &NodeKind, version: ClusterVersion) -> Self {
+        let fingerprints = (system.list_all_procedures())
+            .filter(|procedure| procedure.versions.contains(version))
+            .map(|procedure| (procedure.format_name(), procedure.get_hash(version)));
+        let all_parts = Vec::from_iter(
+            kind.programs
+                .iter()
+                .flat_map(|program| program.list_all_parts()),
+        );
         let mut hosted_procedures = BTreeMap::<_, bool>::new();
         let mut durable_procedures = system.list_durable_procedures();
-        for part in kind.list_parts() {
+        let has_durable_parts = (all_parts.iter())
+            .any(|part| durable_procedures.contains(&part.procedure.format_name()));
+        let parts = (all_parts.iter()).filter(|part| part.procedure.versions.contains(version));
+        for part in parts.clone() {
             let name = part.procedure.format_name();
             let is_shared = part.procedure.has_several_names || !part.points.is_empty();
             let is_stored = durable_procedures.contains(&name);
@@ -71,7 +126,9 @@ impl BuildDescription {
         }
         durable_procedures.retain(|name| hosted_procedures.contains_key(name));
         let scalable_kinds = system.kinds.iter().filter(|kind| kind.is_scalable);
-        let mut triggers = kind.list_parts().filter_map(|part| part.trigger);
+        let mut triggers = all_parts.iter().filter_map(|part| part.trigger);
+        let upgrade_parts =
+            parts.filter(|part| part.procedure.is_upgrade && part.trigger.is_some());
         Self {
             kind: kind.name.to_owned(),
             identity: system.get_build(),
@@ -81,13 +138,19 @@ impl BuildDescription {
                 .programs
                 .iter()
                 .any(|program| program.role.is_replicated),
-            has_durable_state: kind.has_durable_fields() || !durable_procedures.is_empty(),
+            has_durable_state: kind.has_durable_fields() || has_durable_parts,
             has_unreplicated_data: kind.has_unreplicated_data(system),
             has_requests: triggers.any(|trigger| {
                 matches!(trigger.kind, pavane_core::TriggerKind::Request(info)
                     if !pavane_core::BackupProcedure::is_reserved_name(info.name))
             }),
-            storage: kind.describe_storage(),
+            storage: kind.describe_version_storage(version),
+            version: system.get_version(),
+            invalid_mark: None,
+            upgrade_procedures: upgrade_parts
+                .map(|part| part.procedure.format_name())
+                .collect(),
+            variants: Vec::new(),
             fingerprints: fingerprints.collect(),
             hosted_procedures,
             durable_procedures,

@@ -14,6 +14,7 @@ use crate::client::ClientConfig;
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Grant, Manifest, PermitRequest};
 pub use crate::former_processes::{describe_former_process, find_former_process};
 pub use crate::placement::Placement;
+pub use crate::source_description::SourceDescription;
 use crate::tls::{self, CertificateHistory, Certificates};
 use crate::wire::{MAX_HANDSHAKE_BYTES, PREAMBLE, Packet, WireError, decode_packet, encode_packet};
 
@@ -47,6 +48,8 @@ pub enum ControlRequest {
     Describe,
     /// Changes nothing, and lists the fields of another build that the node could not read.
     CheckStorage(StorageDescription),
+    /// Changes nothing, and returns the statements and fields that the node's build has in this version.
+    DescribeSource(pavane_core::ClusterVersion),
     /// Merges `placement` into the node's.
     UpdatePlacement {
         /// The new placement.
@@ -69,6 +72,13 @@ pub enum ControlRequest {
         ttl: Duration,
         /// Whether it also pauses the triggers and volatile frames that can start durable instances.
         is_sealed: bool,
+    },
+    /// Durably makes the node refuse the builds that lack `version`, as peers and as its own. Fails if its build is one.
+    FinalizeVersion {
+        /// The cluster version.
+        version: pavane_core::ClusterVersion,
+        /// Whether the node also begins to use it. A majority of each group must have finalized it.
+        is_enabled: bool,
     },
     /// Resolves the suspended instance with this id.
     ResolveInstance(String, crate::Resolution),
@@ -121,6 +131,9 @@ pub struct NodeDescription {
     pub permit_request: Option<PermitRequest>,
     /// The result of [`ControlRequest::CheckStorage`].
     pub storage_conflicts: Vec<StorageConflict>,
+    /// The result of [`ControlRequest::DescribeSource`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<SourceDescription>,
     /// The versions of its certificates, if the cluster uses TLS.
     pub certificate_history: Option<CertificateHistory>,
     /// The result of [`ControlRequest::PrepareKeys`].

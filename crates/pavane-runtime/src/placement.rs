@@ -38,7 +38,25 @@ pub struct Placement {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PeerDeployment {
     pub placement: Placement,
+    #[serde(flatten)]
+    pub code: PeerCode,
+}
+
+/// The build of a node, and the cluster versions that it knows of.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct PeerCode {
     pub build: pavane_core::BuildIdentity,
+    /// The latest cluster version that `build` supports.
+    #[serde(default)]
+    pub build_version: pavane_core::ClusterVersion,
+    #[serde(default)]
+    pub versions: crate::VersionState,
+}
+
+impl PeerDeployment {
+    pub fn decode(json: &[u8]) -> Result<Self, String> {
+        serde_json::from_slice(json).map_err(|error| format!("malformed placement: {error}"))
+    }
 }
 
 impl Placement {

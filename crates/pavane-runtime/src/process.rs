@@ -14,7 +14,7 @@ use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use crate::config::{ClusterDirectory, Topology};
-use crate::control::BuildDescription;
+use crate::control::{BuildDescription, SourceDescription};
 use crate::server::{Control, Server};
 use crate::{BuildRecord, NodeError};
 
@@ -45,6 +45,9 @@ struct QueryArguments {
     /// Prints the description of the build as JSON
     #[arg(long)]
     describe_build: bool,
+    /// Prints, as JSON, the statements and fields of this cluster version, which is JSON too
+    #[arg(long)]
+    describe_source: Option<String>,
     /// Prints the id of the build and its inputs as JSON
     #[arg(long)]
     print_build_record: bool,
@@ -70,6 +73,9 @@ fn run_query(
     } else if let Some(path) = &query.compare_legacy_build {
         let differences = kind.list_legacy_differences(system, &std::fs::read(path)?);
         serde_json::to_writer(std::io::stdout(), &differences)?;
+    } else if let Some(json) = &query.describe_source {
+        let source = SourceDescription::new(system, kind, serde_json::from_str(json)?);
+        serde_json::to_writer(std::io::stdout(), &source)?;
     } else if query.print_build_record {
         writeln!(std::io::stdout(), "{record_json}")?;
     } else {

@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use pavane_runtime::VersionState;
 use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{
     BuildDescription, ControlRequest, NodeDescription, Placement, describe_former_process,
@@ -24,6 +25,8 @@ pub struct ClusterStatus {
     pub reports: Vec<NodeReport>,
     /// The builds that run, each with one of its nodes.
     pub builds: Vec<(BuildDescription, NodeEntry)>,
+    /// The latest cluster versions that a node has reported, or recorded in this directory.
+    pub versions: VersionState,
     /// The reasons for which those builds cannot work together.
     pub incompatibilities: BTreeSet<String>,
     conflicts: Vec<String>,
@@ -174,6 +177,21 @@ fn describe_unknown_move(node: &NodeEntry) -> String {
     )
 }
 
+fn find_versions(cluster: &Cluster, reports: &[NodeReport]) -> VersionState {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    // A node that cannot read its record does not start, and another user may lack the permission.
+    let states = reports.iter().filter_map(|report| {
+        (report.versions).or_else(|| directory.load_version_state(manifest, &report.name).ok())
+    });
+    states.fold(
+        VersionState::enable(manifest.initial_version),
+        VersionState::join,
+    )
+}
+
 /// Returns the address of the node called `name`. Unless it answers there, the other nodes may know a newer one.
 pub fn find_current_address(mut cluster: Cluster, name: String) -> Result<String> {
     let names = [name];
@@ -238,6 +256,7 @@ impl ClusterStatus {
             conflicts.dedup();
             if manifest == cluster.manifest {
                 let mut survey = Self {
+                    versions: find_versions(cluster, &reports),
                     reports,
                     builds,
                     incompatibilities: BTreeSet::new(),
@@ -276,8 +295,13 @@ impl ClusterStatus {
         builds: impl Iterator<Item = &'a BuildDescription>,
     ) -> Result<BTreeSet<String>> {
         let mut reasons = BTreeSet::new();
+        let version = self.versions.enabled;
+        let running_builds = Vec::from_iter(
+            (self.builds.iter()).map(|(build, node)| (build.select_version(version), node)),
+        );
         for build in builds {
-            for (running, node) in &self.builds {
+            let build = &build.select_version(version);
+            for (running, node) in &running_builds {
                 let names = build.list_incompatible_procedures(running);
                 reasons.extend(
                     names
@@ -293,12 +317,12 @@ impl ClusterStatus {
                 }
                 let request = ControlRequest::CheckStorage(build.storage.clone());
                 let response = StatusClient::new(cluster)?
-                    .send_requests(&[node], &request)?
+                    .send_requests(&[*node], &request)?
                     .remove(0)?;
                 // `drop_unknown_fields` excuses a field of a running build that is being replaced, but
                 // not one that `build` adds, which an old leader would discard.
                 let is_running =
-                    (self.builds.iter()).any(|(other, _)| other.storage == build.storage);
+                    (running_builds.iter()).any(|(other, _)| other.storage == build.storage);
                 let conflicts = (response.storage_conflicts.iter()).filter(|conflict| {
                     conflict.is_replicated
                         && (!is_running || is_refused(conflict, &cluster.manifest, &node.kind))

@@ -1,4 +1,4 @@
-//! Follows `docs/guide/tutorial.md`, whose code blocks say what to do by their info string.
+//! Follows the tutorial and the guide to upgrades, whose code blocks say what to do by their info string.
 //!
 //! | Info string | Action |
 //! |---|---|
@@ -36,14 +36,14 @@ fn assert_lines_occur(output: &str, expected: &str) {
     }
 }
 
-#[test]
-fn tutorial_works_as_written() {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/guide/tutorial.md");
-    let markdown = fs::read_to_string(path).unwrap();
+/// Follows the page `file_name`, which creates the package `package_name`. Returns the number of its shell blocks.
+fn follow_guide(file_name: &str, package_name: &str) -> usize {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/guide");
+    let markdown = fs::read_to_string(directory.join(file_name)).unwrap();
     let parent = tempfile::tempdir().unwrap();
     let project = Project {
-        package_name: Some("tickets".to_owned()),
-        directory: parent.path().join("tickets"),
+        package_name: Some(package_name.to_owned()),
+        directory: parent.path().join(package_name),
         parent,
     };
     // Each block runs in a new shell, which inherits the exports and the directory of the last one.
@@ -80,5 +80,16 @@ fn tutorial_works_as_written() {
             _ => panic!("unknown info string `{info}`"),
         }
     }
+    command_count
+}
+
+#[test]
+fn tutorial_works_as_written() {
+    let command_count = follow_guide("tutorial.md", "tickets");
     assert!(command_count >= 10, "only {command_count} blocks ran");
+}
+
+#[test]
+fn guide_to_upgrades_works_as_written() {
+    assert_eq!(follow_guide("upgrading.md", "authors"), 6);
 }

@@ -285,6 +285,8 @@ impl PartEmitter<'_> {
                 message.site.0 as u32,
                 self.emit_payload_type(id),
             );
+            let sender = self.procedure[message.sender].ident.to_string();
+            let sender_index = self.projection.get_part_index(point.body, message.sender) as u8;
             let is_label = message.kind == MessageKind::Label;
             let is_gather = matches!(message.kind, MessageKind::Reply { .. });
             let arrival = match (starting_messages.contains(&id), point.follows_start) {
@@ -302,6 +304,7 @@ impl PartEmitter<'_> {
                 pavane_core::PointInfo {
                     name: #name,
                     site: #site,
+                    sender: (#sender, #sender_index),
                     is_label: #is_label,
                     is_gather: #is_gather,
                     arrival: pavane_core::Arrival::#arrival,

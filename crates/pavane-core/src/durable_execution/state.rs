@@ -20,6 +20,9 @@ const FRAME_FORMAT_VERSION: u8 = 5;
 /// The version in which a frame without an [`Entry::wait_sequence`] is stored.
 const UNORDERED_FORMAT_VERSION: u8 = 4;
 
+/// Versions 6 and 7 are versions 4 and 5, followed by [`Entry::start_seconds`]. The checker has no clock.
+const START_TIME_INCREMENT: u8 = 2;
+
 /// In the checker, this and [`Entry::list_region_entries`] precede the stored form of a frame that has any.
 const REGION_ENTRIES_TAG: u8 = u8::MAX;
 
@@ -141,6 +144,10 @@ impl RoleExecutor {
                 (0, None) => encode(&(UNORDERED_FORMAT_VERSION, procedure, saved, lineage)),
                 suffix => encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage, suffix)),
             };
+            if !is_canonical {
+                bytes[0] += START_TIME_INCREMENT;
+                bytes.extend(entry.start_seconds.to_le_bytes());
+            }
             if !entry.list_region_entries().is_empty() {
                 let prefix = encode(&(REGION_ENTRIES_TAG, entry.list_region_entries()));
                 bytes.splice(..0, prefix);
@@ -183,7 +190,15 @@ impl RoleExecutor {
             if step_context.environment.is_checked() && input.first() == Some(&REGION_ENTRIES_TAG) {
                 (_, region_entries) = <(u8, _)>::deserialize(&mut input)?;
             }
-            let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
+            let (mut version, procedure) = <(u8, String)>::deserialize(&mut input)?;
+            let mut start_seconds = u32::MAX;
+            if (FRAME_FORMAT_VERSION + 1..=FRAME_FORMAT_VERSION + START_TIME_INCREMENT)
+                .contains(&version)
+                && let Some((rest, time)) = input.split_last_chunk()
+            {
+                (input, start_seconds) = (rest, u32::from_le_bytes(*time));
+                version -= START_TIME_INCREMENT;
+            }
             let ((mut saved, lineage), wait_sequence, pending_return): ((SavedEntry, _), u64, _) =
                 match version {
                     1 => ((decode(input)?, Lineage::UNKNOWN), 0, None),
@@ -191,7 +206,8 @@ impl RoleExecutor {
                     FRAME_FORMAT_VERSION => decode(input)?,
                     _ => {
                         return Err(create_error(format!(
-                            "stored frame has format version {version}, expected at most {FRAME_FORMAT_VERSION}"
+                            "stored frame has format version {version}, expected at most {}",
+                            FRAME_FORMAT_VERSION + START_TIME_INCREMENT
                         )));
                     }
                 };
@@ -226,6 +242,8 @@ impl RoleExecutor {
             self.frames.slots[entry.0].add_lineage(&lineage);
             self.frames.slots[entry.0].set_region_entries(region_entries);
             self.frames.slots[entry.0].wait_sequence = wait_sequence;
+            let start = &mut self.frames.slots[entry.0].start_seconds;
+            *start = start_seconds.min(*start);
             self.durable.last_wait_sequence = self.durable.last_wait_sequence.max(wait_sequence);
             if let Some(pending) = pending_return {
                 self.verify_pending_return(&procedure, &pending)?;

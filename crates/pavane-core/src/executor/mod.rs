@@ -269,9 +269,7 @@ impl RoleExecutor {
         }
         let build_version = self.role.build_version;
         let describe_mark = |part: &PartInfo| {
-            let (marks, name) = (part.procedure.schema.get_marks(), part.procedure.name);
-            let holder = (!marks.is_empty()).then(|| format!("`{name}`"))?;
-            crate::schema::describe_later_mark(marks, build_version, &holder)
+            (part.procedure.schema).find_invalid_mark(build_version, part.procedure.name)
         };
         if let Some(cause) = (schema.and_then(|schema| schema.find_invalid_mark(build_version)))
             .or_else(|| self.get_program().list_all_parts().find_map(describe_mark))

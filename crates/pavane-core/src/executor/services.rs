@@ -90,6 +90,8 @@ pub(crate) struct Services {
     counter_hints: [u8; 64],
     pub(crate) channels: Channels,
     pub(crate) awaited_groups: AwaitedGroups,
+    /// The part index and the receiver of each durable message of the running step, on a production node.
+    pub(crate) receivers: Vec<(u8, Member)>,
 }
 
 impl Services {
@@ -120,6 +122,7 @@ impl Services {
             counter_hints: [0; 64],
             channels: Channels::default(),
             awaited_groups: AwaitedGroups::default(),
+            receivers: Vec::new(),
         }
     }
 
@@ -210,6 +213,9 @@ impl Services {
             && message.header.part != PartId::NONE
             && environment.has_channels()
         {
+            if !environment.is_checked() {
+                (self.receivers).push((message.header.part.0 as u8, message.header.receiver));
+            }
             let lineage = self.step_lineage.as_ref().map(|step| step.frame.clone());
             let channels = &mut self.channels;
             let key = channels.add_message(&mut message, self.role, self.nonce, lineage);

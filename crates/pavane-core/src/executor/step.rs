@@ -320,6 +320,12 @@ impl RoleExecutor {
             && !step_context.environment.is_checked()
         {
             entry.awaited_groups.remove_reply(sender);
+            if let Some(extras) = &mut entry.extras {
+                let part_index = entry.part.points[usize::from(point)].sender.1;
+                extras
+                    .receivers
+                    .retain(|&listed| listed != (part_index, sender));
+            }
         }
         if entry.id.is_durable() && step_context.environment.has_channels() {
             self.services.step_lineage = Some(StepLineage {
@@ -361,6 +367,12 @@ impl RoleExecutor {
         let entry = &mut self.frames.slots[slot];
         (entry.awaited_groups).add_step(&mut self.services.awaited_groups, wait);
         (entry.wait, entry.token) = (wait, self.services.token);
+        if !self.services.receivers.is_empty() {
+            match wait {
+                Wait::Done => self.services.receivers.clear(),
+                _ => entry.add_receivers(&mut self.services.receivers),
+            }
+        }
         if !self.services.effects.is_empty() {
             let mut effects = std::mem::take(&mut self.services.effects);
             let mut call_count = 0;
@@ -624,6 +636,8 @@ impl RoleExecutor {
         self.frames.make_addressable(slot);
         let entry = &mut self.frames.slots[slot];
         entry.step_time_seconds = step_context.environment.now.as_secs() as u32;
+        entry.start_seconds =
+            (entry.start_seconds).min(step_context.environment.get_wall_seconds());
         entry.abandon_deadline = if entry.is_abandonable() {
             step_context
                 .environment

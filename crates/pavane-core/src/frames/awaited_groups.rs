@@ -126,6 +126,15 @@ impl AwaitedGroups {
         self.sender.is_some() && self.groups.contains(&(group, self.sender))
     }
 
+    /// Lists the groups whose part at `part_index` the frame has sent to.
+    pub fn list_groups(&self, part_index: u8) -> impl Iterator<Item = Member> {
+        let groups = self
+            .groups
+            .iter()
+            .filter(move |entry| entry.1 == Some(part_index));
+        groups.map(|entry| entry.0)
+    }
+
     pub fn is_watched(&self, group: Member) -> bool {
         self.groups.contains(&(group, None))
     }

@@ -42,6 +42,9 @@ pub(crate) struct Extras {
     pub mailbox: Mailbox,
     pub key: Option<Vec<u8>>,
     pub lineage: Lineage,
+    /// For reports: the members to which the durable frame has last sent, by the index of their part, without
+    /// those that have replied to a gather. It is not stored.
+    pub receivers: Vec<(u8, crate::Member)>,
     /// The number of [`Entry::parents`] that no longer wait for this keyed instance.
     pub unlinked_count: usize,
     pub pending_return: Option<Box<PendingReturn>>,
@@ -69,6 +72,8 @@ pub(crate) struct Entry {
     pub keepalive_time: Duration,
     /// The time of the last step, in whole seconds. Only status reports read it.
     pub step_time_seconds: u32,
+    /// The wall-clock time at which the frame first blocked, or else `u32::MAX`. Only reports read it.
+    pub start_seconds: u32,
     /// Orders the role's durable frames at a `wait` or a keyed call by the time at which they blocked.
     /// It is 0 for other frames, and in the checker.
     pub wait_sequence: u64,
@@ -107,6 +112,7 @@ impl Entry {
             abandon_deadline: Duration::MAX,
             keepalive_time: Duration::MAX,
             step_time_seconds: 0,
+            start_seconds: u32::MAX,
             wait_sequence: 0,
             parents: SmallVec::new(),
             children: SmallVec::new(),
@@ -151,6 +157,20 @@ impl Entry {
             mailbox.sort_by_cached_key(crate::encode);
         }
         mailbox
+    }
+
+    /// Lists the members of the part at `part_index` from which the frame is known to expect an answer.
+    pub fn list_receivers(&self, part_index: u8) -> impl Iterator<Item = crate::Member> {
+        let receivers = self.extras.iter().flat_map(|extras| &extras.receivers);
+        let members = receivers.filter(move |entry| entry.0 == part_index);
+        (members.map(|entry| entry.1)).chain(self.awaited_groups.list_groups(part_index))
+    }
+
+    /// Takes over the receivers of the durable messages of a step.
+    pub fn add_receivers(&mut self, step_receivers: &mut Vec<(u8, crate::Member)>) {
+        let receivers = &mut self.get_extras().receivers;
+        receivers.retain(|earlier| step_receivers.iter().all(|entry| entry.0 != earlier.0));
+        receivers.append(step_receivers);
     }
 
     pub fn get_key(&self) -> Option<&Vec<u8>> {

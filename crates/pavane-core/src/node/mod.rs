@@ -4,6 +4,7 @@ mod checked;
 mod compaction;
 mod input;
 mod inspection;
+mod instances;
 mod maintenance;
 mod parts;
 mod production;
@@ -11,6 +12,7 @@ mod status;
 
 pub use checked::CheckedNode;
 pub use input::{Input, Setup};
+pub use instances::{BlockedInstance, BlockingCause};
 pub use maintenance::LogMaintenance;
 pub use production::Write;
 pub use status::NodeStatus;

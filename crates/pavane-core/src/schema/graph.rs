@@ -35,6 +35,8 @@ pub(crate) struct Code {
     pub type_id: Option<TypeId>,
     /// The source file of a definition.
     pub file: &'static str,
+    /// Whether a definition has a field with marks.
+    pub has_marks: bool,
     /// The source line of a field.
     pub line: u32,
     /// The nodes of the other definitions with this `rust_name`.
@@ -141,6 +143,24 @@ impl TypeGraph {
 
     pub fn find_decoder(&self, index: usize) -> Option<Decoder> {
         self.decoders.get(&self.nodes[index].code.type_id?).copied()
+    }
+
+    /// Returns the name of a type with marks that is inside an `EncodedList`, whose bytes no version restricts.
+    pub fn find_encoded_marks(&self) -> Option<&str> {
+        let is_list = |&index: &usize| {
+            (self.nodes[index].kind, &*self.nodes[index].name) == (Kind::Named, "EncodedList")
+        };
+        let (mut pending, mut visited) = (
+            Vec::from_iter((0..self.nodes.len()).filter(is_list)),
+            BTreeSet::new(),
+        );
+        while let Some(node) = pending.pop().map(|index| &self.nodes[index]) {
+            if node.code.has_marks {
+                return Some(&node.name);
+            }
+            pending.extend(node.children.iter().filter(|&&child| visited.insert(child)));
+        }
+        None
     }
 
     /// Returns whether a node is a `Timer` or `Timers`.

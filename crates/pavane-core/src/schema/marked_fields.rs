@@ -1,8 +1,8 @@
 //! How a version stores the durable fields that have marks, or whose types have.
 
-use super::RoleSchema;
+use super::{RoleSchema, SchemaHash, SchemaHasher};
 use crate::version::Marks;
-use crate::{ClusterVersion, encode};
+use crate::{ClusterVersion, NodeKind, System, encode};
 
 /// The containers that drop the fields of later versions from their values.
 const RESTRICTING_CONTAINERS: [&str; 3] = ["Cell", "Table", "Sequence"];
@@ -66,12 +66,36 @@ impl RoleSchema {
         if self.hasher.has_ending_field {
             return Some("the type of a durable field has a field with `#[until]`, whose stored values nothing would discard; copy the data to a durable field of a type without it, and mark the former durable field".to_owned());
         }
-        describe_later_mark(self.get_marks(), build_version, "a durable field")
+        (self.hasher.describe_encoded_marks())
+            .or_else(|| describe_later_mark(self.get_marks(), build_version, "a durable field"))
+    }
+}
+
+impl SchemaHasher {
+    fn describe_encoded_marks(&self) -> Option<String> {
+        Some(format!(
+            "`{}` has a field with a mark, and is inside an `EncodedList`, which holds the encoding of the latest version; send the field beside the list",
+            self.graph.find_encoded_marks()?
+        ))
+    }
+}
+
+impl SchemaHash {
+    /// Like [`RoleSchema::find_invalid_mark`], for the types of the procedure `name`.
+    pub(crate) fn find_invalid_mark(
+        &self,
+        build_version: ClusterVersion,
+        name: &str,
+    ) -> Option<String> {
+        let marks = Some(self.get_marks()).filter(|marks| !marks.is_empty())?;
+        let mut versions = marks.list_versions().into_iter();
+        (versions.find_map(|version| self.describe_version(version).describe_encoded_marks()))
+            .or_else(|| describe_later_mark(marks, build_version, &format!("`{name}`")))
     }
 }
 
 /// Describes a mark in a type of `holder` that takes effect after `build_version`.
-pub(crate) fn describe_later_mark(
+fn describe_later_mark(
     marks: &Marks,
     build_version: ClusterVersion,
     holder: &str,
@@ -83,4 +107,20 @@ pub(crate) fn describe_later_mark(
             version.protocol
         )
     })
+}
+
+impl NodeKind {
+    /// Describes a mark for which nodes of this kind would refuse to start, in a build of `system`.
+    pub fn find_invalid_mark(&self, system: &System) -> Option<String> {
+        let build_version = system.get_version();
+        let mut schemas = self.list_schemas(ClusterVersion::INITIAL);
+        let mut procedures = system.list_all_procedures();
+        (schemas.find_map(|(_, _, schema)| schema.find_invalid_mark(build_version))).or_else(|| {
+            procedures.find_map(|procedure| {
+                procedure
+                    .schema
+                    .find_invalid_mark(build_version, procedure.name)
+            })
+        })
+    }
 }

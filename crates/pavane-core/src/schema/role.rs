@@ -42,7 +42,6 @@ pub(crate) struct Target {
     /// Whether the version of the schema has the field.
     pub is_stored: bool,
     /// The source file and line of a field of this build.
-    #[allow(dead_code)]
     pub location: (&'static str, u32),
     pub migration: Option<Migration>,
 }

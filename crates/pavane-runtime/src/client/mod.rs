@@ -173,6 +173,15 @@ impl Client {
             .await
     }
 
+    /// Returns the instances that wait on the node.
+    pub async fn list_instances(
+        &self,
+        query: &crate::InstanceQuery,
+    ) -> Result<crate::InstanceList, ClientError> {
+        self.call_admin(&AdminRequest::ListInstances(query.clone()))
+            .await
+    }
+
     /// Returns the state of the node.
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
         self.call_admin(&AdminRequest::GetStatus).await
@@ -239,6 +248,29 @@ impl Future for ResponseFuture {
 /// Connects to the node at `address` and returns its state, within `config.connect_timeout`.
 pub async fn query_status(config: &ClientConfig, address: &str) -> Result<NodeStatus, ClientError> {
     let query = async { Client::connect(config, address).await?.get_status().await };
+    run_query(config, address, query).await
+}
+
+/// Like [`query_status`], for [`Client::list_instances`].
+pub async fn query_instances(
+    config: &ClientConfig,
+    address: &str,
+    selection: &crate::InstanceQuery,
+) -> Result<crate::InstanceList, ClientError> {
+    let query = async {
+        Client::connect(config, address)
+            .await?
+            .list_instances(selection)
+            .await
+    };
+    run_query(config, address, query).await
+}
+
+async fn run_query<T>(
+    config: &ClientConfig,
+    address: &str,
+    query: impl Future<Output = Result<T, ClientError>>,
+) -> Result<T, ClientError> {
     tokio::time::timeout(config.connect_timeout, query)
         .await
         .unwrap_or_else(|_| {

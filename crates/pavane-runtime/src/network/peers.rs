@@ -18,10 +18,9 @@ use super::relay_candidates::Locations;
 use super::resolver::{Resolution, Resolver};
 use super::tunnels::{Link, LinkChecks};
 use super::{ConnectionId, Connections, Protocol, Waker};
-use crate::BuildIdentity;
 use crate::config::{ClusterId, Manifest};
 use crate::log_text::escape_log_text;
-use crate::placement::PeerDeployment;
+use crate::placement::{PeerCode, PeerDeployment};
 use crate::tls;
 use crate::wire::{Packet, PeerPair, encode_handshake, encode_packet};
 
@@ -104,7 +103,7 @@ pub(crate) struct Peers {
     pub(super) moved_replicas: Vec<usize>,
     /// The payload of [`Packet::Placement`].
     pub(super) placement_json: Vec<u8>,
-    build: BuildIdentity,
+    code: PeerCode,
     pub tls: Option<Arc<rustls::ClientConfig>>,
     max_queue_bytes: usize,
     pub(super) peers: HashMap<usize, Peer>,
@@ -132,7 +131,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(
         manifest: &Manifest,
-        build: BuildIdentity,
+        code: PeerCode,
         node_index: usize,
         group_nodes: Range<usize>,
         tls: Option<Arc<rustls::ClientConfig>>,
@@ -148,7 +147,7 @@ impl Peers {
             forwarder: Forwarder::default(),
             moved_replicas: Vec::new(),
             placement_json: Vec::new(),
-            build,
+            code,
             tls,
             max_queue_bytes: manifest
                 .get_settings(&manifest.nodes[node_index].kind)
@@ -176,9 +175,20 @@ impl Peers {
         self.moved_replicas = (self.group_nodes.clone())
             .filter(|&index| manifest.nodes[index].generation > 0)
             .collect();
-        let (placement, build) = (manifest.get_placement(), self.build.clone());
-        self.placement_json = serde_json::to_vec(&PeerDeployment { placement, build })
+        let (placement, code) = (manifest.get_placement(), self.code.clone());
+        self.placement_json = serde_json::to_vec(&PeerDeployment { placement, code })
             .expect("a placement has only string and integer keys");
+    }
+
+    /// Sends `versions` to each connected peer, and ahead of the messages of each later connection.
+    pub fn update_versions(
+        &mut self,
+        connections: &mut Connections,
+        manifest: &Manifest,
+        versions: crate::VersionState,
+    ) {
+        self.code.versions = versions;
+        self.update_placement(connections, manifest, &[]);
     }
 
     /// Disconnects the replaced processes of the sorted `changed_indices`, and sends the placement to all other

@@ -12,11 +12,12 @@ use pavane_core::{Input, Membership, NodeKind, ReplicatedStateMachine, System};
 
 use super::Server;
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
-use crate::control::{BuildDescription, ControlRequest, NodeDescription};
+use crate::control::{BuildDescription, ControlRequest, NodeDescription, SourceDescription};
 use crate::drain_record::DrainRecord;
 use crate::former_processes::verify_no_former_process;
 use crate::placement::{PeerDeployment, Placement, PlacementRecord};
 use crate::tls::Certificates;
+use crate::version_record::{VersionState, describe_outdated_build};
 use maintenance::DiskProber;
 
 pub(super) struct Deployment {
@@ -29,6 +30,7 @@ pub(super) struct Deployment {
     /// The number of nodes in the placement record, if the node is a replica that defers added ones.
     confirmed_node_count: Option<usize>,
     pub build: BuildDescription,
+    pub versions: VersionState,
     pub certificates: Option<Certificates>,
     /// The reason for which the node must exit.
     pub failure: Option<ConfigError>,
@@ -74,6 +76,14 @@ impl Deployment {
             |message| ConfigError::from_message(&directory.get_manifest_path(), message);
         let record = PlacementRecord::load(directory, name, manifest.cluster_id)?;
         let build = BuildDescription::new(system, kind);
+        let versions = directory.load_version_state(&manifest, name)?;
+        if !build.version.includes(versions.finalized) {
+            let message = describe_outdated_build(build.version, versions.finalized);
+            return Err(ConfigError::from_message(
+                &directory.get_version_path(name),
+                message,
+            ));
+        }
         // Stored data refers to nodes by index.
         if let Some(record) = &record
             && let Err(cause) = manifest.merge_placement(&record.placement)
@@ -119,6 +129,7 @@ impl Deployment {
                 &build.identity.id,
             )?,
             build,
+            versions,
             confirmed_node_count: None,
             certificates,
             disk_prober: DiskProber::new(&directory.get_node_directory(name), manifest.cluster_id),
@@ -216,21 +227,20 @@ impl Server {
         }
     }
 
-    /// Merges the encoded placement of a peer, and returns it. Fails for a peer of an incompatible build.
-    pub(super) fn receive_placement(&mut self, json: &[u8]) -> Result<Placement, String> {
-        let PeerDeployment { placement, build } = serde_json::from_slice(json)
-            .map_err(|error| format!("malformed placement: {error}"))?;
-        let own_build = &self.deployment.build.identity;
-        if !own_build.is_compatible(&build) {
+    /// Merges the placement and the versions of `peer`. Fails for a peer of an incompatible build.
+    pub(super) fn receive_placement(&mut self, peer: &PeerDeployment) -> Result<(), String> {
+        self.receive_versions(&peer.code)?;
+        let (own_build, build) = (&self.deployment.build.identity, &peer.code.build);
+        if !own_build.is_compatible(build) {
             return Err(format!(
                 "node `{}` runs build {}, and its peer build {}, which are not declared compatible",
                 self.entry.name, own_build.id, build.id
             ));
         }
-        self.merge_placement(&placement)?;
+        self.merge_placement(&peer.placement)?;
         match &self.deployment.failure {
             Some(error) => Err(error.to_string()),
-            None => Ok(placement),
+            None => Ok(()),
         }
     }
 
@@ -305,15 +315,23 @@ impl Server {
     pub(super) fn handle_control_request(&mut self, json: &[u8]) -> Result<Vec<u8>, String> {
         let mut storage_conflicts = Vec::new();
         let mut prepared_keys = None;
-        let mut disk_proof = None;
+        let (mut disk_proof, mut source) = (None, None);
         match serde_json::from_slice(json)
             .map_err(|error| format!("malformed control request: {error}"))?
         {
             ControlRequest::Describe => {}
+            ControlRequest::DescribeSource(version) => {
+                let Deployment { system, kind, .. } = &self.deployment;
+                source = Some(SourceDescription::new(system, kind, version));
+            }
             ControlRequest::Bootstrap { name, grant } => self.handle_bootstrap(&name, grant)?,
             ControlRequest::CheckStorage(other) => {
                 storage_conflicts = self.deployment.kind.list_storage_conflicts(&other)
             }
+            ControlRequest::FinalizeVersion {
+                version,
+                is_enabled,
+            } => self.finalize_version(version, is_enabled)?,
             ControlRequest::ResolveInstance(id, resolution) => {
                 self.suspension_file.resolve_instance(&id, resolution)?
             }
@@ -382,6 +400,7 @@ impl Server {
             has_current_disk: self.storage.get_status().is_active,
             permit_request: self.storage.get_status().permit_request,
             storage_conflicts,
+            source,
             certificate_history: (self.deployment.certificates.as_ref())
                 .map(Certificates::get_history),
             prepared_keys,

@@ -99,6 +99,7 @@ impl Server {
             .any(|other| other.group == entry.group && other.get_host() != entry.get_host());
         let create_node = || {
             let mut node = Node::new(kind, config.clone());
+            node.configure(Setup::Version(deployment.versions.enabled));
             node.configure(Setup::Rank(rank));
             node.configure(Setup::LocalGroupCount(local_groups.len()));
             node.configure(Setup::SpansMachines(spans_machines));
@@ -170,7 +171,11 @@ impl Server {
             suspension_file,
             peers: Peers::new(
                 &manifest,
-                system.get_build(),
+                crate::placement::PeerCode {
+                    build: system.get_build(),
+                    build_version: deployment.build.version,
+                    versions: deployment.versions,
+                },
                 node_index,
                 group.nodes.clone(),
                 client_tls,

@@ -29,6 +29,7 @@ impl Server {
         let json = match request {
             AdminRequest::GetStatus => serde_json::to_vec(&self.get_status()),
             AdminRequest::ListNodes(kind) => serde_json::to_vec(&self.list_nodes(&kind)),
+            AdminRequest::ListInstances(query) => serde_json::to_vec(&self.list_instances(&query)),
             AdminRequest::SetPartition(partition) => {
                 serde_json::to_vec(&self.set_partition(&partition)?)
             }
@@ -86,6 +87,8 @@ impl Server {
             group: self.entry.group.clone(),
             cluster_id: self.cluster_id,
             build_id: self.deployment.build.identity.id.clone(),
+            build_version: self.deployment.build.version,
+            versions: self.deployment.versions,
             build_hash: self.deployment.build.compute_hash(),
             placement_hash: self.deployment.placement.compute_hash(),
             wire_versions: WireVersions::SUPPORTED,

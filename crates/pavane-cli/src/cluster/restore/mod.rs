@@ -176,6 +176,7 @@ impl RestoreArguments {
                 .with_free_ports()
                 .map_err(anyhow::Error::msg)?,
         };
+        manifest.initial_version = saved.manifest.initial_version;
         manifest.add_missing_machines();
         saved.verify_witnesses(&manifest)?;
         let mut cluster = Cluster {

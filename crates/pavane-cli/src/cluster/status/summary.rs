@@ -105,6 +105,7 @@ fn print_status(
         controller: Option<ControllerReport>,
     }
 
+    let pending_version = crate::cluster::finalize::describe_pending_version(&survey);
     let (problems, reports) = (survey.list_problems(), survey.reports);
     let leaders_by_machine = count_leaders(&reports);
     let broken_links = describe_broken_links(&reports);
@@ -147,7 +148,10 @@ fn print_status(
         problems.iter().try_for_each(print_line)?;
     }
     controller.map_or(Ok(()), |report| report.print_summary())?;
-    broken_links.iter().try_for_each(print_line)?;
+    broken_links
+        .iter()
+        .chain(&pending_version)
+        .try_for_each(print_line)?;
     crate::cluster::certificates::describe_expiry(cluster, &reports).map_or(Ok(()), print_line)?;
     for report in &reports {
         for resource in ["memory", "disk"] {

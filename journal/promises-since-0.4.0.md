@@ -55,7 +55,7 @@ Those in the last column pass, since they require the present behaviour.
 | No duplicate in user code | `a_durable_message_runs_once_despite_a_crash_before_its_sync` | |
 | A `scope` before each step | | `a_scope_does_not_interrupt_a_step_at_the_return_of_a_local_call`, `a_scope_does_not_interrupt_a_step_at_the_end_of_a_par` |
 | Keepalives | `a_loop_keeps_alive_a_chain_of_20_names` | |
-| Budgets; a NaN; leaks | | `a_pass_is_one_line_with_the_properties_that_were_checked`, `a_volatile_value_without_an_encoding_leaves_the_search_incomplete`, `an_interruption_may_leave_the_names_of_its_region_and_callees` |
+| Budgets; a NaN; leaks | | `a_pass_names_the_checked_properties_and_the_unstarted_procedures`, `a_volatile_value_without_an_encoding_leaves_the_search_incomplete`, `an_interruption_may_leave_the_names_of_its_region_and_callees` |
 
 ## Undecided
 

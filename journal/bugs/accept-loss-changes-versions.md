@@ -21,3 +21,5 @@ The version cannot be kept either, since the decision was only on the lost disks
 **Review,** by a model that wrote none of this. The first half is a proof: no check at a gateway or client can recall a response that is under way. The second half holds only for the present protocol, whose witness stores a watermark and no decision.
 The fix left to try is to acknowledge a commit only once one of its own shards has synced its slice, since `accept-loss` [keeps the version](accept-loss-splits-transaction.md) of what a shard has applied. The late response would then have the right version.
 It costs a sync and a confirmation to each gateway at every shard of a cut instead of one, and a commit would wait for its own shard a second time. The watermark would still be `discarded`, and a loss of that shard too would bring the bug back.
+
+**Not built.** That fix cannot end the bug: the response is still one of the discarded history, and its watermark still says so. It would only make its version equal to the kept one, unless that shard is lost too. For that, every commit would wait for one more sync.

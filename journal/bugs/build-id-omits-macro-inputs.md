@@ -26,11 +26,12 @@ It omits `Cargo.toml`, which derives read for the names of crates and which hold
 | A read-write file that keeps its contents | The file | Cargo |
 | A file that the macro reads and then changes | A hash of what it has read, unless that was empty or its own output | Nothing: the id describes the compiled code |
 | `env::var` | The value, as for `env!`. Not the variables that locate Cargo, the checkout or temporary files | Cargo |
+| `read` or `recv` on a pipe or socket, as of a child process's output | A hash of each stream, but not the output of `cargo locate-project`, which derives run | Nothing: the id describes the compiled code |
 
-**Not covered.** A macro's reads through a child process, the network or the clock; `env::vars`, file times and the targets of links; its reads for a registry or git package; and a compilation by a server such as sccache's.
-`id_depends_on_the_output_of_a_procedural_macros_child_process` is expected to fail.
+**Not covered.** A child's exit status and the clock; `env::vars`, which reads the C library's array without a call; file times and the targets of links; a macro's reads for a registry or git package; and a compilation by a server such as sccache's.
+`id_depends_on_the_variables_that_a_procedural_macro_lists` is expected to fail.
 Only the expanded source would cover all, and printing it needs a nightly flag.
 
-**Tests.** `id_depends_on_a_file_that_a_procedural_macro_reads` and the three tests after it.
+**Tests.** `id_depends_on_a_file_that_a_procedural_macro_reads` and the tests after it.
 
 **Cost.** About a second in each new target directory. A macro that reads a cache of its own, or a variable such as `HOME`, gives ids that differ between machines.

@@ -25,3 +25,5 @@ A mark in the first `cluster.json` that makes `accept-loss` refuse would also re
 **Review,** by a model that wrote none of this. It is a proof, as long as `accept-loss` takes the operator's word: the directory with the permits cannot tell this history from a first start, and a node cannot tell a lost directory from an overlooked one.
 The only complete fix is to replace `--no-permits-left` by a receipt from that directory. Once that directory is lost, a cluster with a reimaged majority would then need a backup, which turns a false declaration's empty store into a loss after a true one.
 A new cluster id at the acceptance is a partial fix that is left to try. Every client that states an id would refuse the empty store, but would need the new `cluster.json` after the acceptance.
+
+**Not built.** A new cluster id would not keep the empty store from starting, and would cut off every client after each true declaration, in the middle of a recovery. An expiry of the permits would only narrow the window, and fail a slow first deployment.

@@ -93,6 +93,14 @@ impl<T: Write> Write for Hashed<T> {
     }
 }
 
+const SAVE_FAILURE_PREFIX: &str = "cannot save";
+const RESUME_FAILURE_PREFIX: &str = "did not resume from";
+
+/// Returns whether `note` says that a checkpoint could not be saved or read.
+pub(crate) fn is_failure(note: &str) -> bool {
+    note.starts_with(SAVE_FAILURE_PREFIX) || note.starts_with(RESUME_FAILURE_PREFIX)
+}
+
 /// Saves `transitions` and what `write_search` writes. A failure becomes one of `notes`.
 pub(crate) fn save_checkpoint(
     options: &CheckpointOptions,
@@ -105,7 +113,7 @@ pub(crate) fn save_checkpoint(
         return remove_checkpoint(Some(options));
     }
     if let Err(error) = write_file(options, transitions, write_search) {
-        let note = format!("cannot save {}: {error}", options.path.display());
+        let note = format!("{SAVE_FAILURE_PREFIX} {}: {error}", options.path.display());
         if !notes.contains(&note) {
             notes.push(note);
         }
@@ -125,7 +133,7 @@ pub(crate) fn resume_checkpoint<T>(
     let path = options.path.display();
     notes.push(match &result {
         Ok((_, state_count)) => format!("resumed from {path} after {state_count} states"),
-        Err(error) => format!("did not resume from {path}: {error}"),
+        Err(error) => format!("{RESUME_FAILURE_PREFIX} {path}: {error}"),
     });
     Some(result.ok()?.0)
 }

@@ -1,10 +1,11 @@
-//! A library that is preloaded into rustc, and adds the files, directories and variables that procedural macros
+//! A library that is preloaded into rustc, and adds the files, directories, variables and streams that procedural macros
 //! read to the crate's dependency info. `src/harness/macro_inputs.rs` compiles it without Cargo.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, OsStr, c_char, c_int, c_uint, c_void};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{LazyLock, Mutex};
@@ -35,6 +36,16 @@ const IGNORED_VARIABLES: [&str; 8] = [
 
 unsafe extern "C" {
     fn openat64(directory: c_int, path: *const c_char, flags: c_int, ...) -> c_int;
+    /// `vector` points to `count` pairs of an address and a length.
+    fn readv(descriptor: c_int, vector: *const [usize; 2], count: c_int) -> isize;
+    fn recvfrom(
+        descriptor: c_int,
+        buffer: *mut u8,
+        length: usize,
+        flags: c_int,
+        address: *mut c_void,
+        address_length: *mut c_void,
+    ) -> isize;
     fn secure_getenv(name: *const c_char) -> *mut c_char;
     fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
     fn __errno_location() -> *mut c_int;
@@ -61,6 +72,8 @@ struct Reads {
     /// The paths whose existence, type or length a macro has learned.
     tested_paths: BTreeSet<PathBuf>,
     variable_names: BTreeSet<String>,
+    /// What a macro has read from each pipe and socket, by its device and inode.
+    streams: BTreeMap<(u64, u64), Vec<u8>>,
 }
 
 /// False until the C library and the allocator have started, since they open files too.
@@ -72,6 +85,7 @@ static READS: Mutex<Reads> = Mutex::new(Reads {
     listed_directories: BTreeSet::new(),
     tested_paths: BTreeSet::new(),
     variable_names: BTreeSet::new(),
+    streams: BTreeMap::new(),
 });
 
 thread_local! {
@@ -173,11 +187,66 @@ unsafe fn resolve_path(directory: c_int, path: *const c_char) -> Option<PathBuf>
     Some(parent.ok()?.join(path))
 }
 
-/// Returns the FNV-1a hash of the file at `path`, unless it is empty. That of `std` depends on the toolchain.
+/// Returns the FNV-1a hash of `contents`. That of `std` depends on the toolchain.
+fn hash_bytes(contents: &[u8]) -> u128 {
+    let add_byte = |hash: u128, &byte: &u8| (hash ^ u128::from(byte)).wrapping_mul(1 << 88 | 0x13b);
+    (contents.iter()).fold(0x6c62272e07bb014262b821756295c58d, add_byte)
+}
+
+/// Returns the hash of the file at `path`, unless it is empty.
 fn hash_file(path: &Path) -> Option<u128> {
     let contents = std::fs::read(path).ok().filter(|bytes| !bytes.is_empty())?;
-    let add_byte = |hash: u128, &byte: &u8| (hash ^ u128::from(byte)).wrapping_mul(1 << 88 | 0x13b);
-    Some((contents.iter()).fold(0x6c62272e07bb014262b821756295c58d, add_byte))
+    Some(hash_bytes(&contents))
+}
+
+/// Records the `count` bytes in `buffer` if a macro has read them from a pipe or socket, and returns `count`.
+///
+/// # Safety
+/// If `count` is positive, `buffer` has that many bytes.
+#[inline(always)]
+unsafe fn record_stream(descriptor: c_int, buffer: *const u8, count: isize) -> isize {
+    if count > 0 {
+        record_read(|reads| {
+            if let Ok(status) = std::fs::metadata(format!("/proc/self/fd/{descriptor}"))
+                && (status.file_type().is_fifo() || status.file_type().is_socket())
+            {
+                let stream = reads.streams.entry((status.dev(), status.ino()));
+                // SAFETY: see above.
+                let bytes = unsafe { std::slice::from_raw_parts(buffer, count as usize) };
+                stream.or_default().extend(bytes);
+            }
+        });
+    }
+    count
+}
+
+/// # Safety
+/// As for the function of the C library.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn read(descriptor: c_int, buffer: *mut u8, length: usize) -> isize {
+    // SAFETY: the arguments are the caller's.
+    unsafe {
+        let count = readv(descriptor, &[buffer.expose_provenance(), length], 1);
+        record_stream(descriptor, buffer, count)
+    }
+}
+
+/// # Safety
+/// As for the function of the C library.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn recv(
+    descriptor: c_int,
+    buffer: *mut u8,
+    length: usize,
+    flags: c_int,
+) -> isize {
+    let null = std::ptr::null_mut();
+    // SAFETY: the arguments are the caller's. With `MSG_TRUNC`, the result can exceed `length`.
+    unsafe {
+        let count = recvfrom(descriptor, buffer, length, flags, null, null);
+        record_stream(descriptor, buffer, count.min(length as isize));
+        count
+    }
 }
 
 /// # Safety
@@ -283,6 +352,16 @@ fn describe_reads(reads: &Reads, compilation: &Compilation) -> (Vec<String>, Str
         } else if let Some(hash) = hash {
             add_comment(&format!("{hash:032x}"), path);
         }
+    }
+    // Derives run `cargo locate-project`, which prints the path of a manifest.
+    let streams = (reads.streams.values()).filter(|bytes| !bytes.ends_with(b"/Cargo.toml\n"));
+    let manifest_directory =
+        PathBuf::from(std::env::var_os("CARGO_MANIFEST_DIR").unwrap_or_default());
+    for hash in BTreeSet::from_iter(streams.map(|bytes| hash_bytes(bytes))) {
+        add_comment(
+            &format!("{hash:032x}"),
+            &manifest_directory.join("(stream)"),
+        );
     }
     // Each build changes Cargo's directory of the profile.
     let profile_directory = compilation.info_path.ancestors().nth(2);

@@ -82,6 +82,7 @@ impl Subject {
         request: C,
     ) -> Self {
         let scenario = observe_records(Scenario::new("random"))
+            .limit_other_starts(0)
             .add_nodes(kind.clone(), NODE_COUNT as usize)
             .add_request(Target::node("peer", 0), request)
             .limit_timeouts(UNLIMITED)

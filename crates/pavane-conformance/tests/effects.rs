@@ -186,7 +186,10 @@ fn get_worker(context: &Context) -> Member {
 type Topology<'a> = &'a [(NodeKind, usize)];
 
 fn create_scenario(topology: Topology) -> Scenario {
-    (topology.iter()).fold(Scenario::new("effects"), |scenario, (kind, count)| {
+    let scenario = Scenario::new("effects")
+        .limit_other_starts(0)
+        .limit_other_timeouts(0);
+    (topology.iter()).fold(scenario, |scenario, (kind, count)| {
         scenario.add_nodes(kind.clone(), *count)
     })
 }

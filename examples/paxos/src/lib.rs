@@ -86,8 +86,10 @@ fn create_scenario(name: &str, acceptor_count: usize) -> Scenario {
 /// Lists the scenarios that `pavane check` explores.
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
-        create_scenario("three-acceptors", 3),
+        create_scenario("three-acceptors", 3).limit_timeouts(0),
         create_scenario("timeout", 3).limit_timeouts(1),
-        create_scenario("twelve-acceptors", 12).set_suite(Suite::Nightly),
+        create_scenario("twelve-acceptors", 12)
+            .limit_timeouts(0)
+            .set_suite(Suite::Nightly),
     ]
 }

@@ -31,18 +31,22 @@ fn compare_engines(shard_size: usize, window_size: u64) {
             value: Some("value".into()),
         }],
     };
-    let scenario = configure_log(Scenario::new("store"))
-        .add_nodes(nodes::shard(), shard_size)
-        .add_nodes(nodes::sequencer(), 2)
-        .add_nodes(nodes::gateway(), 1)
-        .set_parameter("use_pre_vote", false)
-        .set_parameter("window_size", window_size)
-        .limit_starts("catch_up", 0)
-        .limit_starts("elect", 1)
-        .limit_timeouts(0)
-        .add_setup(bootstrap_log(Target::group("sequencer", 0)))
-        .add_setup(bootstrap_log(Target::group("shard", 0)))
-        .add_request("gateway", put);
+    let scenario = configure_log(
+        Scenario::new("store")
+            .limit_other_starts(0)
+            .limit_other_timeouts(0),
+    )
+    .add_nodes(nodes::shard(), shard_size)
+    .add_nodes(nodes::sequencer(), 2)
+    .add_nodes(nodes::gateway(), 1)
+    .set_parameter("use_pre_vote", false)
+    .set_parameter("window_size", window_size)
+    .limit_starts("catch_up", 0)
+    .limit_starts("elect", 1)
+    .limit_timeouts(0)
+    .add_setup(bootstrap_log(Target::group("sequencer", 0)))
+    .add_setup(bootstrap_log(Target::group("shard", 0)))
+    .add_request("gateway", put);
     let machine = SystemMachine::new(&describe_system(), &scenario, &[]).unwrap();
     let state_count = compare_with_reference(Arc::new(machine), STATE_LIMIT).unwrap();
     assert!(

@@ -114,7 +114,7 @@ pub struct Export {
 #[pavane::data]
 #[derive(Copy)]
 struct Overflow {
-    /// The fewest changed keys and outcomes that one of those chunks has left.
+    /// The fewest changed keys and outcomes that one of those chunks has left, plus the outcomes imported since.
     min_backlog: u64,
     /// The chunks since that one.
     chunk_count: u32,
@@ -141,6 +141,13 @@ impl Export {
                 chunk_count: 0,
             }),
         };
+    }
+
+    /// Follows an import of `outcome_count` outcomes. They add to the backlog, but end with their own move.
+    pub(crate) fn record_import(&mut self, outcome_count: u64) {
+        if let Some(overflow) = &mut self.overflow {
+            overflow.min_backlog += outcome_count;
+        }
     }
 
     /// Returns why this copy cannot end, if it cannot.

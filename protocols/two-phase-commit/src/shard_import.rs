@@ -129,7 +129,11 @@ impl Participant {
             self.lacks_legacy_outcomes.set(false);
         }
         self.set_outcome_surplus(surplus, context);
+        let outcome_end = self.store.get_outcome_range().end;
         self.import_aged_delta(chunk.delta, chunk.outcome_ages);
+        if let Some(export) = &mut self.export {
+            export.record_import(self.store.get_outcome_range().end - outcome_end);
+        }
         self.set_outcome_surplus(surplus, context);
         if chunk.is_last {
             self.append_marker();

@@ -68,6 +68,8 @@ fn require_agreement(chosen: &mut Option<bool>, observation: &Observation) -> Re
 /// Creates the scenario in which each ballot may start at any time.
 pub fn create_scenario(acceptor_count: usize, ballot_count: usize) -> Scenario {
     let scenario = Scenario::new("paxos")
+        .limit_other_starts(0)
+        .limit_other_timeouts(0)
         .add_nodes(nodes::leader(), ballot_count)
         .add_nodes(nodes::acceptor(), acceptor_count)
         .allow_deadlock()

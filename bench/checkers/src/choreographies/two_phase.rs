@@ -45,6 +45,8 @@ impl Manager {
 /// Creates the scenario with `manager_count` resource managers.
 pub fn create_scenario(manager_count: usize) -> Scenario {
     Scenario::new("two-phase")
+        .limit_other_starts(0)
+        .limit_other_timeouts(0)
         .add_nodes(nodes::coordinator(), 1)
         .add_nodes(nodes::manager(), manager_count)
         .add_request("coordinator", commit::Request {})

@@ -60,6 +60,41 @@ fn restarted_replicas_vote_beside_a_dead_one_but_not_after_a_reboot() {
     assert_eq!(joining, list_replicas(1));
 }
 
+/// Restarts one replica beside a dead one, while it cannot open `hidden_path`.
+fn verify_restart_proof_without(hidden_path: &str) {
+    let cluster = Cluster::start("small");
+    let (gateway, keys) = (&cluster.list_gateways()[0], list_keys_by_shard("key"));
+    let library = crate::backups::compile_library(&cluster, "hidden_path");
+    let run_restricted = |arguments: &[&str]| {
+        let mut command = cluster.create_pavane_command(arguments);
+        command
+            .env("LD_PRELOAD", &library)
+            .env("HIDDEN_PATH", hidden_path);
+        crate::support::expect_success(command.output().unwrap());
+    };
+    run_restricted(&["restart", "shard-0-1"]);
+    cluster.run_pavane(&["kill", "shard-0-2"]);
+    write_keys(gateway, 1, &keys);
+    cluster.run_pavane(&["kill", "shard-0-1"]);
+    run_restricted(&["start", "shard-0-1"]);
+    write_keys(gateway, 2, &keys);
+    assert_eq!(read_values(gateway, &keys), ["2"; 4]);
+    run_restricted(&["down"]);
+}
+
+#[test]
+fn restarted_replica_votes_although_it_cannot_list_shared_memory() {
+    verify_restart_proof_without("/dev/shm");
+}
+
+#[test]
+fn restarted_replica_votes_although_it_cannot_read_the_boot_id() {
+    // Before Linux 5.18, a tmpfs has no birth times.
+    if std::fs::metadata("/dev/shm").unwrap().created().is_ok() {
+        verify_restart_proof_without("/proc/sys/kernel/random/boot_id");
+    }
+}
+
 #[test]
 fn other_groups_serve_after_a_power_loss_without_one_replica() {
     let cluster = Cluster::start("small");

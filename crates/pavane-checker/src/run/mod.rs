@@ -15,8 +15,9 @@ mod supervisor;
 mod vacuity;
 mod variants;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 pub use pavane_arguments::{CheckArguments, Reduction, ReplayArguments, SOURCE_PATH_VARIABLE};
@@ -48,6 +49,8 @@ pub struct Checker {
     package: String,
     system: System,
     scenarios: Vec<Scenario>,
+    /// Those of all searches of the current scenario, whose report comes from only one of them.
+    checkpoint_failures: Mutex<BTreeSet<String>>,
 }
 
 impl Checker {
@@ -70,7 +73,12 @@ impl Checker {
             package: package.to_owned(),
             system,
             scenarios,
+            checkpoint_failures: Mutex::default(),
         }
+    }
+
+    fn lock_checkpoint_failures(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.checkpoint_failures.lock().expect("no holder panics")
     }
 
     /// Lists the scenarios that `arguments` selects, at least one unless a partition is empty.
@@ -207,6 +215,8 @@ impl Checker {
             .contracts
             .splice(..0, scenario.contracts.iter().cloned());
         report.contracts.extend(machine.list_contracts());
+        report.unstarted_procedures = machine.list_unstarted_procedures(&finding.coverage.sites);
+        (report.warnings).extend(std::mem::take(&mut *self.lock_checkpoint_failures()));
         report.client_count = scenario.clients.len();
         report.properties = report::list_properties(scenario, report.has_checked_quiescence);
         let save_trace =

@@ -178,6 +178,8 @@ pub struct ScenarioReport {
     pub sampled_values: BTreeSet<&'static str>,
     /// Whether the scenario has accepted samples in place of variants that the reads of the code call for.
     pub has_omitted_variants: bool,
+    /// The requests, timers and conditions of which neither the setup nor the search has run a statement.
+    pub unstarted_procedures: BTreeSet<String>,
     /// Every budget.
     pub bounds: Vec<BoundReport>,
     /// Whether each `sometimes` property was reached.
@@ -283,6 +285,7 @@ impl ScenarioReport {
             properties: Vec::new(),
             sampled_values: BTreeSet::new(),
             has_omitted_variants: false,
+            unstarted_procedures: BTreeSet::new(),
             bounds: bounds.collect(),
             sometimes: goals
                 .map(|(i, name)| (name.clone(), transitions.get_reached_goals() >> i & 1 == 1))
@@ -370,6 +373,10 @@ impl ScenarioReport {
         self.viewer_path.iter().try_for_each(|path| {
             writeln!(formatter, "  view it in a browser: {}", path.display())
         })?;
+        if is_passed && !self.unstarted_procedures.is_empty() {
+            let names = Vec::from_iter(self.unstarted_procedures.iter().map(String::as_str));
+            writeln!(formatter, "  never started: {}", names.join(", "))?;
+        }
         self.warnings
             .iter()
             .try_for_each(|warning| writeln!(formatter, "  warning: {warning}"))

@@ -212,7 +212,12 @@ impl Strategy<'_> {
                 },
             )
         });
-        result.unwrap_or_else(|progress| self.report_cancellation(engine, &progress))
+        let mut finding =
+            result.unwrap_or_else(|progress| self.report_cancellation(engine, &progress));
+        let failures =
+            (finding.report.notes).extract_if(.., |note| crate::checkpoint::is_failure(note));
+        self.checker.lock_checkpoint_failures().extend(failures);
+        finding
     }
 
     fn report_cancellation(&self, engine: Engine, progress: &Progress) -> Finding {

@@ -130,6 +130,10 @@ type HostResults = Arc<dyn Fn(&HostCallEvent) -> Vec<(Vec<u8>, String)> + Send +
 #[derive(Clone, Default)]
 pub(crate) struct Limits {
     pub starts: Vec<(String, usize)>,
+    pub other_starts: Option<usize>,
+    pub other_timeouts: Option<usize>,
+    /// The protocols whose timers and timeouts have the default limit 0.
+    pub untimed_protocols: std::collections::BTreeSet<&'static str>,
     /// The procedures that no continuation starts.
     pub omitted_procedures: std::collections::BTreeSet<String>,
     /// Pairs of procedures of which the second does not start at a node while the first can.
@@ -337,11 +341,23 @@ impl Scenario {
         self
     }
 
-    /// Bounds the starts of a timer or condition procedure.
+    /// Bounds the starts of a timer or condition procedure. The default is 1 for a timer, and no limit for a condition.
     pub fn limit_starts(mut self, procedure: &str, limit: usize) -> Self {
         self.limits.starts.retain(|entry| entry.0 != procedure);
         self.limits.starts.push((procedure.to_owned(), limit));
         self.limits.omitted_procedures.remove(procedure);
+        self
+    }
+
+    /// Bounds the starts of all timers that [`Self::limit_starts`] does not name, together. The result names those that never start.
+    pub fn limit_other_starts(mut self, limit: usize) -> Self {
+        self.limits.other_starts = Some(limit);
+        self
+    }
+
+    /// Makes 0 the default limit of the timers and timeouts of `protocol`, which other scenarios check.
+    pub fn omit_timers_in(mut self, protocol: &'static str) -> Self {
+        self.limits.untimed_protocols.insert(protocol);
         self
     }
 
@@ -411,6 +427,13 @@ impl Scenario {
         self.limits
             .procedure_timeouts
             .push((procedure.to_owned(), limit));
+        self
+    }
+
+    /// Bounds the timeouts for which the scenario has no other budget. The default is 1. Unlike [`Self::limit_timeouts`],
+    /// it leaves those that a change of leader expires.
+    pub fn limit_other_timeouts(mut self, limit: usize) -> Self {
+        self.limits.other_timeouts = Some(limit);
         self
     }
 

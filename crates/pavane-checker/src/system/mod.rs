@@ -26,6 +26,7 @@ mod repetition;
 mod replacement;
 mod setup;
 mod steps;
+mod timer_budgets;
 mod timing;
 mod topology;
 mod waits;

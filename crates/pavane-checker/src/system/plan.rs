@@ -127,8 +127,12 @@ impl BudgetTable {
         };
         if list.len() == range.len() {
             return Err(format!(
-                "more than {} budgets are of the same class as limit {limit}",
-                range.len()
+                "more than {} budgets are of the same class as limit {limit}{}",
+                range.len(),
+                match limit {
+                    0 => "",
+                    _ => "; each timer has one, unless `limit_other_starts` combines them",
+                }
             ));
         }
         list.push(Budget {
@@ -138,8 +142,8 @@ impl BudgetTable {
         Ok(1 << (range.start + list.len() - 1))
     }
 
-    /// Returns the budget of a timer that the scenario does not name. A shared one differs only in the report.
-    fn add_default_timer_budget(&mut self, procedure_name: &str) -> Result<BudgetMask, String> {
+    /// Returns the budget of a timer that the scenario omits without its name. A shared one differs only in the report.
+    pub fn add_omitted_timer_budget(&mut self, procedure_name: &str) -> Result<BudgetMask, String> {
         if self.zero.len() < MAX_DEFAULT_TIMER_BUDGET_COUNT {
             return self.add_budget(format!("starts of {procedure_name}"), 0);
         }
@@ -474,7 +478,7 @@ impl Plan {
         })
     }
 
-    fn get_rule(&mut self, name: &str) -> Result<&mut ProcedureRule, String> {
+    pub(super) fn get_rule(&mut self, name: &str) -> Result<&mut ProcedureRule, String> {
         let key = self.find_procedure(name)?;
         Ok(self
             .procedures
@@ -503,35 +507,8 @@ impl Plan {
             let mask = budgets.add_budget(format!("starts of {name}"), *limit)?;
             self.get_rule(name)?.start_budgets = Some(mask);
         }
-        for part in self.parts.values() {
-            let rule = self
-                .procedures
-                .get_mut(&get_procedure_key(part))
-                .expect("a part has a rule");
-            let kind = part.trigger.map(|trigger| trigger.kind);
-            let is_timer = matches!(kind, Some(TriggerKind::Periodic(_) | TriggerKind::Timer(_)));
-            if is_timer && rule.start_budgets.is_none() {
-                let mask = budgets.add_default_timer_budget(part.procedure.name)?;
-                rule.start_budgets = Some(mask);
-                self.layout.default_start_budgets |= mask;
-            }
-        }
-        let has_own_limits = limits.timeouts.is_none() && !limits.procedure_timeouts.is_empty();
-        let name = if has_own_limits {
-            "other timeouts"
-        } else {
-            "timeouts"
-        };
-        let total = budgets.add_budget(name, limits.timeouts.unwrap_or(0))?;
-        self.procedures
-            .values_mut()
-            .for_each(|rule| rule.timeout_budgets = total);
-        for (name, limit) in &limits.procedure_timeouts {
-            let own = budgets.add_budget(format!("timeouts in {name}"), *limit)?;
-            let rule = self.get_rule(name)?;
-            rule.timeout_budgets = if has_own_limits { own } else { own | total };
-            rule.has_timeout_limit = true;
-        }
+        self.resolve_other_starts(scenario, budgets)?;
+        self.resolve_timeouts(scenario, budgets)?;
         for (earlier, later) in &limits.timer_orders {
             let earlier_key = self.find_procedure(earlier)?;
             let later_key = self.find_procedure(later)?;

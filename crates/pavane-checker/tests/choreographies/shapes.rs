@@ -202,6 +202,8 @@ fn sum_values(replies: &Replies<u8>) -> u8 {
 
 fn create_nodes(backup_count: usize) -> Scenario {
     Scenario::new("shapes")
+        .limit_other_starts(0)
+        .limit_other_timeouts(0)
         .add_nodes(nodes::primary(), 1)
         .add_nodes(nodes::backup(), backup_count)
 }

@@ -22,8 +22,19 @@ pub fn create_arguments(directory: &tempfile::TempDir) -> CheckArguments {
     }
 }
 
-/// Checks `scenario`. If it leaves a trace, that must replay to the same violation.
+/// Like [`check_with_defaults`], but only the timers and timeouts that `scenario` names fire. A test of one cause of a
+/// violation would otherwise also pass through a default budget.
 pub fn check_with(
+    system: System,
+    scenario: Scenario,
+    adjust: impl FnOnce(&mut CheckArguments),
+) -> (ScenarioReport, String) {
+    let scenario = scenario.limit_other_starts(0).limit_other_timeouts(0);
+    check_with_defaults(system, scenario, adjust)
+}
+
+/// Checks `scenario`. If it leaves a trace, that must replay to the same violation.
+pub fn check_with_defaults(
     system: System,
     scenario: Scenario,
     adjust: impl FnOnce(&mut CheckArguments),

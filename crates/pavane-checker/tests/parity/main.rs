@@ -8,6 +8,7 @@ mod continuation;
 mod continuation_failures;
 mod coverage;
 mod cycles;
+mod default_budgets;
 mod deposed_leaders;
 mod durations;
 mod encodings;

@@ -107,7 +107,7 @@ fn the_bounds_name_the_kinds_that_restart_and_their_disks() {
 }
 
 #[test]
-fn a_pass_is_one_line_with_the_properties_that_were_checked() {
+fn a_pass_names_the_checked_properties_and_the_unstarted_procedures() {
     let scenario = create_scenario().add_node_invariant("any node", |_| true);
     for (scenario, verdict, properties) in [
         (scenario.clone(), "complete", ", deadlock freedom"),
@@ -124,11 +124,11 @@ fn a_pass_is_one_line_with_the_properties_that_were_checked() {
             text.starts_with(&format!("reports: passed, {verdict} (")),
             "{text}"
         );
-        assert!(
-            text.ends_with(&format!("): assertions, 1 invariant{properties}\n")),
-            "{text}"
+        let expected = format!(
+            "): assertions, 1 invariant{properties}\n  never started: compare_members, fill_stack, submit\n"
         );
-        assert_eq!(text.lines().count(), 1, "{text}");
+        assert!(text.ends_with(&expected), "{text}");
+        assert_eq!(text.lines().count(), 2, "{text}");
     }
 }
 

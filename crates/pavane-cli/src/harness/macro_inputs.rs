@@ -20,7 +20,7 @@ const LIBRARY_SOURCE: &str = include_str!("../../preload/macro_inputs.rs");
 /// A read of a macro that Cargo cannot track.
 #[derive(Debug, PartialEq)]
 pub(super) struct MacroInput {
-    /// `entries`, `status`, or the hash of the contents that the macro has read and then changed.
+    /// `entries`, `status`, or the hash of the contents that the macro has read and then changed, or read from a pipe or socket.
     kind: String,
     pub path: PathBuf,
 }

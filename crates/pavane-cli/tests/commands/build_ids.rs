@@ -387,16 +387,29 @@ fn id_depends_on_a_file_that_a_procedural_macro_reads_and_overwrites() {
 }
 
 #[test]
-#[should_panic(expected = "the id omits the child's output")]
 fn id_depends_on_the_output_of_a_procedural_macros_child_process() {
     let expression = r#"let output = std::process::Command::new("cat").arg(directory.join("code.txt")).output();
         String::from_utf8(output.unwrap().stdout).unwrap()"#;
-    let [old_id, new_id] = ["0", "1"].map(|code| {
+    let [old_id, new_id, restored_id] = ["0", "1", "0"].map(|code| {
         let project = create_macro_project("macro-child", expression);
         write_file(&project, "codes/code.txt", code);
         get_build_id(&project, &[])
     });
     assert_ne!(old_id, new_id, "the id omits the child's output");
+    assert_eq!(old_id, restored_id);
+}
+
+#[test]
+#[should_panic(expected = "the id omits the variables")]
+fn id_depends_on_the_variables_that_a_procedural_macro_lists() {
+    let expression = r#"std::env::vars().find(|pair| pair.0 == "CODE_TEXT").unwrap().1"#;
+    let [old_id, new_id] = ["0", "1"].map(|code| {
+        get_build_id(
+            &create_macro_project("macro-variables", expression),
+            &[("CODE_TEXT", code)],
+        )
+    });
+    assert_ne!(old_id, new_id, "the id omits the variables");
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn has_search_started(pid: u32) -> bool {
 }
 
 #[test]
-fn a_terminated_search_resumes_with_each_engine() {
+fn a_terminated_search_resumes_with_each_engine_and_reports_a_damaged_checkpoint() {
     let project = Project::create("terminated-search");
     fs::write(project.directory.join("src/lib.rs"), SOURCE).unwrap();
     for engine in ["stateful", "decoupled", "dpor"] {
@@ -69,5 +69,22 @@ fn a_terminated_search_resumes_with_each_engine() {
             .args(arguments.split(' '));
         let output = run_command(command.args(["--depth-limit", "1"]), 3);
         assert_contains(&output.stdout, "resumed from");
+    }
+    // In a race of the engines, the report is that of only one of them.
+    let directory = project.directory.join("race");
+    let mut command = Command::new(project.parent.path().join("checker-stateful"));
+    let arguments = "check --threads 2 --switch-after 1 --time-limit 1 --checkpoint race";
+    (command.current_dir(&project.directory)).args(arguments.split(' '));
+    fs::create_dir(&directory).unwrap();
+    let names = ["", ".decoupled"].map(|suffix| format!("terminated-search.appends{suffix}"));
+    for name in &names {
+        fs::write(directory.join(format!("{name}.checkpoint")), "damaged").unwrap();
+    }
+    let output = run_command(&mut command, 3);
+    for name in names {
+        assert_contains(
+            &output.stdout,
+            &format!("warning: did not resume from race/{name}.checkpoint"),
+        );
     }
 }

@@ -21,7 +21,7 @@ choreography! {
 
 pub fn list_scenarios() -> Vec<Scenario> {
     let create_scenario = |name| {
-        Scenario::new(name).add_nodes(nodes::server(), 1).allow_restarts("server", 1, &[Disk::Intact])
+        Scenario::new(name).limit_other_starts(0).add_nodes(nodes::server(), 1).allow_restarts("server", 1, &[Disk::Intact])
     };
     let expect_starts = |name, count| {
         create_scenario(name).expect_node("the count is reached", move |node| {

@@ -12,6 +12,7 @@ mod holds;
 mod lost_disks;
 mod nightly;
 mod operator;
+mod other_timers;
 mod partial_recovery;
 mod pipeline;
 mod properties;
@@ -35,6 +36,7 @@ pub fn configure_log(scenario: Scenario) -> Scenario {
         .set_parameter("election_rank", 0)
         .set_parameter("catch_up_buffer_bytes", 0)
         .allow_sampled_protocols(&["ReplicatedLog"])
+        .omit_timers_in("ReplicatedLog")
 }
 
 /// Returns the setup step that elects the first leader of the group of `target`.
@@ -70,6 +72,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
     ]
     .into_iter()
     .flatten()
+    .flat_map(|scenario| scenario.expand_sizes())
+    .map(other_timers::allow_other_timers)
     .map(Scenario::allow_sampled_variants)
     .collect()
 }

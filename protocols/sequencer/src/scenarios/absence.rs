@@ -38,19 +38,23 @@ choreography! {
 }
 
 fn create_group(name: &str, size: usize) -> Scenario {
-    configure_log(Scenario::new(name))
-        .add_nodes(nodes::replica(), size)
-        .add_nodes(nodes::sequencer(), 1)
-        .add_nodes(nodes::client(), 1)
-        .add_setup(bootstrap_log(Target::node("replica", 0)))
-        .set_parameter("window_size", 1)
-        .set_parameter("skips_evidence", true)
-        .limit_starts("report_evidence", size - 1)
-        .limit_starts("omit_absent_sources", 1)
-        .limit_starts("catch_up", 0)
-        .limit_starts("rejoin", 0)
-        .set_engine(Engine::Decoupled)
-        .expect_event("the writer is omitted", |_: &SourcesOmitted| true)
+    configure_log(
+        Scenario::new(name)
+            .limit_other_starts(0)
+            .limit_other_timeouts(0),
+    )
+    .add_nodes(nodes::replica(), size)
+    .add_nodes(nodes::sequencer(), 1)
+    .add_nodes(nodes::client(), 1)
+    .add_setup(bootstrap_log(Target::node("replica", 0)))
+    .set_parameter("window_size", 1)
+    .set_parameter("skips_evidence", true)
+    .limit_starts("report_evidence", size - 1)
+    .limit_starts("omit_absent_sources", 1)
+    .limit_starts("catch_up", 0)
+    .limit_starts("rejoin", 0)
+    .set_engine(Engine::Decoupled)
+    .expect_event("the writer is omitted", |_: &SourcesOmitted| true)
 }
 
 /// Only a majority of the writer need have the cut, and `disks` are those of one restart among its replicas.

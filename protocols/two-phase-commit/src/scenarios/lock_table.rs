@@ -292,6 +292,8 @@ fn create_read(number: u64, keys: &str) -> read_access::Request {
 fn create_scenario<const COUNT: usize>(name: &str, accesses: [Access; COUNT]) -> Scenario {
     let count_bytes = |locks: &crate::Locks| pavane::borsh::object_length(locks).ok();
     let scenario = Scenario::new(name)
+        .limit_other_starts(0)
+        .limit_other_timeouts(0)
         .set_parameter("trusts_disks", true)
         .add_nodes(nodes::arbiter(), 1)
         .add_nodes(nodes::sequencer(), 1)

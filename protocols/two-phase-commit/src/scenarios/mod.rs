@@ -7,6 +7,7 @@ mod driver;
 pub mod first_attempt;
 mod lock_table;
 mod model;
+mod other_timers;
 mod slices;
 mod terms;
 
@@ -38,7 +39,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend(slices::list_scenarios());
     scenarios.extend(attempts::list_scenarios());
     scenarios.extend(list_larger_scenarios());
-    Vec::from_iter(scenarios.into_iter().map(Scenario::allow_sampled_variants))
+    Vec::from_iter(
+        scenarios
+            .into_iter()
+            .flat_map(|scenario| scenario.expand_sizes())
+            .map(other_timers::allow_other_timers)
+            .map(Scenario::allow_sampled_variants),
+    )
 }
 
 fn list_quick_scenarios() -> Vec<Scenario> {
@@ -439,6 +446,8 @@ fn is_atomic(left: &View, right: &View) -> bool {
 
 fn create_nodes(name: &str, shard_count: usize, timeout_limit: u64, busy_limit: u64) -> Scenario {
     Scenario::new(name)
+        .limit_other_starts(0)
+        .limit_other_timeouts(0)
         // The restart of a plain role stands for a failover.
         .set_parameter("trusts_disks", true)
         .set_parameter("skips_evidence", true)

@@ -140,6 +140,8 @@ fn create_scenario(name: &str) -> Scenario {
         Setup::request("slice_receiver", create_prepare(number, key, base_cut))
     };
     Scenario::new(name)
+        .limit_other_starts(0)
+        .limit_other_timeouts(0)
         .set_parameter("trusts_disks", true)
         .set_parameter("step_weight_limit", 1)
         .add_nodes(nodes::slice_receiver(), 1)

@@ -68,10 +68,24 @@ pub(super) fn read_anchored_id(
     Ok(read_file_id(path, uses_generation)? ^ anchor_id)
 }
 
-/// Returns a value that differs after each boot of the machine.
+/// Returns a value that differs after each boot of the machine. Where `/proc/sys` is hidden, as under systemd's
+/// `ProcSubset=pid`, it identifies the mount of shared memory, which no boot shares with another.
 pub(super) fn read_boot_id() -> Option<u64> {
-    let text = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(Recovery::derive_id(&text))
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
+    if let Ok(text) = fs::read("/proc/sys/kernel/random/boot_id") {
+        return Some(Recovery::derive_id(&text));
+    }
+    let path = Path::new(super::restart_proof::PROOF_DIRECTORY).join(".");
+    if rustix::fs::statfs(&path).ok()?.f_type != TMPFS_MAGIC || !has_unique_id(&path).ok()? {
+        return None;
+    }
+    // A machine without a battery can have the same time at each boot. The id of a tmpfs is random.
+    let file_system_id = rustix::fs::statvfs(&path).ok()?.f_fsid;
+    Some(Recovery::derive_id(&(
+        file_system_id,
+        read_file_id(&path, false).ok()?,
+    )))
 }
 
 #[allow(unsafe_code, reason = "`rustix` has no safe wrapper of this `ioctl`")]

@@ -20,7 +20,7 @@ use crate::config::files::{allow_missing, list_paths};
 use crate::config::{ClusterDirectory, ClusterId, ConfigError};
 use crate::network::is_own_user;
 
-const PROOF_DIRECTORY: &str = "/dev/shm";
+pub(super) const PROOF_DIRECTORY: &str = "/dev/shm";
 /// With this many mirrors a proof still fits in the page that its first write allocates.
 const MAX_MIRROR_COUNT: usize = 16;
 
@@ -53,6 +53,12 @@ fn list_proof_paths(cluster_id: ClusterId, name: &str) -> Result<Vec<PathBuf>, C
         let suffix = path.file_name()?.to_str()?.strip_prefix(&prefix)?;
         Some(suffix.split_once('-')?.1 == name)
     };
+    // A user who cannot list the directory may still open files in it.
+    if fs::read_dir(PROOF_DIRECTORY)
+        .is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
+    {
+        return Ok(vec![get_proof_path(cluster_id, name, None)]);
+    }
     let mut paths = list_paths(PROOF_DIRECTORY.as_ref())?;
     paths.retain(|path| is_proof_path(path) == Some(true));
     Ok(paths)
@@ -229,6 +235,11 @@ impl RestartProof {
         end_offset: u64,
     ) -> Result<Self, ConfigError> {
         let (cluster_id, name) = (disk.cluster_id, &disk.node.name);
+        if read_boot_id().is_none() {
+            tracing::warn!(
+                "no restart proof is accepted, because /proc/sys/kernel/random/boot_id is unreadable, and {PROOF_DIRECTORY} is no tmpfs with birth times"
+            );
+        }
         let next_hash = disk.hash_start(
             disk.progress.get_next_start_number(),
             disk.summary.max_start_time_ms,

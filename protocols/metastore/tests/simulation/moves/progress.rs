@@ -67,6 +67,32 @@ fn a_move_that_cannot_catch_up_is_cancelled() {
 }
 
 #[test]
+fn two_idle_groups_exchange_shards_at_the_same_time() {
+    let mut cluster = Cluster::start(0, &[("step_weight_limit", 2)]);
+    let keys = [0, 1].map(|index| crate::find_key("key", index));
+    for _ in 0..100 {
+        for key in keys.iter().cycle().take(20) {
+            let request_id = cluster.allocate_number();
+            cluster.send_request(&create_put(request_id, &[(key, "1")]));
+        }
+        cluster.run_for(Duration::from_millis(20));
+    }
+    for (shard, group) in [(0, 1), (1, 0)] {
+        cluster.send_request(&metastore::move_shard::Request {
+            shard,
+            group,
+            epoch: None,
+        });
+    }
+    cluster.run_for(Duration::from_secs(10));
+    let descriptions = [0, 1].map(|shard| describe_shard(&mut cluster, shard));
+    assert_eq!(
+        descriptions.map(|shard| (shard.group, shard.running_move)),
+        [(1, None), (0, None)]
+    );
+}
+
+#[test]
 fn a_shard_moves_to_a_group_that_needs_more_than_the_first_timeout() {
     assert_eq!(run_slow_move(Duration::from_millis(2500), 0, 0, 0), 1);
 }

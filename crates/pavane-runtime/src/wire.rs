@@ -150,6 +150,8 @@ pub(crate) enum Packet {
     Timeout { timeout_ms: u32 },
     /// A `Refusal` by admission, without its text. From version 8.
     Shed { id: u64 },
+    /// The link to the sender, a replica of the same group, loses packets. From version 8.
+    LinkLoss(LinkLoss),
 }
 
 impl Packet {
@@ -161,6 +163,15 @@ impl Packet {
             _ => Err(WireError::Unexpected),
         }
     }
+}
+
+/// Parts of the TCP segments between two replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LinkLoss {
+    /// Those that the sender of this packet has retransmitted.
+    pub outbound_permille: u16,
+    /// The loss that the sender, which leads, attributes to the receiver.
+    pub excess_permille: u16,
 }
 
 /// The packets with which peers detect a broken link, and find and release a relay.

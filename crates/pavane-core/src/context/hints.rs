@@ -6,15 +6,19 @@ use crate::{Context, Member, Shortage, TimingSample};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// How much a machine has recently delayed all of its processes, in thousandths.
+/// How much a replica's machine has recently delayed it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MachinePressure {
     /// The part of the demanded CPU time that the hypervisor withheld.
     pub steal_permille: u32,
     /// The part of the time in which a runnable thread waited for a CPU.
     pub contention_permille: u32,
-    /// The part of the sent TCP segments that were retransmissions.
+    /// The part of the TCP segments to or from its group that were retransmitted, unless the other end is the cause.
     pub retransmission_permille: u32,
+    /// The delay with which a sleeping thread has repeatedly woken: by steal, throttling, contention or pauses.
+    pub timer_lateness_us: u32,
+    /// The part of the time in which its own event loop was busy.
+    pub busy_permille: u32,
 }
 
 /// How far a replica's copy of its group's log extends.
@@ -242,6 +246,12 @@ impl Context<'_> {
                 pressure.retransmission_permille,
                 1000,
             ),
+            timer_lateness_us: self.read_number(
+                Hint::Pressure(3),
+                pressure.timer_lateness_us,
+                1_000_000,
+            ),
+            busy_permille: self.read_number(Hint::Pressure(4), pressure.busy_permille, 1000),
         }
     }
 }

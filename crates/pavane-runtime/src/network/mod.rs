@@ -22,4 +22,5 @@ pub(crate) use pacer::Share;
 pub(crate) use peers::Peers;
 pub(crate) use resolver::resolve_addresses;
 pub(crate) use schedule::Announcement;
+pub(crate) use stream::SegmentCounts;
 pub(crate) use waker::Waker;

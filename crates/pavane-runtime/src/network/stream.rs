@@ -27,7 +27,46 @@ pub(crate) enum Stream {
     Unix(UnixStream),
 }
 
+/// The data segments that a TCP connection has sent, including retransmissions. The counts wrap around.
+#[derive(Clone, Copy)]
+pub(crate) struct SegmentCounts {
+    pub sent_count: u32,
+    pub retransmitted_count: u32,
+}
+
 impl Stream {
+    /// Returns `None` for a Unix socket.
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "`TCP_INFO` has no safe wrapper")]
+    pub fn count_segments(&self) -> Option<SegmentCounts> {
+        use nix::libc;
+        // SAFETY: the structure has only integers, and the kernel writes at most `length` bytes of it.
+        let (result, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let mut length = size_of_val(&info) as libc::socklen_t;
+            let (descriptor, pointer) = (self.as_fd().as_raw_fd(), (&raw mut info).cast());
+            (
+                libc::getsockopt(
+                    descriptor,
+                    libc::IPPROTO_TCP,
+                    libc::TCP_INFO,
+                    pointer,
+                    &mut length,
+                ),
+                info,
+            )
+        };
+        (result == 0).then_some(SegmentCounts {
+            sent_count: info.tcpi_data_segs_out,
+            retransmitted_count: info.tcpi_total_retrans,
+        })
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn count_segments(&self) -> Option<SegmentCounts> {
+        None
+    }
+
     /// Returns the host of the other side, or `None` for a Unix socket.
     pub fn get_peer_host(&self) -> Option<std::net::IpAddr> {
         match self {

@@ -56,10 +56,11 @@ enum Slowdown {
     Steal,
     Contention,
     Loss,
+    Lateness,
 }
 
-use Slowdown::{Contention, Delay, Disk, Loss, Steal};
-const SLOWDOWNS: [Slowdown; 5] = [Disk, Delay, Steal, Contention, Loss];
+use Slowdown::{Contention, Delay, Disk, Lateness, Loss, Steal};
+const SLOWDOWNS: [Slowdown; 6] = [Disk, Delay, Steal, Contention, Loss, Lateness];
 
 fn apply_slowdown(cluster: &mut Cluster, index: usize, slowdown: Slowdown) {
     let mut pressure = MachinePressure::default();
@@ -67,7 +68,8 @@ fn apply_slowdown(cluster: &mut Cluster, index: usize, slowdown: Slowdown) {
         Disk => cluster.machines[index].sync_latency = 40 * TICK,
         Delay => cluster.send_delays[index] = 15 * TICK,
         Steal => pressure.steal_permille = 250,
-        Contention => pressure.contention_permille = 250,
+        Contention => pressure.contention_permille = 800,
+        Lateness => pressure.timer_lateness_us = 20_000,
         Loss => pressure.retransmission_permille = 10,
     }
     cluster
@@ -130,7 +132,7 @@ fn stopping_leader_skips_dead_silent_and_stopping_replicas() {
 
 #[test]
 fn slow_leader_transfers_within_two_seconds_and_returns_when_healthy() {
-    for (slowdown, node_count) in SLOWDOWNS.into_iter().zip([5, 5, 3, 5, 3]) {
+    for (slowdown, node_count) in SLOWDOWNS.into_iter().zip([5, 5, 3, 5, 3, 3]) {
         let mut cluster = start_ranked_group(node_count);
         run_load(&mut cluster, 3 * SECOND);
         apply_slowdown(&mut cluster, 0, slowdown);
@@ -173,21 +175,110 @@ fn one_slow_disk_delays_only_the_write_that_meets_the_transfer() {
     }
 }
 
+fn list_evidence(cluster: &mut Cluster, index: usize) -> Vec<&'static str> {
+    let gauges = cluster.get_node(index).get_status().list_gauges();
+    Vec::from_iter(gauges.into_keys().filter(|name| name.starts_with("slow_")))
+}
+
 #[test]
-fn slowness_that_begins_with_the_leaders_load_causes_no_transfer() {
-    for slowdown in [Delay, Contention, Loss] {
+fn replica_that_is_slow_from_its_election_transfers_and_reports_the_evidence() {
+    let names = [
+        "sync_us",
+        "round_trip_us",
+        "steal_permille",
+        "contention_permille",
+        "loss_permille",
+        "timer_lateness_us",
+    ];
+    for (slowdown, name) in SLOWDOWNS.into_iter().zip(names) {
         let mut cluster = start_ranked_group(5);
+        (0..5).for_each(|index| cluster.restart_node(index));
         apply_slowdown(&mut cluster, 0, slowdown);
-        assert_eq!(
-            run_load(&mut cluster, 6 * SECOND),
-            Duration::ZERO,
-            "{slowdown:?}"
-        );
+        // It must win the election.
+        (1..5).for_each(|index| {
+            cluster.cut_links.extend(
+                (1..5)
+                    .filter(|&other| other != index)
+                    .map(|other| (index, other)),
+            )
+        });
+        wait_for_new_leader(&mut cluster, 1, 5 * SECOND);
+        cluster.cut_links.clear();
+        assert_eq!(cluster.find_leader().unwrap().1, 0, "{slowdown:?}");
+        run_load(&mut cluster, 12 * SECOND);
+        assert_eq!(cluster.find_leader().unwrap().1, 1, "{slowdown:?}");
+        assert_eq!(list_evidence(&mut cluster, 0), [format!("slow_{name}")]);
+        assert!((1..5).all(|index| list_evidence(&mut cluster, index).is_empty()));
     }
 }
 
 #[test]
-fn slowdown_that_causes_retries_is_not_learned_as_the_baseline() {
+fn leader_that_slows_down_gradually_transfers() {
+    let mut cluster = start_ranked_group(5);
+    for delay_ms in 1..=12 {
+        cluster.send_delays[0] = delay_ms * TICK;
+        cluster.run_for(30 * SECOND);
+    }
+    assert_eq!(cluster.find_leader(), Some((2, 1)));
+}
+
+#[test]
+fn queues_behind_the_leaders_own_load_cause_no_transfer() {
+    let (mut cluster, mut random) = (start_ranked_group(5), ChaCha8Rng::seed_from_u64(0));
+    cluster
+        .get_node(0)
+        .handle_input(Input::MachinePressure(MachinePressure {
+            contention_permille: 600,
+            busy_permille: 900,
+            ..MachinePressure::default()
+        }));
+    // Two of five probes wait in a queue.
+    for _ in 0..2000 {
+        cluster.send_delays[0] =
+            random.random_range(10..20) * TICK * u32::from(random.random_bool(0.4));
+        cluster.run_for(25 * TICK);
+    }
+    assert_eq!(cluster.find_leader(), Some((1, 0)));
+}
+
+#[test]
+fn loaded_leader_does_not_move_for_balance() {
+    let mut cluster = start_ranked_group(3);
+    crash_process(&mut cluster, 0);
+    wait_for_new_leader(&mut cluster, 1, SECOND);
+    cluster.start_node(0);
+    for (busy_permille, expected) in [(400, (2, 1)), (100, (3, 0))] {
+        cluster
+            .get_node(1)
+            .handle_input(Input::MachinePressure(MachinePressure {
+                busy_permille,
+                ..MachinePressure::default()
+            }));
+        for _ in 0..300 {
+            write_value(&mut cluster, 1, "a");
+            cluster.run_for(100 * TICK);
+        }
+        assert_eq!(cluster.find_leader(), Some(expected));
+    }
+}
+
+#[test]
+fn slow_leader_moves_to_the_only_fast_replica_and_never_to_one_that_is_slow_otherwise() {
+    for (slowdowns, expected) in [
+        (&[Lateness, Lateness][..], (2, 2)),
+        (&[Lateness, Loss, Loss], (1, 0)),
+    ] {
+        let mut cluster = start_ranked_group(3);
+        for (index, &slowdown) in slowdowns.iter().enumerate() {
+            apply_slowdown(&mut cluster, index, slowdown);
+        }
+        run_load(&mut cluster, 4 * SECOND);
+        assert_eq!(cluster.find_leader(), Some(expected));
+    }
+}
+
+#[test]
+fn slowdown_that_causes_retries_causes_a_transfer() {
     let mut cluster = start_ranked_group(5);
     run_load(&mut cluster, 3 * SECOND);
     apply_slowdown(&mut cluster, 0, Delay);
@@ -249,7 +340,7 @@ fn leadership_returns_to_rank_zero_although_every_machine_is_slow_at_times() {
 
 #[test]
 fn slowdown_of_all_machines_that_ends_last_at_the_leader_causes_no_transfer() {
-    for slowdown in [Disk, Contention, Loss] {
+    for slowdown in [Disk, Contention, Loss, Lateness] {
         let mut cluster = start_ranked_group(5);
         run_load(&mut cluster, 3 * SECOND);
         (0..5).for_each(|index| apply_slowdown(&mut cluster, index, slowdown));

@@ -99,6 +99,7 @@ fn print_status(
         is_serving: bool,
         problems: &'a [String],
         broken_links: &'a [String],
+        slow_machines: &'a [String],
         nodes: &'a [NodeReport],
         leaders_by_machine: BTreeMap<&'a str, usize>,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -109,11 +110,13 @@ fn print_status(
     let (problems, reports) = (survey.list_problems(), survey.reports);
     let leaders_by_machine = count_leaders(&reports);
     let broken_links = describe_broken_links(&reports);
+    let slow_machines = super::slow_machines::describe_slow_machines(&reports);
     if as_json {
         return print_json(&ClusterReport {
             is_serving: problems.is_empty(),
             problems: &problems,
             broken_links: &broken_links,
+            slow_machines: &slow_machines,
             nodes: &reports,
             leaders_by_machine,
             controller,
@@ -150,6 +153,7 @@ fn print_status(
     controller.map_or(Ok(()), |report| report.print_summary())?;
     broken_links
         .iter()
+        .chain(&slow_machines)
         .chain(&pending_version)
         .try_for_each(print_line)?;
     crate::cluster::certificates::describe_expiry(cluster, &reports).map_or(Ok(()), print_line)?;

@@ -35,7 +35,7 @@ use super::http::Session;
 use super::local_user::UserVerifier;
 use super::pacer::{Pacer, Share};
 use super::schedule::Schedules;
-use super::stream::{Listener, Stream};
+use super::stream::{Listener, SegmentCounts, Stream};
 use super::surplus::SurplusReplicas;
 use crate::channel::Channel;
 use crate::config::Settings;
@@ -322,6 +322,10 @@ impl Connections {
             if !std::mem::replace(&mut connection.is_read_queued, true) {
                 match connection.is_peer() {
                     true => self.readable_peers.push_back(id),
+                    // Peers may wait behind it in the listener's backlog.
+                    false if connection.usage.is_surplus => {
+                        self.readable_clients.push_front((id, self.busy_time))
+                    }
                     false => self.readable_clients.push_back((id, self.busy_time)),
                 }
             }
@@ -359,6 +363,23 @@ impl Connections {
             }
             return Some((id, self.busy_time - queue_time));
         }
+    }
+
+    /// Lists the TCP connections within the replica group, each with the index of its peer.
+    pub fn list_group_segment_counts(
+        &self,
+    ) -> impl Iterator<Item = (ConnectionId, usize, SegmentCounts)> {
+        self.urgent.iter().filter_map(|&id| {
+            let connection = &self.slots[id.key as usize];
+            let Protocol::Peer(node_index) = connection.protocol else {
+                return None;
+            };
+            Some((
+                id,
+                node_index,
+                connection.channel.get_socket().count_segments()?,
+            ))
+        })
     }
 
     pub fn take_closure(&mut self) -> Option<Closure> {

@@ -1,23 +1,28 @@
 //! Decides when a leader transfers its leadership, and to whom (journal/leadership-transfer.md).
 //! No safety property depends on it. Times are counts of probe intervals, called ticks.
 
+mod metrics;
+
+use self::metrics::{Metrics, Peak, Peaks, Samples};
 use crate::Leader;
 use crate::replica::find_rank;
 use pavane::prelude::*;
-use std::collections::VecDeque;
+use pavane::{Gauge, Gauges};
 
-/// The samples whose median is a node's value of a metric.
-const SAMPLE_COUNT: usize = 7;
 /// The consecutive probes after which a slow leader transfers. The followers repeat their
 /// measurements meanwhile, which reveals a slowdown of all.
-const SLOW_PROBE_COUNT: u32 = 5;
+const SLOW_PROBE_COUNT: u32 = 4;
 /// The time between a follower's probes while its leader is healthy.
 const FOLLOWER_PROBE_TICKS: u32 = 16;
 /// The time between the probes of an idle group, each of which wakes all of its processes.
 const IDLE_PROBE_TICKS: u32 = 8;
-/// A group is idle after this time without an entry, and with fewer than [`LOAD_MARGIN`] outputs in a tick.
+/// A group is idle after this time without an entry, and with fewer than [`IDLE_OUTPUT_COUNT`] outputs in a tick.
 const IDLE_TICKS: u32 = 32;
+const IDLE_OUTPUT_COUNT: u32 = 16;
 const REPORT_EXPIRY_TICKS: u32 = 40;
+/// A leader whose event loop has recently been busier than this stays, unless it is slow. Another machine
+/// looks calm for as long as it does not lead, and may not sustain that load.
+const MAX_BALANCE_BUSY_PERMILLE: u32 = 200;
 /// The time for which a leader has led, and a replica of lower rank has been healthy, before a
 /// transfer between them. It is also the first backoff.
 const BALANCE_TICKS: u32 = 80;
@@ -26,72 +31,6 @@ const MAX_BACKOFF_EXPONENT: u32 = 5;
 const BACKOFF_RESET_TICKS: u32 = BALANCE_TICKS << (MAX_BACKOFF_EXPONENT + 1);
 /// After this many leaders have failed in turn, the cause is presumed to be the load.
 const MAX_BACKOFF_PEER_COUNT: usize = 2;
-
-/// The time for which a leader's baseline follows its metrics, after its term began or its load rose.
-const LEARNING_TICKS: u32 = 16;
-/// The load has risen if it exceeds four times the baseline's by this many outputs in a tick. A smaller
-/// rise may be the retries and smaller batches that a slowdown causes.
-const LOAD_MARGIN: u32 = 16;
-/// Afterwards the baseline follows with this time constant.
-const BASELINE_TICKS: u32 = 256;
-
-/// A follower reports its highest values of the last one to two such periods. The nodes of a group
-/// that was slow as a whole recover at different times.
-const PEAK_TICKS: u32 = 32;
-/// The same for steal, whose bursts on a shared host recur. A transfer to such a host gains nothing.
-const STEAL_PEAK_TICKS: u32 = 360;
-/// The limit on such past steal, so that a leader that loses half of its CPU time still transfers.
-const MAX_PAST_STEAL_PERMILLE: u32 = 150;
-
-/// How slow a node is. No metric includes the time that the node spends on its own work.
-#[pavane::data]
-#[derive(Copy, Default)]
-struct Metrics {
-    /// The round trip to a majority.
-    round_trip_us: u32,
-    sync_us: u32,
-    steal_permille: u32,
-    contention_permille: u32,
-    retransmission_permille: u32,
-}
-
-impl Metrics {
-    /// Whether a metric exceeds a multiple of that of `other` by `margin_percent` of its margin.
-    fn exceeds_by(&self, other: &Self, margin_percent: u64) -> bool {
-        // A follower that syncs on its event loop answers a probe after that sync.
-        let round_trip_us = self.round_trip_us.saturating_sub(other.sync_us);
-        // The two values, the multiple in percent, and the margin.
-        let rows = [
-            (round_trip_us, other.round_trip_us, 200, 4_000),
-            (self.sync_us, other.sync_us, 300, 8_000),
-            (self.steal_permille, other.steal_permille, 200, 200),
-            (
-                self.contention_permille,
-                other.contention_permille,
-                150,
-                150,
-            ),
-            (
-                self.retransmission_permille,
-                other.retransmission_permille,
-                300,
-                5,
-            ),
-        ];
-        rows.into_iter().any(|(own, other, percent, margin)| {
-            u64::from(own) * 100 > u64::from(other) * percent + margin * margin_percent
-        })
-    }
-
-    fn is_slower_than(&self, other: &Self) -> bool {
-        self.exceeds_by(other, 100)
-    }
-
-    /// The gap between this and [`Self::is_slower_than`] is the hysteresis.
-    fn is_as_fast_as(&self, other: &Self) -> bool {
-        !self.exceeds_by(other, 50)
-    }
-}
 
 /// What a node tells its group in a probe.
 #[pavane::data]
@@ -111,40 +50,6 @@ pub struct HealthReport {
     is_idle: bool,
 }
 
-#[pavane::data]
-#[derive(Default)]
-struct Samples(VecDeque<u32>);
-
-impl Samples {
-    /// Returns the new median. Missing samples count as zero.
-    fn add_sample(&mut self, value: u32) -> u32 {
-        self.0.push_front(value);
-        self.0.resize(SAMPLE_COUNT, 0);
-        let mut values = Vec::from(self.0.clone());
-        *values.select_nth_unstable(SAMPLE_COUNT / 2).1
-    }
-}
-
-/// The maxima of a metric in the current period and in the previous one.
-#[pavane::data]
-#[derive(Default)]
-struct Peak {
-    maxima: (u32, u32),
-    sample_count: u32,
-}
-
-impl Peak {
-    /// Returns the new maximum. A period has `period_ticks` samples.
-    fn add_sample(&mut self, value: u32, period_ticks: u32) -> u32 {
-        if self.sample_count == period_ticks {
-            (self.maxima, self.sample_count) = ((0, self.maxima.0), 0);
-        }
-        self.sample_count += 1;
-        self.maxima.0 = self.maxima.0.max(value);
-        self.maxima.0.max(self.maxima.1)
-    }
-}
-
 fn convert_to_microseconds(duration: Duration) -> u32 {
     duration.as_micros().try_into().unwrap_or(u32::MAX)
 }
@@ -154,20 +59,14 @@ fn convert_to_microseconds(duration: Duration) -> u32 {
 #[derive(Default)]
 pub struct Health {
     metrics: Metrics,
-    /// What this leader's own traffic costs its machine, which idle followers do not pay.
-    baseline: Metrics,
-    /// The outputs of the role in one tick at `baseline`.
-    baseline_load: u32,
-    learning_ticks: u32,
     output_count: u32,
-    loads: Samples,
     round_trips: Samples,
     syncs: Samples,
     steals: Samples,
     contentions: Samples,
-    retransmissions: Samples,
-    /// One for each field of [`Metrics`].
-    peaks: [Peak; 5],
+    losses: Samples,
+    peaks: Peaks,
+    busy_permille: Peak,
     /// The latest report of each other node, and its age in ticks.
     reports: MemberMap<(HealthReport, u32)>,
     /// The replicas that were not ready for a transfer, until their next report.
@@ -192,13 +91,13 @@ pub struct Health {
 
 impl Health {
     pub(crate) fn has_round_trips(&self) -> bool {
-        !self.round_trips.0.is_empty()
+        self.round_trips.get_latest().is_some()
     }
 
     /// Returns the usual time of a round trip to a majority and one sync.
     pub(crate) fn estimate_round_time(&self) -> Duration {
         Duration::from_micros(
-            u64::from(self.metrics.round_trip_us) + u64::from(self.metrics.sync_us),
+            u64::from(self.round_trips.get_median()) + u64::from(self.metrics.sync_us),
         )
     }
 
@@ -211,29 +110,13 @@ impl Health {
         let pressure = context.get_machine_pressure();
         self.metrics = Metrics {
             round_trip_us: self.metrics.round_trip_us,
-            sync_us: self.syncs.add_sample(sync_us),
-            steal_permille: self.steals.add_sample(pressure.steal_permille),
-            contention_permille: self.contentions.add_sample(pressure.contention_permille),
-            retransmission_permille: self
-                .retransmissions
-                .add_sample(pressure.retransmission_permille),
+            sync_us: self.syncs.update_median(sync_us),
+            timer_lateness_us: pressure.timer_lateness_us,
+            steal_permille: self.steals.update_median(pressure.steal_permille),
+            contention_permille: self.contentions.update_median(pressure.contention_permille),
+            loss_permille: self.losses.update_median(pressure.retransmission_permille),
         };
-    }
-
-    fn update_peaks(&mut self) -> Metrics {
-        let (metrics, [round_trip, sync, steal, contention, retransmission]) =
-            (self.metrics, &mut self.peaks);
-        Metrics {
-            round_trip_us: round_trip.add_sample(metrics.round_trip_us, PEAK_TICKS),
-            sync_us: sync.add_sample(metrics.sync_us, PEAK_TICKS),
-            steal_permille: steal
-                .add_sample(metrics.steal_permille, STEAL_PEAK_TICKS)
-                .min(MAX_PAST_STEAL_PERMILLE)
-                .max(metrics.steal_permille),
-            contention_permille: contention.add_sample(metrics.contention_permille, PEAK_TICKS),
-            retransmission_permille: retransmission
-                .add_sample(metrics.retransmission_permille, PEAK_TICKS),
-        }
+        self.busy_permille.add_sample(pressure.busy_permille);
     }
 
     fn is_idle(&self) -> bool {
@@ -248,58 +131,13 @@ impl Health {
     }
 
     fn update_idle_ticks(&mut self, elapsed_ticks: u32, context: &Context) {
-        let load = context.get_output_count().wrapping_sub(self.output_count) / elapsed_ticks;
+        let previous_count = std::mem::replace(&mut self.output_count, context.get_output_count());
+        let load = self.output_count.wrapping_sub(previous_count) / elapsed_ticks;
         let index = context.get_port().get_applied_index();
         let is_quiet = std::mem::replace(&mut self.applied_index, index) == index
-            && load < LOAD_MARGIN
+            && load < IDLE_OUTPUT_COUNT
             && self.slow_probe_count == 0;
         self.idle_ticks = IDLE_TICKS.min(self.idle_ticks + elapsed_ticks) * u32::from(is_quiet);
-    }
-
-    fn update_baseline(&mut self, output_count: u32) {
-        let previous_count = std::mem::replace(&mut self.output_count, output_count);
-        let load = self
-            .loads
-            .add_sample(output_count.wrapping_sub(previous_count));
-        if self.role_ticks == 0 {
-            self.baseline = Metrics::default();
-        }
-        if self.role_ticks == 0 || load.saturating_sub(LOAD_MARGIN) / 4 > self.baseline_load {
-            self.learning_ticks = LEARNING_TICKS;
-        }
-        self.learning_ticks = self.learning_ticks.saturating_sub(1);
-        let (baseline, metrics) = (&mut self.baseline, self.metrics);
-        for (average, value) in [
-            (&mut self.baseline_load, load),
-            (&mut baseline.round_trip_us, metrics.round_trip_us),
-            (
-                &mut baseline.contention_permille,
-                metrics.contention_permille,
-            ),
-            (
-                &mut baseline.retransmission_permille,
-                metrics.retransmission_permille,
-            ),
-        ] {
-            let step = average.abs_diff(value).div_ceil(BASELINE_TICKS);
-            *average = match value > *average {
-                true if self.learning_ticks > 0 => value,
-                true => *average + average.abs_diff(value) / BASELINE_TICKS,
-                false => *average - step,
-            };
-        }
-    }
-
-    /// Whether this leader is slower both than the sender of `report` and than its own baseline.
-    fn is_slower_leader_than(&self, report: &HealthReport) -> bool {
-        let (other, baseline) = (report.peaks, self.baseline);
-        self.metrics.is_slower_than(&Metrics {
-            round_trip_us: other.round_trip_us.max(baseline.round_trip_us),
-            contention_permille: other.contention_permille.max(baseline.contention_permille),
-            retransmission_permille: (other.retransmission_permille)
-                .max(baseline.retransmission_permille),
-            ..other
-        })
     }
 
     fn advance_tick(&mut self, is_leader: bool) {
@@ -354,10 +192,8 @@ impl Health {
             .reports
             .map_values(|_, (report, _)| format!("rank {}: {:?}", report.rank, report.metrics));
         context.log_notice(format!(
-            "transferring leadership: reason={reason} own={:?} baseline={:?} load={} peers={:?}",
+            "transferring leadership: reason={reason} own={:?} peers={:?}",
             self.metrics,
-            self.baseline,
-            self.baseline_load,
             peers.list_sorted_values()
         ));
         self.is_leader &= self.slow_probe_count > 0;
@@ -367,13 +203,23 @@ impl Health {
     /// Whether the sender of `report` should lead instead of this node, whose rank is `own_rank`.
     fn is_better_leader(&self, report: &HealthReport, own_rank: u32) -> bool {
         let is_faster = self.slow_probe_count >= SLOW_PROBE_COUNT
-            && self.is_slower_leader_than(report)
+            && self.metrics.is_slower_than(&report.peaks)
+            && report.metrics.is_as_fast_as(&self.metrics)
             && self.count_reports(|report| report.is_in_backoff) < MAX_BACKOFF_PEER_COUNT;
         let restores_balance = self.role_ticks >= BALANCE_TICKS
+            && self.busy_permille.get_maximum() <= MAX_BALANCE_BUSY_PERMILLE
             && report.rank < own_rank
             && report.is_stable
             && report.metrics.is_as_fast_as(&self.metrics);
         !report.is_in_backoff && (is_faster || restores_balance)
+    }
+}
+
+impl Gauges for Leader {
+    /// Lists the metrics in which this replica is slow.
+    fn list_gauges(&self) -> Vec<Gauge> {
+        let peers = (self.health.reports).map_values(|_, (report, _)| report.peaks);
+        self.health.metrics.list_evidence(&peers)
     }
 }
 
@@ -390,15 +236,14 @@ impl Leader {
         health.skipped_ticks = health.get_period_ticks() - 1;
         (0..elapsed_ticks).for_each(|_| health.advance_tick(context.get_port().is_running()));
         health.update_idle_ticks(elapsed_ticks, context);
-        health.update_baseline(context.get_output_count());
         health.ticks_until_probe = health.ticks_until_probe.saturating_sub(elapsed_ticks);
-        let (mut metrics, mut peaks) = (health.metrics, health.update_peaks());
+        let (mut metrics, mut peaks) = (health.metrics, health.peaks.add_samples(health.metrics));
         if !health.is_leader {
             if health.ticks_until_probe > 0 && health.count_reports(|report| report.is_slow) == 0 {
                 return None;
             }
-            // A follower probes rarely, so its median lags behind the leader's.
-            let latest_us = health.round_trips.0.front().copied().unwrap_or(0);
+            // A follower probes rarely, so its value lags behind the leader's.
+            let latest_us = health.round_trips.get_latest().unwrap_or(0);
             metrics.round_trip_us = metrics.round_trip_us.max(latest_us);
             peaks.round_trip_us = peaks.round_trip_us.max(latest_us);
         }
@@ -421,17 +266,17 @@ impl Leader {
             .get_idle_time()
             .saturating_sub(Duration::from_micros(start_us));
         let health = &mut self.health;
-        health.metrics.round_trip_us = health
-            .round_trips
-            .add_sample(convert_to_microseconds(round_trip));
+        (health.round_trips).add_sample(convert_to_microseconds(round_trip));
+        health.metrics.round_trip_us = health.round_trips.select_sample(1);
         if health.is_leader {
             // A follower takes no sample while a sync blocks it, so it would seem faster after a shared stall.
             if !is_answered {
                 (health.syncs, health.round_trips) = Default::default();
             }
-            let faster_count = health.count_reports(|report| health.is_slower_leader_than(report));
+            let faster_count =
+                health.count_reports(|report| health.metrics.is_slower_than(&report.peaks));
             // Silent followers may have stalled since their reports.
-            let is_slow = is_answered && 2 * faster_count > health.reports.len();
+            let is_slow = is_answered && 2 * faster_count >= health.reports.len().max(1);
             health.slow_probe_count = if is_slow {
                 SLOW_PROBE_COUNT.min(health.slow_probe_count + 1)
             } else {

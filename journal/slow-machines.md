@@ -1,0 +1,39 @@
+# Slow machines
+
+## Problem
+
+Between machines, one stalled gateway or leader explained 96% of the slowest commits. [The first policy](leadership-transfer.md) had four faults:
+
+| Fault | Effect |
+|---|---|
+| A leader had to be slower than its own past | [One that was slow from its election stayed](bugs/slow-leader-becomes-baseline.md) |
+| Retransmissions were counted for the machine | [Leaders moved to a lossy receiver](bugs/leadership-moves-to-lossy-machine.md) |
+| Only the machine's counters showed lost CPU time | A throttled or paused process was never slow |
+| Balance moved any leader | At peak, one moved to a machine with 69% steal and saturated: 525,764 commits failed |
+
+## Metrics that a leader and a follower share
+
+The baseline existed because a leader's own traffic raises its metrics. Each metric now excludes that, so replicas are compared only with each other.
+
+| Metric | Value | Slow above | Why the leader's load does not raise it |
+|---|---|---|---|
+| Round trip to a majority | The second shortest of 7 probes | Twice the peer's, plus 3 ms | A queue delays some probes, and a slow path all |
+| Sync | The median of 7 | Three times, plus 8 ms | Followers write the same |
+| Timer lateness | The fourth highest of the last 16 maxima of 250 ms, of a thread that sleeps for 10 ms | Twice, plus 8 ms | The thread does no work |
+| Steal | The median of 7 | Twice, plus 20 points | It is the host's |
+| CPU pressure | The same | 1.5 times the peer's or 35%, plus 15 points | A calm machine with one leader has 35% |
+| Loss | That of the majority's worst link, or the leader's excess on the link to this follower | Three times, plus 0.5 points | It is a ratio |
+
+The timer's thread runs only while the replica writes, and only in groups that span machines. It wakes 100 times a second.
+
+| Option | Verdict |
+|---|---|
+| The lateness of the event loop's own timers | Rejected on paper: a loaded leader's waits end by input, and a pause within a turn counts as its work |
+| The fraction of the time that the thread is late | Rejected on paper: 30 ms in every 500 is 6%, like ordinary steal, but it sets the p99 |
+| The highest lateness | Rejected on paper: one burst would move a leader after it has ended, and start its backoff |
+| Every replica blames its worst link's other end | Rejected on paper: a follower has one busy link, so a lossy follower would blame its leader |
+
+A leader now moves if half of its followers are faster, not most. With three full replicas and a third of the machines noisy, 44% of the noisy leaders have
+one noisy follower. The successor must be no slower in any other metric.
+
+A leader that is over 20% busy never moves for balance. The cost is that a machine that returns at peak leads nothing until the load drops, or another is slow.

@@ -8,6 +8,7 @@
 //! The caller accounts for batches: it asks for [`Admission::get_credit`] once for each read of a connection,
 //! and passes requests one by one only beyond that credit.
 
+mod delay_search;
 mod queue;
 #[cfg(test)]
 mod tests;

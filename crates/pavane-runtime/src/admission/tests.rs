@@ -44,6 +44,11 @@ struct Simulation {
     /// The latency of the service without a queue.
     service_ms: u64,
     capacity: usize,
+    /// The capacity varies by up to this much, and changes every 50 ms.
+    noise_percent: u64,
+    /// The service works in rounds, and each takes this long beyond the time of its requests.
+    round_overhead_ms: Option<u64>,
+    round: (Duration, usize),
     /// Every second request of this client never ends.
     stalled_client: Option<usize>,
     start_count: u64,
@@ -65,6 +70,9 @@ impl Simulation {
             timeout: Duration::from_secs(30),
             service_ms: SERVICE_MS,
             capacity: CAPACITY,
+            noise_percent: 0,
+            round_overhead_ms: None,
+            round: (Duration::ZERO, 0),
             stalled_client: None,
             start_count: 0,
             unanswered_counts: vec![0; client_count],
@@ -104,6 +112,22 @@ impl Simulation {
         decisions
     }
 
+    /// Returns the number of requests that may complete in this step.
+    fn count_completions(&mut self) -> usize {
+        let hash = xxhash_rust::xxh3::xxh3_64(&(self.now.as_millis() / 50).to_le_bytes());
+        let percent = 100 - self.noise_percent + hash % (2 * self.noise_percent + 1);
+        let capacity = self.capacity * percent as usize / 100;
+        let Some(overhead_ms) = self.round_overhead_ms else {
+            return capacity;
+        };
+        if self.now < self.round.0 {
+            return 0;
+        }
+        let count = self.service.len() - self.round.1;
+        let end_time = self.now + Duration::from_millis(overhead_ms + (count / capacity) as u64);
+        std::mem::replace(&mut self.round, (end_time, count)).1
+    }
+
     fn run_steps(&mut self, step_count: usize, loads: &[Load]) -> Vec<Outcomes> {
         let mut outcomes = vec![Outcomes::default(); loads.len()];
         for _ in 0..step_count {
@@ -132,7 +156,7 @@ impl Simulation {
                 }
             }
             let service_time = Duration::from_millis(self.service_ms);
-            for _ in 0..self.capacity {
+            for _ in 0..self.count_completions() {
                 let is_done = |entry: &mut (_, _, Duration)| now - entry.2 >= service_time;
                 let Some((request, ticket, start_time)) = self.service.pop_front_if(is_done) else {
                     break;
@@ -207,6 +231,29 @@ fn client_within_its_share_is_not_delayed_by_a_flood() {
         let p99_ms = outcomes[0].get_p99_ms();
         assert!(p99_ms <= 3 * SERVICE_MS, "{p99_ms} ms");
         assert!(count_results(&outcomes) >= 4500 * CAPACITY);
+    }
+}
+
+#[test]
+fn flood_is_held_back_although_the_service_is_noisy_or_works_in_rounds() {
+    for (noise_percent, round_overhead_ms) in [(40, None), (0, Some(3)), (40, Some(3))] {
+        let mut simulation = Simulation::new(2);
+        (simulation.noise_percent, simulation.round_overhead_ms) =
+            (noise_percent, round_overhead_ms);
+        simulation.service_ms = round_overhead_ms.map_or(SERVICE_MS, |_| 0);
+        let loads = [Open(5), Open(300)];
+        simulation.run_steps(1000, &[Open(5), Open(0)]);
+        simulation.run_steps(2000, &loads);
+        let outcomes = simulation.run_steps(20_000, &loads);
+        let (p50_ms, p99_ms) = (
+            get_percentile(&outcomes[0].latencies_ms, 50),
+            outcomes[0].get_p99_ms(),
+        );
+        let percent = count_results(&outcomes) / (200 * CAPACITY);
+        println!(
+            "{noise_percent}% noise, {round_overhead_ms:?}: p50 {p50_ms} ms, p99 {p99_ms} ms, {percent}% of the capacity"
+        );
+        assert!(p50_ms <= 60 && percent >= 85);
     }
 }
 

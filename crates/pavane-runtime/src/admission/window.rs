@@ -1,13 +1,13 @@
 //! The limit on the cost of running requests: the peak rate of completions times a target latency.
 //!
 //! By Little's law it binds only while the latency exceeds the target, as BBR's window does (Cardwell et
-//! al., 2016). The target is twice the unloaded latency, plus a delay. That delay is `max_delay`, unless a
-//! client saturates the cluster beside light ones. Then it is the least that keeps `MIN_RATE_FRACTION`
-//! of the rate, so that the heavy client waits in its own queue, and not in the leaders' with the others.
+//! al., 2016). The target is twice the unloaded latency, plus a delay. That delay is `max_delay`, unless the
+//! [`DelaySearch`] reduces it.
 
 use std::time::Duration;
 
 use super::TIMEOUT_DIVISOR;
+use super::delay_search::DelaySearch;
 
 /// The least window at the full delay. It lets an idle node take a burst.
 const MIN_COST: f64 = 2048.0;
@@ -25,22 +25,6 @@ const GROWTH_SECONDS: f64 = 1.0;
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 /// A latency above the target has no cause in the window if it keeps this fraction while the rate falls to the second.
 const INELASTIC_FRACTIONS: (f64, f64) = (0.85, 0.7);
-
-/// A reduction protects light clients that together start this cost per second.
-const MIN_LIGHT_RATE: f64 = 20.0;
-/// It begins once a client is refused, or this fraction of the delay has been in use for `CONGESTION_SECONDS`.
-const CONGESTED_FRACTION: f64 = 0.125;
-const CONGESTION_SECONDS: f64 = 0.3;
-/// Each step scales the delay by `STEP_FACTOR` or its inverse, down to `MIN_FRACTION` of it.
-const STEP_FACTOR: f64 = 0.6;
-const STEP_SECONDS: f64 = 0.1;
-const MIN_FRACTION: f64 = 1.0 / 64.0;
-const MIN_RATE_FRACTION: f64 = 0.9;
-/// A reduction is the cause of a backlog that grows by this factor, unless the offered rate exceeds the
-/// capacity by `OVERLOAD_FACTOR`. It is then suspended for a time that doubles.
-const BACKLOG_FACTOR: f64 = 1.25;
-const OVERLOAD_FACTOR: f64 = 1.1;
-const SUSPENSION_SECONDS: std::ops::Range<f64> = 2.0..64.0;
 
 /// What has happened between two updates.
 #[derive(Default)]
@@ -79,18 +63,6 @@ impl Sample {
     }
 }
 
-/// The search for a shorter delay.
-struct Reduction {
-    /// The fraction of the delay in use.
-    fraction: f64,
-    /// The highest mean rate since it began, and the running and queued cost at that beginning.
-    capacity: f64,
-    backlog_cost: f64,
-    /// The time and the departed cost since the last step.
-    step_seconds: f64,
-    step_cost: f64,
-}
-
 /// Times are in seconds, and rates in cost per second.
 pub(super) struct Window {
     pub limit: u64,
@@ -109,10 +81,7 @@ pub(super) struct Window {
     peak_rate: f64,
     /// For how long requests have run without a success.
     silent_seconds: f64,
-    /// For how long a reduction has been called for. It is negative during a suspension.
-    congested_seconds: f64,
-    suspension_seconds: f64,
-    reduction: Option<Reduction>,
+    search: DelaySearch,
 }
 
 impl Window {
@@ -131,9 +100,7 @@ impl Window {
             rate: 0.0,
             peak_rate: 0.0,
             silent_seconds: 0.0,
-            congested_seconds: 0.0,
-            suspension_seconds: SUSPENSION_SECONDS.start,
-            reduction: None,
+            search: DelaySearch::default(),
         }
     }
 
@@ -175,12 +142,15 @@ impl Window {
             false => f64::INFINITY,
         };
         let delay = self.max_delay.min(max_target);
-        let is_congested = self.latency > 2.0 * base_latency + delay * CONGESTED_FRACTION;
-        self.update_reduction(seconds, sample, is_congested);
-        let (fraction, rate) = match &self.reduction {
-            Some(reduction) => (reduction.fraction, reduction.capacity),
-            None => (1.0, self.peak_rate),
-        };
+        let excess_fraction = (self.latency - 2.0 * base_latency) / delay;
+        (self.search).update_search(
+            seconds,
+            sample,
+            self.latency,
+            excess_fraction,
+            self.offered_rate,
+        );
+        let (fraction, rate) = self.search.get_reduction().unwrap_or((1.0, self.peak_rate));
         self.target = base_latency + base_latency.min(max_target) + delay * fraction;
         self.limit = (rate * self.target).max(MIN_COST * fraction) as u64;
     }
@@ -210,7 +180,7 @@ impl Window {
     fn update_base_latency(&mut self, gain: f64) {
         let (max_latency, max_rate) = self.excess_maxima.unwrap_or_default();
         let (max_latency, max_rate) = (max_latency.max(self.latency), max_rate.max(self.peak_rate));
-        let is_excessive = self.reduction.is_none() && self.latency > self.target;
+        let is_excessive = self.search.get_reduction().is_none() && self.latency > self.target;
         self.excess_maxima = is_excessive.then_some((max_latency, max_rate));
         let is_inelastic = self.latency > max_latency * INELASTIC_FRACTIONS.0
             && self.peak_rate < max_rate * INELASTIC_FRACTIONS.1;
@@ -218,7 +188,7 @@ impl Window {
             true => self.inelastic_seconds + gain * MEAN_SECONDS,
             false => 0.0,
         };
-        let is_least = self.reduction.is_none() && self.limit <= MIN_COST as u64;
+        let is_least = self.search.get_reduction().is_none() && self.limit <= MIN_COST as u64;
         let base_latency = self.base_latency.get_or_insert(self.latency);
         // A smaller window shows in the latency only after that long.
         if self.latency < *base_latency
@@ -228,50 +198,6 @@ impl Window {
             *base_latency = self.latency;
         } else if is_least {
             *base_latency += gain / 2.0 * (self.latency - *base_latency);
-        }
-    }
-
-    fn update_reduction(&mut self, seconds: f64, sample: &Sample, is_congested: bool) {
-        let has_light_clients = sample.light_rate >= MIN_LIGHT_RATE;
-        let backlog_cost = (sample.running_cost + sample.queued_cost) as f64;
-        let Some(reduction) = &mut self.reduction else {
-            self.congested_seconds += seconds;
-            if !(has_light_clients && (is_congested || sample.is_shedding)) {
-                self.congested_seconds = self.congested_seconds.min(0.0);
-            } else if self.congested_seconds >= CONGESTION_SECONDS {
-                self.reduction = Some(Reduction {
-                    // The first step is below the present latency.
-                    fraction: (self.latency / self.target * STEP_FACTOR)
-                        .clamp(MIN_FRACTION, STEP_FACTOR),
-                    capacity: self.rate,
-                    backlog_cost,
-                    step_seconds: 0.0,
-                    step_cost: 0.0,
-                });
-            }
-            return;
-        };
-        reduction.capacity = reduction.capacity.max(self.rate);
-        reduction.step_seconds += seconds;
-        reduction.step_cost += sample.departed_cost as f64;
-        if reduction.step_seconds >= STEP_SECONDS + 2.0 * self.target {
-            let rate = std::mem::take(&mut reduction.step_cost)
-                / std::mem::take(&mut reduction.step_seconds);
-            reduction.fraction = match rate >= reduction.capacity * MIN_RATE_FRACTION {
-                true => MIN_FRACTION.max(reduction.fraction * STEP_FACTOR),
-                false => reduction.fraction / STEP_FACTOR,
-            };
-        }
-        let is_overloaded = self.offered_rate > reduction.capacity * OVERLOAD_FACTOR;
-        let has_backlog =
-            sample.has_excess || backlog_cost > reduction.backlog_cost * BACKLOG_FACTOR;
-        if has_backlog && !is_overloaded {
-            (self.reduction, self.congested_seconds) = (None, -self.suspension_seconds);
-            self.suspension_seconds = SUSPENSION_SECONDS.end.min(2.0 * self.suspension_seconds);
-        } else if reduction.fraction >= 1.0 || !has_light_clients {
-            (self.reduction, self.congested_seconds) = (None, 0.0);
-        } else if is_overloaded {
-            self.suspension_seconds = SUSPENSION_SECONDS.start;
         }
     }
 }

@@ -66,6 +66,7 @@ LAG_GAIN, LAG_DECAY_SECONDS, LAG_SLACK_SECONDS = 1 / 32, 4.0, 0.003
 MIN_WEIGHT, WEIGHT_PER_SECOND = 0.05, 0.2
 REFUSAL_PERIOD_SECONDS = 0.3
 MIN_SILENCE_SECONDS = 0.1
+LATENESS_MARGIN_MS, LATENESS_TIMEOUT_SECONDS, FAST_LAG = 8, 5.0, -0.1
 MIN_TRANSFER_BYTES, TRANSFER_TIMEOUT_SECONDS, MAX_SLOW_COUNT = 16 << 10, 3.0, 3
 
 # A key or a value. The store returns `str` if the bytes are UTF-8.
@@ -176,6 +177,10 @@ class _Gateway:
     silence_deadline: float = math.inf
     # When that deadline last passed.
     silence_time: float = 0.0
+    # The timer lateness that it has last reported, and when.
+    lateness_ms: int = 0
+    lateness_time: float = 0.0
+    is_stalling: bool = False
 
     def get_host(self) -> str:
         return self.address.rpartition(":")[0]
@@ -185,6 +190,15 @@ class _Gateway:
 
     def mark_down(self, now: float) -> None:
         self.is_down, self.failure_time, self.silence_deadline = True, now, math.inf
+
+    def get_lateness_ms(self, now: float) -> int:
+        return self.lateness_ms if now < self.lateness_time + LATENESS_TIMEOUT_SECONDS else 0
+
+    def compare_lateness(self, median_ms: int, now: float) -> None:
+        limit_ms = 2 * median_ms + (LATENESS_MARGIN_MS >> self.is_stalling)
+        self.is_stalling = self.get_lateness_ms(now) >= limit_ms and self.lag > FAST_LAG
+        if self.is_stalling:
+            self.weight = 0.0
 
     def record_lag(self, lag: float, start_time: float, now: float) -> None:
         if self.is_down or start_time < self.diversion_time:
@@ -196,7 +210,7 @@ class _Gateway:
         if self.lag > SLOW_LAG:
             self.weight = 0.0 if lag >= MAX_LAG or self.weight / 4 < MIN_WEIGHT else self.weight / 4
             self.lag, self.diversion_time = (SLOW_LAG + HEALTHY_LAG) / 2, now
-        elif self.lag < HEALTHY_LAG and lag < SLOW_LAG:
+        elif self.lag < HEALTHY_LAG and lag < SLOW_LAG and not self.is_stalling:
             self.weight = min(self.weight + elapsed * WEIGHT_PER_SECOND, 1.0)
 
 
@@ -232,7 +246,8 @@ class _Call:
 class _Balancer:
     """Chooses gateways, and decides when to retry and to hedge. It does no I/O.
 
-    A gateway is judged only against another that got the same request at the same time, in a probe.
+    A gateway is judged only against others: by the same request at the same time, in a probe, or by
+    the timer lateness that each reports.
     """
 
     def __init__(self, gateways: list[_Gateway], now: float) -> None:
@@ -383,7 +398,9 @@ class _Balancer:
             for gateway, other, own_lag in ((first, second, lag), (second, first, -lag)):
                 if own_lag <= 0 or now >= other.refusal_end:
                     gateway.record_lag(own_lag, call.first_time, now)
+        values = sorted(one.get_lateness_ms(now) for one in self.gateways if not one.is_down) or [0]
         for gateway in self.gateways:
+            gateway.compare_lateness(values[(len(values) - 1) // 2], now)
             if now >= gateway.silence_deadline:
                 gateway.mark_down(now)
                 gateway.silence_time = now
@@ -1389,6 +1406,9 @@ class MetastoreClient:
                     # A firewall or load balancer may have forgotten all of them.
                     self._close_idle_connections(gateway)
                 return _Response(None, str(error))
+            lateness = response.getheader("Pavane-Lateness-Ms", "")
+            gateway.lateness_ms = int(lateness) if lateness.isdecimal() else 0
+            gateway.lateness_time = time.monotonic()
             if not response.will_close:
                 gateway.idle_connections.append(connection)
             if response.will_close or self._processes.get(_get_workers()) is not process:

@@ -308,11 +308,14 @@ impl Pool {
         request: Arc<[u8]>,
         deadline: Instant,
     ) -> (usize, ClientCell, Result<Option<Vec<u8>>, ClientError>) {
+        let mut lateness_ms = 0;
         let result = match self.get_client(gateway, &cell).await {
             Ok(client) => {
                 self.start_discovery(gateway, &client);
                 let client = client.with_deadline(deadline.into_std());
-                self.witness.run_call::<C>(&client, &request).await
+                let result = self.witness.run_call::<C>(&client, &request).await;
+                lateness_ms = client.get_lateness_ms();
+                result
             }
             Err(error) => Err(error),
         };
@@ -326,6 +329,7 @@ impl Pool {
             Err(error) if !is_permanent(error) => balancer.record_refusal(id, gateway, now_us),
             _ => balancer.record_answer(id, gateway, now_us),
         }
+        balancer.record_lateness(gateway, lateness_ms, now_us);
         lock_mutex(&self.connections)[gateway].silence_start = None;
         (gateway, cell, result)
     }

@@ -31,7 +31,7 @@ pub(crate) const MAX_HANDSHAKE_BYTES: usize = 8 << 20;
 /// Exceeds the fields of any packet, so that a limit on payloads gives one on packets.
 pub(crate) const MAX_FIELD_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = 4;
-/// The first wire version with [`Packet::Timeout`] and [`Packet::Shed`].
+/// The first wire version with [`Packet::Timeout`], [`Packet::Shed`] and [`Packet::Lateness`].
 pub(crate) const TIMEOUT_VERSION: u8 = 8;
 
 /// Returns the refusal for which [`Packet::Shed`] stands.
@@ -152,6 +152,8 @@ pub(crate) enum Packet {
     Shed { id: u64 },
     /// The link to the sender, a replica of the same group, loses packets. From version 8.
     LinkLoss(LinkLoss),
+    /// The delay with which the timers of the sender have repeatedly expired. From version 8.
+    Lateness { lateness_ms: u32 },
 }
 
 impl Packet {

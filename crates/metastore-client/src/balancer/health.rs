@@ -13,6 +13,12 @@ const WEIGHT_PER_US: f64 = 0.2e-6;
 /// A gateway counts as refusing for this long after a refusal.
 const REFUSAL_PERIOD_US: u64 = 300_000;
 const MIN_SILENCE_US: u64 = 100_000;
+/// A gateway stalls if its timer lateness exceeds twice that of the median gateway by this. It then gets no traffic
+/// until it has lost half of that margin.
+const LATENESS_MARGIN_MS: u64 = 8;
+const LATENESS_TIMEOUT_US: u64 = 5_000_000;
+/// A gateway that stalls keeps its traffic while its mean lag is below this: the others are slower still.
+const FAST_LAG: f64 = -0.1;
 
 #[derive(Clone, Default)]
 pub struct Health {
@@ -33,6 +39,9 @@ pub struct Health {
     refusal_end_us: u64,
     /// It is down unless it answers any request by then.
     silence_deadline_us: Option<u64>,
+    /// The timer lateness that it has last reported, and when.
+    lateness: (u32, u64),
+    is_stalling: bool,
 }
 
 impl Health {
@@ -79,6 +88,21 @@ impl Health {
         (self.answer_time_us, self.is_down, self.silence_deadline_us) = (now_us, false, None);
     }
 
+    pub fn record_lateness(&mut self, lateness_ms: u32, now_us: u64) {
+        self.lateness = (lateness_ms, now_us);
+    }
+
+    pub fn get_lateness_ms(&self, now_us: u64) -> u64 {
+        u64::from(self.lateness.0) * u64::from(now_us < self.lateness.1 + LATENESS_TIMEOUT_US)
+    }
+
+    /// Compares its timer lateness with `median_ms`. Returns whether it loses traffic.
+    pub fn compare_lateness(&mut self, median_ms: u64, now_us: u64) -> bool {
+        let limit_ms = 2 * median_ms + (LATENESS_MARGIN_MS >> u8::from(self.is_stalling));
+        self.is_stalling = self.get_lateness_ms(now_us) >= limit_ms && self.lag > FAST_LAG;
+        self.is_stalling && std::mem::replace(&mut self.diverted_fraction, 1.0) < 1.0
+    }
+
     pub fn record_refusal(&mut self, now_us: u64) {
         self.refusal_end_us = now_us + REFUSAL_PERIOD_US;
     }
@@ -123,7 +147,7 @@ impl Health {
             (self.lag, self.diversion_time_us) = (SLOW_LAG.midpoint(HEALTHY_LAG), now_us);
             return weight > 0.0;
         }
-        if self.lag < HEALTHY_LAG && lag < SLOW_LAG {
+        if self.lag < HEALTHY_LAG && lag < SLOW_LAG && !self.is_stalling {
             self.diverted_fraction = (self.diverted_fraction - elapsed_us * WEIGHT_PER_US).max(0.0);
         }
         false

@@ -1,6 +1,7 @@
 //! Chooses gateways, and decides when to retry and to hedge. It does no I/O and reads no clock.
 //!
-//! A gateway is judged only against another that got the same request, so a slowdown of the whole
+//! A gateway is judged only against others, by the same request or by the timer lateness that each
+//! reports, so a slowdown of the whole
 //! store moves no traffic. journal/gateway-selection.md explains the rules and the constants, and
 //! clients/python/metastore_client.py repeats them. All times are in microseconds.
 
@@ -372,6 +373,11 @@ impl Balancer {
         });
     }
 
+    /// Records the timer lateness that `gateway` has reported with a response.
+    pub fn record_lateness(&mut self, gateway: usize, lateness_ms: u32, now_us: u64) {
+        self.gateways[gateway].record_lateness(lateness_ms, now_us);
+    }
+
     /// Records a refusal that another attempt may avoid.
     pub fn record_refusal(&mut self, id: u64, gateway: usize, now_us: u64) {
         self.gateways[gateway].record_refusal(now_us);
@@ -442,6 +448,14 @@ impl Balancer {
             .fold(0.0, f64::max);
     }
 
+    /// Returns the lower median among the gateways that are up, so that at least half of them keep their traffic.
+    fn compute_median_lateness_ms(&self, now_us: u64) -> u64 {
+        let gateways = self.gateways.iter().filter(|health| !health.is_down());
+        let mut values = Vec::from_iter(gateways.map(|health| health.get_lateness_ms(now_us)));
+        let last_index = values.len().checked_sub(1);
+        last_index.map_or(0, |index| *values.select_nth_unstable(index / 2).1)
+    }
+
     /// Adds tokens, evaluates the probes that have ended, and marks silent gateways as down.
     fn update_state(&mut self, now_us: u64) {
         if now_us < self.update_time_us + PROBE_INTERVAL_US {
@@ -464,7 +478,9 @@ impl Balancer {
             }
             false
         });
+        let median_ms = self.compute_median_lateness_ms(now_us);
         for health in &mut self.gateways {
+            self.move_count += u64::from(health.compare_lateness(median_ms, now_us));
             self.move_count += u64::from(health.is_silent(now_us) && health.mark_down(now_us));
         }
         self.update_max_weight();

@@ -19,6 +19,8 @@ const TIMEOUT_US: u64 = 5 * SECOND_US;
 enum Behaviour {
     /// Answers this much later than a healthy gateway.
     Delay(u64),
+    /// Pauses for this long in every 100 ms. From a second after that began, it reports so if the flag is set.
+    Stall(u64, bool),
     Refuse,
     Disconnect,
     Ignore,
@@ -27,7 +29,8 @@ enum Behaviour {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
     Arrival,
-    Answer(usize),
+    /// With the timer lateness in milliseconds.
+    Answer(usize, u32),
     Refusal(usize),
     Failure(usize),
     Decision,
@@ -107,7 +110,8 @@ fn simulate_client(
                 requests.insert(id, (attempts, 0));
                 decision_time_us = Some(now_us + balancer.get_hedge_delay_us());
             }
-            Event::Answer(gateway) => {
+            Event::Answer(gateway, lateness_ms) => {
+                balancer.record_lateness(gateway, lateness_ms, now_us);
                 balancer.record_answer(id, gateway, now_us);
                 if let Some((attempts, _)) = requests.remove(&id) {
                     balancer.finish_request(&attempts, gateway, now_us);
@@ -152,7 +156,15 @@ fn simulate_client(
             };
             let healthy_us = random.random_range(8_000..22_000) + u64::from(id % 4 == 0) * 14_000;
             let (delay_us, event) = match behaviour {
-                Behaviour::Delay(delay_us) => (healthy_us + delay_us, Event::Answer(gateway)),
+                Behaviour::Delay(delay_us) => (healthy_us + delay_us, Event::Answer(gateway, 0)),
+                Behaviour::Stall(stall_us, is_reported) => {
+                    let get_pause_us = |time_us: u64| stall_us.saturating_sub(time_us % 100_000);
+                    let delay_us = get_pause_us(now_us) + healthy_us;
+                    let is_reported = is_reported && now_us > FAULT_US.start + SECOND_US;
+                    let event =
+                        Event::Answer(gateway, (stall_us / 1000) as u32 * u32::from(is_reported));
+                    (delay_us + get_pause_us(now_us + delay_us), event)
+                }
                 Behaviour::Refuse => (1_000, Event::Refusal(gateway)),
                 Behaviour::Disconnect => (1_000, Event::Failure(gateway)),
                 Behaviour::Ignore => continue,
@@ -169,7 +181,7 @@ fn simulate_client(
 /// The behaviour of one gateway, by request id.
 type Fault = fn(u64) -> Behaviour;
 
-const FAULTS: [(&str, Fault); 6] = [
+const FAULTS: [(&str, Fault); 7] = [
     ("slow", |_| Behaviour::Delay(25_000)),
     ("very slow", |_| Behaviour::Delay(400_000)),
     ("slow tail", |id| {
@@ -178,6 +190,7 @@ const FAULTS: [(&str, Fault); 6] = [
     ("refusing", |_| Behaviour::Refuse),
     ("dead", |_| Behaviour::Disconnect),
     ("silent", |_| Behaviour::Ignore),
+    ("stalling", |_| Behaviour::Stall(20_000, true)),
 ];
 
 fn simulate_faulty_gateway(rate: u64, near_gateways: &[usize], get_fault: Fault) -> Outcome {
@@ -204,6 +217,22 @@ fn traffic_leaves_a_faulty_gateway_evenly_and_returns() {
             assert!(outcome.compute_share(22..24, 0) > 0.99 * outcome.compute_share(0..2, 0));
         }
     }
+}
+
+#[test]
+fn probes_alone_miss_short_stalls() {
+    let outcome = simulate_faulty_gateway(5_000, &[0], |_| Behaviour::Stall(20_000, false));
+    assert!(outcome.compute_p99_us(4..10) * 10 > outcome.compute_p99_us(0..2) * 13);
+}
+
+#[test]
+fn stalls_of_most_gateways_move_no_traffic_for_long() {
+    let outcome = simulate_client(5_000, &[], |gateway, _, _| match gateway {
+        0..6 => Behaviour::Stall(20_000, true),
+        _ => Behaviour::Delay(0),
+    });
+    assert!(outcome.has_all_answers());
+    assert!(outcome.compute_share(8..10, 7) < 0.2);
 }
 
 #[test]

@@ -85,6 +85,8 @@ pub fn decode_response_with_watermark<'a>(
 pub struct Session {
     /// That of the last response.
     pub watermark: Watermark,
+    /// The length of the node's recurring stalls, as from steal or throttling. It is 0 for a healthy one.
+    pub lateness_ms: u32,
     /// It is 0 until the node has answered the handshake.
     pub(super) wire_version: u8,
     timeout_ms: Option<u32>,
@@ -133,6 +135,10 @@ impl Session {
                 Packet::Shed { id } => (id, Err(create_shed_refusal())),
                 Packet::Watermark(watermark) => {
                     self.watermark = watermark;
+                    continue;
+                }
+                Packet::Lateness { lateness_ms } => {
+                    self.lateness_ms = lateness_ms;
                     continue;
                 }
                 packet => {

@@ -100,6 +100,10 @@ impl Shared {
         self.lock_state().session.watermark
     }
 
+    pub fn get_lateness_ms(&self) -> u32 {
+        self.lock_state().session.lateness_ms
+    }
+
     pub fn get_transfer(&self) -> Option<Transfer> {
         let state = self.lock_state();
         state.download.or(state.upload)

@@ -152,6 +152,11 @@ impl Client {
         self.connection.shared.get_watermark()
     }
 
+    /// Returns [`codec::Session::lateness_ms`], as of the last response.
+    pub fn get_lateness_ms(&self) -> u32 {
+        self.connection.shared.get_lateness_ms()
+    }
+
     /// Returns the progress of the packet that the connection is transferring, if any.
     pub fn get_transfer(&self) -> Option<Transfer> {
         self.connection.shared.get_transfer()

@@ -144,6 +144,8 @@ impl Server {
             self.find_expiry_seconds()
                 .map(|seconds| (crate::tls::EXPIRY_GAUGE, seconds)),
         );
+        let lateness_ms = self.clients.lateness.lateness_ms;
+        gauges.extend((lateness_ms > 0).then_some(("timer_lateness_ms", lateness_ms.into())));
         gauges
     }
 

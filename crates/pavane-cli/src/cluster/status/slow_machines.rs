@@ -1,6 +1,7 @@
-//! Summarizes the replicas that are slower than their peers.
+//! Summarizes the nodes that are slower than their peers.
 //!
-//! A role reports that with a pair of gauges, `slow_METRIC` and `peer_METRIC`.
+//! A role reports that with a pair of gauges, `slow_METRIC` and `peer_METRIC`. A node without a group has
+//! no such peers, so its timer lateness is compared here with that of the median node of its kind.
 
 use std::collections::BTreeMap;
 
@@ -16,10 +17,41 @@ fn format_value(metric: &str, value: u64) -> (&str, String) {
     }
 }
 
+/// Returns the gauges that describe `lateness_ms` as slow, by the rule with which clients leave a node.
+fn compare_lateness(lateness_ms: u64, median_ms: u64) -> Option<[(String, u64); 2]> {
+    (lateness_ms >= 2 * median_ms + 8).then(|| {
+        [("slow", lateness_ms), ("peer", median_ms)]
+            .map(|(prefix, value_ms)| (format!("{prefix}_timer_lateness_us"), value_ms * 1000))
+    })
+}
+
 /// Returns one line for each machine and metric, with the highest value among its nodes.
 pub fn describe_slow_machines(reports: &[NodeReport]) -> Vec<String> {
-    let nodes = reports.iter();
-    describe_nodes(nodes.map(|report| (&*report.name, report.machine.as_deref(), &report.gauges)))
+    let get_lateness_ms =
+        |report: &NodeReport| report.gauges.get("timer_lateness_ms").copied().unwrap_or(0);
+    let mut values_by_kind = BTreeMap::<_, Vec<_>>::new();
+    for report in reports.iter().filter(|report| report.has_answered()) {
+        values_by_kind
+            .entry(&report.kind)
+            .or_default()
+            .push(get_lateness_ms(report));
+    }
+    values_by_kind
+        .values_mut()
+        .for_each(|values| values.sort_unstable());
+    let gauges = Vec::from_iter(reports.iter().map(|report| {
+        let values = values_by_kind
+            .get(&report.kind)
+            .filter(|_| report.group.is_none());
+        let median_ms = values.map(|values| values[(values.len() - 1) / 2]);
+        let evidence =
+            median_ms.and_then(|median_ms| compare_lateness(get_lateness_ms(report), median_ms));
+        BTreeMap::from_iter(
+            (report.gauges.clone().into_iter()).chain(evidence.into_iter().flatten()),
+        )
+    }));
+    let nodes = reports.iter().zip(&gauges);
+    describe_nodes(nodes.map(|(report, gauges)| (&*report.name, report.machine.as_deref(), gauges)))
 }
 
 fn describe_nodes<'a>(

@@ -90,6 +90,8 @@ pub(crate) struct Connection {
     pub client_index: Option<usize>,
     /// The timeout of its next request.
     pub timeout: Duration,
+    /// The timer lateness that its client is told.
+    pub lateness_ms: u32,
     /// The requests that await a response.
     pub pending_count: u32,
     /// The last one that was sent to a typed client.
@@ -426,6 +428,7 @@ impl Connections {
             http: None,
             client_index: None,
             timeout: Duration::MAX,
+            lateness_ms: 0,
             wire_version: None,
             has_new_request: false,
             has_deferred_input: false,

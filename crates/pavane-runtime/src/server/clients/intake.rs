@@ -54,6 +54,7 @@ impl Clients {
 
 impl Server {
     fn begin_batch(&mut self, id: ConnectionId) -> Option<RequestBatch> {
+        (self.clients.lateness).report_lateness(&mut self.connections, id);
         let connection = self.connections.find_connection(id)?;
         let client_index = connection.client_index?;
         let credit = self.clients.admission.get_credit(client_index);
@@ -69,6 +70,7 @@ impl Server {
     /// Reports the requests that have started to admission, which must precede their responses.
     fn record_starts(&mut self, batch: &mut RequestBatch) {
         if batch.started_cost > 0 {
+            self.clients.lateness.has_request = true;
             let cost = std::mem::take(&mut batch.started_cost);
             (self.clients.admission).start_requests(batch.client_index, cost, batch.timeout);
             batch.credit = batch.credit.saturating_sub(cost);
@@ -167,7 +169,7 @@ impl Server {
         deadline: Duration,
         payload: &mut Vec<u8>,
     ) {
-        self.clients.is_saturated = false;
+        (self.clients.is_saturated, self.clients.lateness.has_request) = (false, true);
         let mut unclocked_bytes = 0;
         while let Some((request, decision)) = self.clients.admission.take_request(payload) {
             unclocked_bytes += REQUEST_OVERHEAD_BYTES;

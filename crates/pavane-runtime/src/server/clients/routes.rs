@@ -83,13 +83,16 @@ pub(super) fn send_json_result(
     );
 }
 
-fn send_http_response(connections: &mut Connections, id: ConnectionId, response: Response) {
+fn send_http_response(connections: &mut Connections, id: ConnectionId, mut response: Response) {
     let Some(connection) = connections.find_connection(id) else {
         return;
     };
     let Some(session) = &mut connection.http else {
         return;
     };
+    if connection.lateness_ms > 0 {
+        (response.headers_mut()).insert("pavane-lateness-ms", connection.lateness_ms.into());
+    }
     session.send_response(response, connection.channel.get_output());
     // The flush resumes the connection, which then takes the pipelined request.
     connection.is_paused |= session.has_request() || session.get_buffered_bytes() > 0;

@@ -60,7 +60,7 @@ impl Counters {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::server::pressure::SAMPLE_INTERVAL;
+    use crate::server::timer_probe::SAMPLE_INTERVAL;
 
     #[test]
     fn pressure_is_the_ratio_of_the_counters_increases() {

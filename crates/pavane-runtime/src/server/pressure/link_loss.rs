@@ -118,7 +118,7 @@ impl<Id: Eq + std::hash::Hash> LinkLosses<Id> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::server::pressure::SAMPLE_INTERVAL;
+    use crate::server::timer_probe::SAMPLE_INTERVAL;
 
     /// Takes the sender and the receiver.
     type LinkSelector = fn(usize, usize) -> bool;

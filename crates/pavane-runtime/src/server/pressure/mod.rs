@@ -2,7 +2,6 @@
 
 mod counters;
 mod link_loss;
-mod timer_probe;
 
 use std::time::Duration;
 
@@ -11,11 +10,9 @@ use pavane_core::{Input, MachinePressure};
 
 use self::counters::Counters;
 use self::link_loss::LinkLosses;
-use self::timer_probe::TimerProbe;
 use super::Server;
+use super::timer_probe::{SAMPLE_INTERVAL, TimerProbe};
 use crate::wire::Packet;
-
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct PressureSampler {

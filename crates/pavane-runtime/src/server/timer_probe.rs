@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const SLEEP_DURATION: Duration = Duration::from_millis(10);
-/// The thread ends this long after the replica's last write, so that an idle group costs nothing.
+/// The thread ends this long after the node's last work, so that an idle cluster costs nothing.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(4);
 /// The result is the lateness that `RECURRENCE_COUNT` of the samples in `WINDOW` have reached. One burst is
 /// over before a transfer could help.
@@ -18,7 +19,7 @@ const RECURRENCE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct TimerProbe {
-    /// While the thread runs: its highest lateness since the last sample, and the time of the last write.
+    /// While the thread runs: its highest lateness since the last sample, and the time of the last work.
     thread_state: Option<(Arc<AtomicU32>, Duration)>,
     samples: VecDeque<(Duration, u32)>,
 }
@@ -39,8 +40,8 @@ fn measure_lateness(max_lateness_us: &Weak<AtomicU32>) {
 
 impl TimerProbe {
     /// Takes a sample, and returns the recurring lateness.
-    pub fn take_lateness_us(&mut self, has_written: bool, now: Duration) -> u32 {
-        if has_written {
+    pub fn take_lateness_us(&mut self, has_worked: bool, now: Duration) -> u32 {
+        if has_worked {
             let start_thread = || {
                 let max_lateness_us = Arc::default();
                 let weak = Arc::downgrade(&max_lateness_us);
@@ -51,7 +52,7 @@ impl TimerProbe {
             };
             self.thread_state.get_or_insert_with(start_thread).1 = now;
         }
-        (self.thread_state).take_if(|(_, write_time)| now > *write_time + ACTIVITY_TIMEOUT);
+        (self.thread_state).take_if(|(_, work_time)| now > *work_time + ACTIVITY_TIMEOUT);
         let lateness_us = (self.thread_state.as_ref())
             .map_or(0, |(lateness_us, _)| lateness_us.swap(0, Ordering::Relaxed));
         self.add_sample(lateness_us, now)
@@ -72,7 +73,6 @@ impl TimerProbe {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::server::pressure::SAMPLE_INTERVAL;
 
     #[test]
     fn only_recurring_lateness_counts() {

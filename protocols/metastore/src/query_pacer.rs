@@ -1,8 +1,10 @@
 //! Spreads expensive queries over time, so that they take a bounded share of a gateway's thread and
-//! of each leader's, however many clients send them.
+//! of each leader's, however many clients send them. That share is for the benefit of commits and reads
+//! of keys, so it grows to the whole thread as those become few.
 //!
 //! It limits the rate and not the concurrency: a query that waits for a stopped shard holds nothing.
 
+use crate::admission::{COMMITS, READS};
 use pavane::prelude::*;
 
 const TURN: Signal = Signal::new("query_pacer.turn");
@@ -13,6 +15,9 @@ const MIN_PAUSE_NS: u64 = 2_000_000;
 /// After this fraction of the longest wait a query takes a newer cut, for which shards restore fewer
 /// replaced values.
 const SNAPSHOT_AGE_DIVISOR: u32 = 100;
+
+/// With this many commits and reads of keys in progress, the lanes have their least shares.
+const FULL_LOAD_COUNT: u64 = 16;
 
 /// A class of queries. Those of different classes do not wait for each other.
 #[pavane::data]
@@ -36,14 +41,22 @@ impl Cost {
         self.duration_ns >= MIN_PACED_COST_NS
     }
 
-    /// Returns the duration divided by the lane's share of the time.
-    fn compute_pause_ns(self) -> u64 {
-        self.duration_ns
-            * match self.lane {
-                Lane::Short | Lane::Log => 2,
-                Lane::Long => 8,
-            }
+    /// Returns the duration divided by the lane's share of the time, beside `load_count` other requests.
+    fn compute_pause_ns(self, load_count: u64) -> u64 {
+        let max_factor = match self.lane {
+            Lane::Short | Lane::Log => 2,
+            Lane::Long => 8,
+        };
+        match load_count.min(FULL_LOAD_COUNT) {
+            // The estimate is high, and the pause overlaps the work.
+            0 => self.duration_ns / 2,
+            count => self.duration_ns * (2 + (max_factor - 2) * count / FULL_LOAD_COUNT),
+        }
     }
+}
+
+fn count_load(context: &Context) -> u64 {
+    (context.get_load(COMMITS).count + context.get_load(READS).count) as u64
 }
 
 /// A query's position in its lane.
@@ -52,6 +65,8 @@ impl Cost {
 pub struct Ticket {
     cost: Cost,
     number: u64,
+    /// Its part of [`Queue::queued_pause_ns`].
+    expected_pause_ns: u64,
     pub(crate) needs_new_snapshot: bool,
 }
 
@@ -81,6 +96,7 @@ impl QueryPacer {
         &mut self,
         cost: Cost,
         max_wait: Duration,
+        context: &Context,
     ) -> Result<Ticket, Refusal> {
         let queue = &mut self.queues[cost.lane as usize];
         let (number, wait) = (
@@ -95,10 +111,12 @@ impl QueryPacer {
             return Err(Refusal::new(RefusalKind::Overloaded, message));
         }
         queue.issued_count += 1;
-        queue.queued_pause_ns += cost.compute_pause_ns();
+        let expected_pause_ns = cost.compute_pause_ns(count_load(context));
+        queue.queued_pause_ns += expected_pause_ns;
         Ok(Ticket {
             cost,
             number,
+            expected_pause_ns,
             needs_new_snapshot: wait > max_wait / SNAPSHOT_AGE_DIVISOR && cost.lane != Lane::Log,
         })
     }
@@ -112,8 +130,8 @@ impl QueryPacer {
     /// Returns the pause after which [`Self::end_turn`] must be called, or ends the turn itself.
     pub(crate) fn start_query(&mut self, ticket: Ticket, context: &mut Context) -> Option<u64> {
         let queue = &mut self.queues[ticket.cost.lane as usize];
-        queue.queued_pause_ns -= ticket.cost.compute_pause_ns();
-        queue.earned_pause_ns += ticket.cost.compute_pause_ns();
+        queue.queued_pause_ns -= ticket.expected_pause_ns;
+        queue.earned_pause_ns += ticket.cost.compute_pause_ns(count_load(context));
         if queue.earned_pause_ns >= MIN_PAUSE_NS {
             return Some(std::mem::take(&mut queue.earned_pause_ns));
         }
@@ -128,10 +146,25 @@ impl QueryPacer {
     }
 
     /// Charges the waiting queries for a cost that was not known in advance.
-    pub(crate) fn add_cost(&mut self, cost: Cost) {
+    pub(crate) fn add_cost(&mut self, cost: Cost, context: &Context) {
         let queue = &mut self.queues[cost.lane as usize];
         if cost.is_paced() && queue.issued_count > queue.turn {
-            queue.earned_pause_ns += cost.compute_pause_ns();
+            queue.earned_pause_ns += cost.compute_pause_ns(count_load(context));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_queries_pause_only_beside_other_requests() {
+        let cost = Cost {
+            lane: Lane::Long,
+            duration_ns: 1000,
+        };
+        let pauses_ns = [0, 1, 8, 16, 1000].map(|load_count| cost.compute_pause_ns(load_count));
+        assert_eq!(pauses_ns, [500, 2000, 5000, 8000, 8000]);
     }
 }

@@ -35,8 +35,7 @@ pub(crate) fn count_item_bytes(item: &Item) -> usize {
 /// Returns how many of the first `length` items a shard must supply. Hashed keys are Poisson
 /// distributed, and this is over three standard deviations above the mean.
 pub(crate) fn compute_share(length: usize, shard_count: usize) -> usize {
-    let mean = length.div_ceil(shard_count);
-    length.min(mean + 3 * mean.isqrt() + 3)
+    length.min(length / shard_count + (9 * length / shard_count).isqrt() + 3)
 }
 
 /// Returns how many of the elements with these sizes fit in `limit` bytes. The first always does.

@@ -68,16 +68,17 @@ impl Subscriber {
     }
 
     /// Makes the responses of this step cover an answer that `source` gave at `origin` with `watermark`,
-    /// and the positions that are known of its entries.
+    /// and the positions that are known of its entries. Returns the watermark that does.
     pub fn cover_answer(
         &self,
         (source, origin): (Member, Origin),
         watermark: Watermark,
         context: &mut Context,
-    ) {
+    ) -> Watermark {
         let recent = (self.runs.get(source)).filter(|recent| recent.session == origin.session);
         let later = recent.and_then(|recent| recent.watermark.select_later(watermark));
         context.raise_watermark(later.unwrap_or(watermark));
+        later.unwrap_or(watermark)
     }
 
     /// Returns a new id for an attempt of the request with `request_hash`.

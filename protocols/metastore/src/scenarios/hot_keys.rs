@@ -79,6 +79,19 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .allow_restarts("shard", 1, INTACT)
             .allow_losses(0)
             .limit_timeouts(0),
+        // Each conflict is held, and one of them while the gateway pauses between two releases.
+        create_plain_store("contended-key", 1, 1)
+            .set_parameter("contended_conflict_count", 1)
+            .add_request("gateway", create_commit(1, &[0], &[0]))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_commit(2, &[0], &[0]))
+                    .send("gateway", create_commit(3, &[0], &[0])),
+            )
+            .expect_node("a conflict is held", |node| {
+                node.get_role::<crate::Gateway>()
+                    .is_some_and(|gateway| !gateway.held_conflicts.is_empty())
+            }),
         create_plain_store("deletion-in-real-time", 1, 1)
             .add_setup(Setup::request("gateway", create_commit(1, &[], &[0])))
             .add_request("gateway", create_deletion(2, 0))

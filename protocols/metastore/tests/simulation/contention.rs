@@ -224,3 +224,46 @@ fn puts_and_reads_overtake_a_backlog_of_transactions() {
     }
     assert!(cluster.responses.len() < 50, "the backlog ended early");
 }
+
+/// Returns the ticks after which each of `loser_count` concurrent commits on one key has its conflict.
+fn measure_conflict_ticks(loser_count: u64) -> Vec<usize> {
+    let mut cluster = Cluster::start(0, &[]);
+    let keys = [find_key("hot", 0)];
+    cluster
+        .call(&create_unconditional_commit(1, &keys))
+        .unwrap();
+    cluster.run_for(SLOW_ROUND);
+    let requests =
+        (2..2 + loser_count).map(|request_id| create_exclusive_commit(request_id, &keys));
+    let mut tokens = Vec::from_iter(requests.map(|request| cluster.send_request(&request)));
+    let mut tick_counts = Vec::new();
+    for tick_count in 0..2000 {
+        cluster.run_tick();
+        tokens.retain(|&token| {
+            let response = cluster.take_response::<commit::Request>(token);
+            tick_counts.extend(response.is_some().then_some(tick_count));
+            response
+                .inspect(|response| assert_eq!(*response, Ok(CommitResponse::Conflict)))
+                .is_none()
+        });
+    }
+    assert!(tokens.is_empty());
+    tick_counts
+}
+
+#[test]
+fn losers_of_a_contended_key_are_answered_a_few_at_a_time_within_a_second() {
+    let tick_counts = measure_conflict_ticks(7);
+    assert!(tick_counts[6] < 30, "{tick_counts:?}");
+    for (loser_count, max_burst_count) in [(200, 4), (2000, 10)] {
+        let tick_counts = measure_conflict_ticks(loser_count);
+        let bursts = tick_counts.chunk_by(PartialEq::eq).map(<[_]>::len);
+        // Each gateway answers the first seven at once.
+        let late_bursts = bursts.skip(4);
+        assert!(
+            late_bursts.max() <= Some(max_burst_count),
+            "{tick_counts:?}"
+        );
+        assert!(tick_counts.last() < Some(&1000));
+    }
+}

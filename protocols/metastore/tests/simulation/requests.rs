@@ -396,9 +396,16 @@ fn concurrent_long_scans_are_spread_over_time_and_delay_no_short_one() {
     }
     assert!(byte_counts.iter().max().unwrap() * 20 < byte_counts.iter().sum());
 
-    // Those that would wait for seconds are refused.
+    // Beside other requests, those that would wait for seconds are refused.
     let tokens = [(); 300].map(|()| cluster.send_request(&create_scan(65_536)));
-    cluster.run_for(Duration::from_millis(300));
+    for _ in 0..300 {
+        for _ in 0..16 {
+            cluster.send_request(&read::Request {
+                keys: vec!["key0000".into()],
+            });
+        }
+        cluster.run_tick();
+    }
     let responses = tokens.map(|token| cluster.take_response::<scan::Request>(token));
     let kinds = Vec::from_iter(
         responses

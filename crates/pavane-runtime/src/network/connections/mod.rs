@@ -47,6 +47,7 @@ const WAKER_TOKEN: Token = Token(usize::MAX - 1);
 
 /// Identifies a connection, also after its slot has been reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct ConnectionId {
     key: u32,
     generation: u32,

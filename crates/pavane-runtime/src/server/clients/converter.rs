@@ -1,6 +1,9 @@
-//! Converts large HTTP bodies from and to JSON on a thread of its own. A page of the log takes tens
+//! Converts large HTTP bodies from and to JSON on other threads. A page of the log takes tens
 //! of milliseconds, for which the event loop would serve nobody (journal/admission.md).
+//!
+//! The parameters of each procedure have a thread, and so do its results. The readers of one thus delay no other.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc;
 
 use pavane_core::{Refusal, RefusalKind, Watermark};
@@ -11,8 +14,9 @@ use crate::network::{ConnectionId, Waker};
 /// Shorter input is converted on the event loop.
 pub(super) const MIN_INPUT_BYTES: usize = 64 << 10;
 pub(super) const MAX_RESULTS_PER_TURN: usize = 4;
-/// No conversion is queued while those that wait have this much input.
+/// No conversion is queued while those that wait have this much input, unless those of its own thread have little.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
+const RESERVED_BYTES: usize = 8 << 20;
 
 pub(super) type ConversionResult = Result<Vec<u8>, HttpError>;
 type Completion = (Conversion, ConversionResult);
@@ -29,10 +33,19 @@ pub(super) struct Conversion {
     pub watermark: Watermark,
 }
 
+/// A thread, which ends when this is dropped.
+struct Worker {
+    jobs: mpsc::Sender<Job>,
+    results: mpsc::Receiver<Completion>,
+    queued_bytes: usize,
+}
+
 pub(super) struct Converter {
     waker: Waker,
-    /// The thread starts with the first conversion, and ends when these are dropped.
-    channels: Option<(mpsc::Sender<Job>, mpsc::Receiver<Completion>)>,
+    /// By `procedure_index` and `is_request`. Each starts with its first conversion.
+    workers: BTreeMap<(usize, bool), Worker>,
+    /// The key of the worker whose result was taken last.
+    last_key: (usize, bool),
     pub queued_count: usize,
     queued_bytes: usize,
 }
@@ -41,13 +54,14 @@ impl Converter {
     pub fn new(waker: Waker) -> Self {
         Self {
             waker,
-            channels: None,
+            workers: BTreeMap::new(),
+            last_key: (0, false),
             queued_count: 0,
             queued_bytes: 0,
         }
     }
 
-    fn spawn_thread(&mut self) {
+    fn spawn_worker(&self) -> Option<Worker> {
         let (job_sender, jobs) = mpsc::channel::<Job>();
         // JSON is several times as long as its input, so the thread must not run ahead of the loop.
         let (result_sender, results) = mpsc::sync_channel(1);
@@ -72,7 +86,11 @@ impl Converter {
             // A result is nested as deeply as the event loop has made it.
             .stack_size(crate::memory::compute_stack_bytes())
             .spawn(run_jobs);
-        self.channels = thread.ok().map(|_| (job_sender, results));
+        thread.ok().map(|_| Worker {
+            jobs: job_sender,
+            results,
+            queued_bytes: 0,
+        })
     }
 
     pub fn queue_conversion(
@@ -80,14 +98,20 @@ impl Converter {
         conversion: Conversion,
         convert: impl FnOnce() -> ConversionResult + Send + 'static,
     ) -> Result<(), Refusal> {
-        if self.channels.is_none() {
-            self.spawn_thread();
+        let key = (conversion.procedure_index, conversion.is_request);
+        if !self.workers.contains_key(&key) {
+            self.workers
+                .extend(self.spawn_worker().map(|worker| (key, worker)));
         }
-        let cause = match &self.channels {
-            _ if self.queued_bytes >= MAX_QUEUED_BYTES => {
+        let cause = match self.workers.get_mut(&key) {
+            Some(worker)
+                if self.queued_bytes >= MAX_QUEUED_BYTES
+                    && worker.queued_bytes >= RESERVED_BYTES =>
+            {
                 format!("{} bytes wait for their JSON conversion", self.queued_bytes)
             }
-            Some((jobs, _)) if jobs.send((conversion, Box::new(convert))).is_ok() => {
+            Some(worker) if worker.jobs.send((conversion, Box::new(convert))).is_ok() => {
+                worker.queued_bytes += conversion.input_bytes;
                 self.queued_count += 1;
                 self.queued_bytes += conversion.input_bytes;
                 return Ok(());
@@ -102,10 +126,47 @@ impl Converter {
         Err(Refusal::new(kind, cause))
     }
 
+    /// Takes from the workers in rotation.
     pub fn take_result(&mut self) -> Option<Completion> {
-        let (conversion, result) = self.channels.as_ref()?.1.try_recv().ok()?;
+        let mut workers = (self.workers.range(..self.last_key).rev())
+            .chain(self.workers.range(self.last_key..).rev());
+        let (conversion, result) =
+            workers.find_map(|(_, worker)| worker.results.try_recv().ok())?;
+        self.last_key = (conversion.procedure_index, conversion.is_request);
+        self.workers.get_mut(&self.last_key)?.queued_bytes -= conversion.input_bytes;
         self.queued_count -= 1;
         self.queued_bytes -= conversion.input_bytes;
         Some((conversion, result))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn backlog_of_one_procedure_neither_delays_nor_refuses_another() {
+        let mut converter = Converter::new(Waker::new().unwrap());
+        let create_conversion = |procedure_index| Conversion {
+            connection: ConnectionId::default(),
+            procedure_index,
+            is_request: false,
+            input_bytes: MAX_QUEUED_BYTES,
+            watermark: Watermark::default(),
+        };
+        let (_sender, receiver) = mpsc::channel();
+        let wait_for_ever = move || Ok(receiver.recv().unwrap_or_default());
+        converter
+            .queue_conversion(create_conversion(0), wait_for_ever)
+            .unwrap();
+        let mut queue =
+            |index| converter.queue_conversion(create_conversion(index), || Ok(vec![1]));
+        assert_eq!([queue(0).is_ok(), queue(1).is_ok()], [false, true]);
+        let mut results = std::iter::repeat_with(|| {
+            std::thread::yield_now();
+            converter.take_result()
+        });
+        let (conversion, result) = results.find_map(|result| result).unwrap();
+        assert_eq!((conversion.procedure_index, result.unwrap()), (1, vec![1]));
     }
 }

@@ -3,6 +3,8 @@
 All figures are from `small.toml` on a 32-core AMD EPYC virtual machine with a load average of about 70, from single
 runs unless a range is given. Counts and CPU times are usable; latencies there were not, so none is quoted.
 
+[The last section](#one-scheme-with-deadlines-and-shares) describes today's scheme. It replaced the grace period, the greedy connections and the surge limiter of the earlier ones.
+
 ## Problem
 
 | Input | 0.2.0 | Now |
@@ -146,3 +148,49 @@ only a few queries, and add a `yield` to every scenario with a query. With the l
 The client's CPU time for a read fell from 4.9 to 2.0 times that of `http.client` alone, because a thread is mostly the kernel's work.
 The cost is that a gateway that stops in the middle of a response is hedged only after the attempt's timeout.
 Of the gateway's read, hyper takes 31%, formatting the watermark 10%, escaping the value 9% and parsing the JSON 8%.
+
+## One scheme, with deadlines and shares
+
+Three mechanisms had grown beside each other, and each had a cliff: [a new client](bugs/new-client-gets-zero-goodput.md) got no results, [an overload](bugs/overload-goodput-gap.md)
+began with a second without any, and HTTP had no identity. What remains is one window, a queue for each client, and a search for the window's delay.
+
+### The window
+
+| Option | Verdict |
+|---|---|
+| A target near the unloaded latency | Rejected on paper: a store that batches needs latency for its rate, and the wide layout has 100 ms and more below saturation |
+| Follow the gradient of the rate | Rejected on paper: each of n gateways sees an elasticity of 1 − 1/n, so all would grow without bound |
+| **The peak rate times a loose target**, with overtaken requests counted in that rate | Chosen. The earlier objection, that requests for a stopped shard fill it, falls with that count |
+
+Below saturation a request costs an addition and a comparison at its start, and the update of two sums at its end. The rest is paid once for each read.
+
+What failed in the simulation (`cargo test -p pavane-runtime --lib admission -- --nocapture`), whose service takes 10 ms and 100,000 requests a second:
+
+| Attempt | Failure | Now |
+|---|---|---|
+| The unloaded latency rises only at the least window | A service that slowed to 400 ms stayed near that window, and refused 83% | A latency that a smaller window does not lower is the new base |
+| A window that stays during a stall | 20,000 requests that waited for a later one never started, in a test of real processes | From one second on it grows with a time constant of 1 s |
+| The newest first only after `max_queue_delay` | With timeouts of 100 ms, 84% of the capacity: requests started just before their deadlines | Also after a quarter of the timeout |
+
+### Light clients
+
+Fair shares alone keep a light client from being refused, but it shares the leaders' queues with the flood, which the loose target fills. So beside light clients the delay shrinks until the rate falls.
+Cells are the light client's p50 in ms, and the total rate as a part of the capacity, beside three times that capacity.
+
+| The capacity with which a step's rate is compared | ±40% of noise | Rounds with 3 ms of overhead | Both |
+|---|---|---|---|
+| The highest smoothed rate | 89; 98% | 163; 98% | 183; 91% |
+| The smoothed rate 0.3 s after the congestion began | 33; 98% | 13; 72% | 12; 68% |
+| **The mean of two steps, once it has stopped growing** | 37; 98% | 40; 91% | 53; 87% |
+
+The second also refused a new client below saturation, as the surge limiter had: it took the rate of that client's ramp for the capacity.
+A light client is therefore still slower beside a flood than alone. With rounds, 90% of the rate needs rounds of ten times their overhead, and its requests are in those rounds.
+Only a priority at the leaders could separate them.
+
+### Refusals
+
+A refusal on arrival copies nothing, and its packet has 13 bytes. An HTTP request is refused only after it has waited: its client sends the next one after the answer,
+and parsing that costs nearly as much as serving it. A request behind one with a longer timeout is refused when it is reached, not at its own deadline.
+
+A deadline counts from the time at which the socket was seen readable. The time in a socket's buffer before that is unknown, which is one reason to read a flood instead of pausing it.
+Clients do not yet stop sending first attempts to gateways that refuse most of them. That will matter once a request costs a gateway less than about 40 refusals.

@@ -37,3 +37,17 @@ A leader now moves if half of its followers are faster, not most. With three ful
 one noisy follower. The successor must be no slower in any other metric.
 
 A leader that is over 20% busy never moves for balance. The cost is that a machine that returns at peak leads nothing until the load drops, or another is slow.
+
+## Gateways
+
+A client's probes compare mean latencies. A gateway that pauses for 20 ms in every 100 has a mean that is a tenth higher, and kept its traffic.
+
+| Option | Verdict |
+|---|---|
+| Count the probes that are much later at one gateway | Rejected on paper: a gateway gets about 50 probes in 2 s, and a missed batch already makes one of two copies a round later |
+| Compare the tails of all requests by gateway | Rejected on paper: it suits the load generator, but an ordinary client uses one gateway |
+| Probe when a gateway falls silent | Rejected on paper: it detects only pauses longer than a request |
+| **The gateway reports its timer lateness** | Chosen. It needs no statistics, so it works at ten requests a second, and costs no packet while it is below 4 ms |
+
+A client leaves a gateway above twice the median's lateness plus 8 ms, so at least half of them keep their traffic. It stays if its probes show that the others are slower still.
+Delay, loss and a saturated gateway remain with the probes and hedges.

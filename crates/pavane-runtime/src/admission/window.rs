@@ -21,7 +21,8 @@ const MIN_STALL_SECONDS: f64 = 0.05;
 /// requests may wait for one that has yet to start.
 const GROWTH_DELAY_FACTOR: f64 = 5.0;
 const GROWTH_SECONDS: f64 = 1.0;
-/// Longer timeouts count as this in their mean.
+/// The mean timeout counts others as these. One client's short timeouts must not close the window for all.
+const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 /// A latency above the target has no cause in the window if it keeps this fraction while the rate falls to the second.
 const INELASTIC_FRACTIONS: (f64, f64) = (0.85, 0.7);
@@ -49,7 +50,7 @@ impl Sample {
     #[inline]
     pub fn record_arrival(&mut self, cost: u64, timeout: Duration) {
         self.offered_cost += cost;
-        self.timeout_us += cost * timeout.min(MAX_TIMEOUT).as_micros() as u64;
+        self.timeout_us += cost * timeout.clamp(MIN_TIMEOUT, MAX_TIMEOUT).as_micros() as u64;
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! Shares, timeouts and the limit of connections, as clients see them.
+//! Shares, timeouts, the limit of connections and stalls, as clients see them.
 
 use std::time::{Duration, Instant};
 
@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::fixture::*;
-use crate::protocol::{open_gate, pass_gate};
+use crate::protocol::{echo, open_gate, pass_gate};
 
 const HELLO_TAG: u8 = 0;
 const TIMEOUT_TAG: u8 = 24;
@@ -109,4 +109,20 @@ pub async fn connection_beyond_the_limit_is_refused_and_displaces_no_busy_one() 
         count_responses("200 OK") + count_responses("429 Too Many"),
         responses.len()
     );
+}
+
+pub async fn node_that_pauses_repeatedly_tells_its_clients() {
+    let cluster = Cluster::start("", &[FRONT]).await;
+    let client = cluster.connect_client(FRONT).await;
+    let request = format_request("open_gate", "");
+    wait_until(async || {
+        cluster.pause_node(FRONT);
+        tokio::time::sleep(Duration::from_millis(60)).await;
+        cluster.send_signal(FRONT, rustix::process::Signal::CONT);
+        let text = String::new();
+        client.call(&echo::Request { text }).await.unwrap();
+        client.get_lateness_ms() >= 40
+            && (cluster.exchange_bytes(FRONT, &request).await).contains("Pavane-Lateness-Ms: ")
+    })
+    .await;
 }

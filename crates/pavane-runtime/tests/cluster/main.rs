@@ -59,6 +59,7 @@ fn main() {
         admission::{
             client_has_one_share_and_its_timeouts_on_both_interfaces,
             connection_beyond_the_limit_is_refused_and_displaces_no_busy_one,
+            node_that_pauses_repeatedly_tells_its_clients,
         },
         announcements::{
             idle_node_repeats_a_lost_announcement_of_its_address,

@@ -98,8 +98,10 @@ impl Connections {
         let mut limit = self.limits.slots.get_connection_limit();
         // A new connection is read before later ones can displace it.
         for _ in 0..(limit / NEW_CLIENT_DIVISOR / 4).clamp(1, MAX_ACCEPTS_PER_TURN) {
-            let max_count = limit + MAX_SURPLUS_COUNT.min(limit / 4 + 1);
-            if self.slots.len() >= max_count && !self.evict_clients(max_count, false) {
+            if self.limits.slots.surplus_count >= MAX_SURPLUS_COUNT.min(limit / 4 + 1)
+                && self.count_regular_connections() >= limit
+                && !self.evict_clients(self.slots.len(), false)
+            {
                 self.accept_time = Some(self.now + SURPLUS_RETRY_INTERVAL);
                 return;
             }

@@ -76,7 +76,7 @@ def start_cluster() -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix="cluster-", dir="/dev/shm") as name:
         directory, topology = Path(name) / "data", Path(name) / "topology.toml"
         topology.write_text("tls = false" + GROUPS + machines)
-        arguments = ["--executables", cluster.ROOT / "target/pavane/metastore/bin"]
+        arguments = ["--executables", str(cluster.ROOT / "target/pavane/metastore/bin")]
         cluster.run_pavane(
             "cluster", "init", *arguments, "--topology", topology, "--data-dir", directory
         )

@@ -219,6 +219,8 @@ impl Connections {
         let mut clients = self.list_clients(|_| true);
         let client_count = clients.len();
         let mut unused = self.list_clients(|usage| !usage.has_sent_request && !usage.is_surplus);
+        // A loaded node reads a new connection only after all the others.
+        unused.retain(|(_, client)| !client.is_read_queued);
         unused.sort_unstable_by_key(|(id, _)| {
             id.generation
                 .wrapping_sub(self.next_generation)

@@ -15,6 +15,9 @@ use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
 
+/// The number of programs with marks, each of which merges two of the first [`PROGRAM_COUNT`].
+const MARKED_COUNT: usize = 6;
+
 /// Programs with short searches, in which every mechanism acts at least twice.
 const EXTENDED_SEEDS: [u64; 14] = [
     31, 44, 61, 124, 178, 192, 238, 306, 335, 375, 378, 384, 428, 497,
@@ -46,6 +49,11 @@ fn main() -> std::io::Result<()> {
         .take(PROGRAM_COUNT)
         .chain(REGRESSION_SEEDS);
     std::fs::write(directory.join("Random.rs"), emit_programs(seeds))?;
+    let pairs = source::list_marked_pairs(list_valid_seeds(0).take(PROGRAM_COUNT), MARKED_COUNT);
+    std::fs::write(
+        directory.join("Marked.rs"),
+        source::emit_marked_batch(&pairs),
+    )?;
     std::fs::write(
         directory.join("Repaired.rs"),
         emit_programs(REPAIRED_SEEDS.into_iter()),

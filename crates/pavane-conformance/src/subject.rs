@@ -100,6 +100,26 @@ impl Subject {
         }
     }
 
+    /// Like [`Self::new`], for a program with marks whose version `number` is the program of `seed`.
+    pub fn select_version<C: Call<Response = u32>>(
+        seed: u64,
+        system: System,
+        kind: NodeKind,
+        request: C,
+        number: u16,
+    ) -> Self {
+        let version = pavane::ClusterVersion {
+            protocol: number,
+            ..system.get_version()
+        };
+        Self::new(
+            seed,
+            system.select_version(version),
+            kind.select_version(version),
+            request,
+        )
+    }
+
     /// Explores the program without faults and with each kind of fault.
     pub fn check_conformance(&self) -> Report {
         let program = generate_program(self.seed);

@@ -30,6 +30,34 @@ mod random {
     }
 }
 
+mod marked {
+    include!(concat!(env!("OUT_DIR"), "/Marked.rs"));
+
+    #[test]
+    fn each_version_conforms_to_its_own_program() {
+        let mut reports = super::list_reports(list_subjects());
+        assert_eq!(reports.len(), 12);
+        // A build has the outline of its latest version only, so the traces of version 1 have no reference.
+        for report in reports.iter_mut().step_by(2) {
+            report.trace_failure = None;
+        }
+        reports.retain(|report| report.get_failure().is_some() || report.execution_count == 0);
+        assert!(reports.is_empty(), "{reports:#?}");
+    }
+
+    #[test]
+    fn a_callee_has_two_variants() {
+        let protocol = pair_0::describe_system().protocol;
+        let names = Vec::from_iter(
+            protocol
+                .earlier_procedures
+                .iter()
+                .map(|procedure| procedure.name),
+        );
+        assert!(names.contains(&"p1"), "{names:?}");
+    }
+}
+
 mod endings {
     include!(concat!(env!("OUT_DIR"), "/Endings.rs"));
 

@@ -95,6 +95,17 @@ impl NodeKind {
         self
     }
 
+    /// Returns the kind with the parts of `version` as its latest, for [`System::select_version`].
+    #[doc(hidden)]
+    pub fn select_version(mut self, version: ClusterVersion) -> Self {
+        for program in &mut self.programs {
+            let is_selected = |part: &&PartInfo| part.procedure.versions.contains(version);
+            (program.parts, program.earlier_parts) =
+                program.list_all_parts().partition(is_selected);
+        }
+        self
+    }
+
     /// Returns whether a role has a durable field.
     pub fn has_durable_fields(&self) -> bool {
         let mut is_found = false;
@@ -186,6 +197,33 @@ impl System {
             .into_iter()
             .map(|protocol| protocol.version);
         ClusterVersion::new(numbers.fold(1, u16::max), ClusterVersion::PAVANE_NUMBER)
+    }
+
+    /// Returns the system as if `version` were its latest, which lets the checker run that version's statements.
+    /// Fields keep their latest form. The result is never freed.
+    #[doc(hidden)]
+    pub fn select_version(self, version: ClusterVersion) -> Self {
+        fn select_protocol(protocol: ProtocolInfo, version: ClusterVersion) -> ProtocolInfo {
+            let variants = protocol
+                .procedures
+                .iter()
+                .chain(protocol.earlier_procedures)
+                .copied();
+            let (selected, others): (Vec<_>, Vec<_>) =
+                variants.partition(|procedure| procedure.versions.contains(version));
+            let uses = (protocol.uses.iter()).map(|&used| select_protocol(used, version));
+            ProtocolInfo {
+                version: protocol.version.min(version.protocol),
+                procedures: selected.leak(),
+                earlier_procedures: others.leak(),
+                uses: Vec::from_iter(uses).leak(),
+                ..protocol
+            }
+        }
+        Self {
+            protocol: select_protocol(self.protocol, version),
+            ..self
+        }
     }
 
     /// Lists each variant of each procedure.

@@ -36,6 +36,10 @@ node replica { Replica, replicated ROLE }
 const CLOSE_PROCEDURE: &str = "on timer close at n0: Peer every (DELAY) \
     when (!self.is_closed && !self.records.is_empty()) { n0.{ self.is_closed = true; } }";
 
+/// Gives a program a second version, which also changes the encoding of its addresses.
+const UPGRADE_PROCEDURE: &str =
+    "#[since(2)] on upgrade record_upgrade at n0: Peer { n0.{ self.log(context, 3000, &[], 1); } }";
+
 /// Returns the contents of the `choreography!` block of `seed`.
 pub fn print_extended_program(seed: u64) -> String {
     let source = print_program(&generate_program(seed));
@@ -93,6 +97,10 @@ pub fn print_extended_program(seed: u64) -> String {
             _ if is_in_request && has_responders => lines.push(features.defer_result(line)),
             _ => lines.push(line.into()),
         }
+    }
+    if has_features && seed % 16 == 13 {
+        lines[0].insert_str(0, "#[version(2)] ");
+        lines.push(UPGRADE_PROCEDURE.into());
     }
     resolve_splits(lines.join("\n") + "\n")
 }

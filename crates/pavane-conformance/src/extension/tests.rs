@@ -116,6 +116,8 @@ fn programs_use_every_form_of_the_syntax_tree() {
     ] {
         assert!(forms.contains(form), "`{form}` is not among {forms:?}");
     }
+    // `use requests` only moves the struct of a request to another crate. No projection reads it.
+    assert!(forms.remove("Choreography.request_module = Some"));
     for source in SHARED_SOURCES {
         for item in syn::parse_file(source).unwrap().items {
             if let Item::Macro(item) = item {

@@ -1,10 +1,12 @@
 //! From a seed to Rust source. The build script includes this module too, for the quick tests.
 
 mod generate;
+mod marked;
 mod planted_bug;
 mod print;
 
 pub use generate::{generate_program, resolve_splits};
+pub use marked::{emit_marked_batch, list_marked_pairs};
 pub use planted_bug::PlantedBug;
 pub use print::print_program;
 

@@ -324,24 +324,29 @@ mod tests {
             }),
             any::<String>().prop_map(Packet::Rejection),
             any::<u64>().prop_map(|term| Packet::Leader { term }),
-            any::<(u64, Vec<u64>)>().prop_map(|(counter, indices)| {
-                let member = pavane_core::Member::from_node(1);
-                Packet::Message(Header {
-                    sender: member,
-                    receiver: member,
-                    part: pavane_core::PartId(1),
-                    frame: pavane_core::FrameId {
-                        version: Default::default(),
-                        origin: member,
-                        nonce: 1,
-                        counter,
-                        path: 0,
-                    },
-                    point: 0,
-                    iteration: pavane_core::Iteration(indices.into()),
-                    delivery: pavane_core::Delivery::Once,
-                })
-            }),
+            (0..1_u64 << 45, 1..3_u16, any::<Vec<u64>>()).prop_map(
+                |(counter, protocol, indices)| {
+                    let member = pavane_core::Member::from_node(1);
+                    Packet::Message(Header {
+                        sender: member,
+                        receiver: member,
+                        part: pavane_core::PartId(1),
+                        frame: pavane_core::FrameId {
+                            version: pavane_core::ClusterVersion {
+                                protocol,
+                                pavane: 1,
+                            },
+                            origin: member,
+                            nonce: 1,
+                            counter,
+                            path: 0,
+                        },
+                        point: 0,
+                        iteration: pavane_core::Iteration(indices.into()),
+                        delivery: pavane_core::Delivery::Once,
+                    })
+                }
+            ),
         ];
         (packet, any::<Vec<u8>>())
     }

@@ -49,7 +49,7 @@ impl Contents {
     fn prefetch_payload(&self, payload: &Payload, prefetch: &mut KeyPrefetch) {
         (self.outcomes.queue).prefetch_bucket(payload.get_request_key(), &mut prefetch.lines);
         for entry in payload.iter_writes().map_while(Result::ok) {
-            prefetch.add_key(entry.key);
+            prefetch.add_write(entry.key, entry.value.len());
         }
     }
 

@@ -4,7 +4,7 @@
 //! own header. See journal/store-memory-layout.md.
 
 use crate::Entry;
-use pavane::{PrefetchBatch, prefetch_range};
+use pavane::PrefetchBatch;
 
 /// The version, the length of the key, and a byte that is the phase times `SLOT_STEP_BYTES` plus the
 /// length of the padding after the value.
@@ -24,6 +24,7 @@ const MAX_SMALL_SLOT_BYTES: usize = 128;
 const SMALL_STEP_BYTES: usize = SLOT_STEP_BYTES / 2;
 /// The classes that the smaller step adds.
 const EXTRA_CLASS_COUNT: usize = MAX_SMALL_SLOT_BYTES / SLOT_STEP_BYTES;
+const CLASS_COUNT: usize = MAX_SLOT_BYTES / SLOT_STEP_BYTES + EXTRA_CLASS_COUNT + 1;
 
 #[inline]
 const fn get_slot_bytes(class: u8) -> usize {
@@ -133,16 +134,17 @@ pub struct Arena {
     classes: Vec<Class>,
 }
 
-/// Returns the class of the slots that fit `entry`, and the bytes that it takes.
+/// By class, how many of the newest free slots have been prefetched.
+pub type FreeListDepths = [u8; CLASS_COUNT];
+
+/// Returns the class of the slots that fit `length` bytes, including the header.
 #[inline]
-fn classify_entry(entry: Entry) -> (u8, usize) {
-    let length = HEADER_BYTES + entry.count_bytes();
-    let class = match length {
+fn classify_length(length: usize) -> u8 {
+    match length {
         ..=MAX_SMALL_SLOT_BYTES => length.div_ceil(SMALL_STEP_BYTES) as u8,
         _ if length > MAX_SLOT_BYTES => LARGE_CLASS,
         _ => (length.div_ceil(SLOT_STEP_BYTES) + EXTRA_CLASS_COUNT) as u8,
-    };
-    (class, length)
+    }
 }
 
 impl Arena {
@@ -199,6 +201,27 @@ impl Arena {
         batch.start_loads();
     }
 
+    /// Adds the free slot that an entry of `entry_bytes` takes after the earlier ones of `depths`, unless
+    /// another slot is freed first.
+    #[inline]
+    pub fn prefetch_free_slot(
+        &self,
+        entry_bytes: usize,
+        depths: &mut FreeListDepths,
+        batch: &mut PrefetchBatch,
+    ) {
+        let class_index = classify_length(HEADER_BYTES + entry_bytes);
+        let depth = &mut depths[usize::from(class_index)];
+        if let Some(class) = self.classes.get(usize::from(class_index))
+            && let Some(&index) = class.free_indices.iter().nth_back((*depth).into())
+            && index < class.slot_count
+        {
+            let slot = self.get_slot(Handle::new(class_index, index));
+            batch.add_range(slot.as_ptr(), slot.len());
+        }
+        *depth = depth.saturating_add(1);
+    }
+
     /// Starts to load the first bytes of each slot, which hold most keys.
     pub fn prefetch_keys(&self, handles: &[Handle]) {
         self.prefetch_slots(handles, 64, &mut PrefetchBatch::default());
@@ -232,7 +255,8 @@ impl Arena {
     /// Stores `entry`, in the slot of `previous` if that has the right size.
     #[inline]
     pub fn store_entry(&mut self, entry: Entry, phase: u8, previous: Option<Handle>) -> Handle {
-        let (class, length) = classify_entry(entry);
+        let length = HEADER_BYTES + entry.count_bytes();
+        let class = classify_length(length);
         let is_reusable = |handle: &Handle| handle.class == class && class != LARGE_CLASS;
         let handle = previous
             .filter(is_reusable)
@@ -268,14 +292,6 @@ impl Arena {
         }
         if class_index == LARGE_CLASS {
             class.pages[page_index] = vec![0; length].into();
-        } else if let Some(&index) = class
-            .free_indices
-            .last()
-            .filter(|&&index| index < class.slot_count)
-        {
-            // The next entry of this class takes that slot, unless another is freed first.
-            let slot = self.get_slot(Handle::new(class_index, index));
-            prefetch_range(slot.as_ptr(), slot.len());
         }
         handle
     }
@@ -347,12 +363,7 @@ mod tests {
 
     #[test]
     fn consecutive_slots_fill_each_page_before_the_next() {
-        for class in [
-            LARGE_CLASS,
-            2,
-            17,
-            classify_entry(Entry::create_absent(&[0; 2030])).0,
-        ] {
+        for class in [LARGE_CLASS, 2, 17, classify_length(MAX_SLOT_BYTES)] {
             let (mut page_index, mut slot_index) = (0, 0);
             for handle in (0..40_000).map(|index| Handle::new(class, index)) {
                 let (actual_index, offset, slot_count) = handle.locate_slot();

@@ -2,7 +2,7 @@
 
 use crate::Entry;
 use crate::Key;
-use crate::arena::{Arena, Handle};
+use crate::arena::{Arena, FreeListDepths, Handle};
 use crate::index_builder::IndexBuilder;
 use crate::key_index::KeyIndex;
 use crate::partition::{PARTITION_COUNT, Partition, get_partition_index};
@@ -61,9 +61,18 @@ pub struct KeyPrefetch<'a> {
     pub lines: PrefetchBatch,
     hashes: [u64; PREFETCH_KEY_COUNT],
     key_count: usize,
+    free_list_depths: FreeListDepths,
 }
 
 impl KeyPrefetch<'_> {
+    /// Like [`Self::add_key`], and also loads the slot that a value of another size class takes.
+    #[inline]
+    pub fn add_write(&mut self, key: &[u8], value_bytes: usize) {
+        let depths = &mut self.free_list_depths;
+        (self.table.arena).prefetch_free_slot(key.len() + value_bytes, depths, &mut self.lines);
+        self.add_key(key);
+    }
+
     #[inline]
     pub fn add_key(&mut self, key: &[u8]) {
         if self.table.is_queuing {
@@ -136,6 +145,7 @@ impl KeyTable {
             lines: PrefetchBatch::default(),
             hashes: [0; PREFETCH_KEY_COUNT],
             key_count: 0,
+            free_list_depths: [0; _],
         }
     }
 

@@ -156,7 +156,13 @@ pub struct Prefetch<'a> {
 }
 
 impl Prefetch<'_> {
-    /// Adds a read or a write of `key`.
+    /// Adds a write of `value_bytes` to `key`.
+    #[inline]
+    pub fn add_write(&mut self, key: &[u8], value_bytes: usize) {
+        self.keys.add_write(key, value_bytes);
+    }
+
+    /// Adds a read of `key`.
     #[inline]
     pub fn add_key(&mut self, key: &[u8]) {
         self.keys.add_key(key);

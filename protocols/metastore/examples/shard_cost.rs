@@ -1,8 +1,8 @@
-//! Runs two groups of three replicas, the sequencer and four gateways on one thread without I/O, under the
+//! Runs two groups of three replicas, the sequencer and some gateways on one thread without I/O, under the
 //! reference mix. It prints the time of each role for a commit with its three reads.
 //!
 //! ```text
-//! cargo run --release -p metastore --example shard_cost -- [KEY_COUNT [COMMITS_PER_ROUND [COMMIT_COUNT]]]
+//! cargo run --release -p metastore --example shard_cost -- [KEY_COUNT [COMMITS_PER_ROUND [COMMIT_COUNT [GATEWAY_COUNT]]]]
 //! valgrind --tool=callgrind --toggle-collect='*run_leader' target/release/examples/shard_cost 20000 400 40000
 //! ```
 
@@ -21,7 +21,6 @@ static ALLOCATOR: pavane::runtime::Allocator = pavane::runtime::Allocator;
 
 const GROUP_COUNT: usize = 2;
 const REPLICA_COUNT: usize = 3;
-const GATEWAY_COUNT: usize = 4;
 const FIRST_GATEWAY: usize = (GROUP_COUNT + 1) * REPLICA_COUNT;
 const READ_TOKEN: u64 = 0;
 const CLIENT_COUNT: u64 = 10_000;
@@ -42,10 +41,10 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn start() -> Self {
+    fn start(gateway_count: usize) -> Self {
         let mut groups = vec![(nodes::shard(), REPLICA_COUNT); GROUP_COUNT];
         groups.push((nodes::sequencer(), REPLICA_COUNT));
-        groups.extend(vec![(nodes::gateway(), 1); GATEWAY_COUNT]);
+        groups.extend(vec![(nodes::gateway(), 1); gateway_count]);
         let sizes = Vec::from_iter(groups.iter().map(|(kind, size)| (kind.name, *size)));
         let membership = Arc::new(Membership::new(&describe_system(), &sizes).unwrap());
         let kinds = groups.iter().flat_map(|(kind, size)| vec![kind; *size]);
@@ -158,7 +157,7 @@ impl Cluster {
         self.now += ROUND_INTERVAL;
         let (start_time, mut shares) = (
             Instant::now(),
-            requests.chunks(requests.len() / GATEWAY_COUNT + 1),
+            requests.chunks(requests.len() / (self.nodes.len() - FIRST_GATEWAY) + 1),
         );
         for node_index in FIRST_GATEWAY..self.nodes.len() {
             self.run_turn(node_index, shares.next().unwrap_or_default());
@@ -292,11 +291,11 @@ fn main() {
     let mut arguments = std::env::args()
         .skip(1)
         .map(|text| text.parse().expect("an argument is a count"));
-    let [key_count, round_length, commit_count] =
-        [1_000_000, 400, 600_000].map(|default: usize| arguments.next().unwrap_or(default));
+    let [key_count, round_length, commit_count, gateway_count] =
+        [1_000_000, 400, 600_000, 4].map(|default: usize| arguments.next().unwrap_or(default));
     pavane::runtime::disable_huge_pages();
     pavane::runtime::Allocator::delay_purging();
-    let cluster = &mut Cluster::start();
+    let cluster = &mut Cluster::start(gateway_count);
     let mut load = Load {
         random: ChaCha8Rng::seed_from_u64(1),
         versions: vec![None; key_count],

@@ -5,6 +5,7 @@
 
 use crate::locks::{Lock, PrepareSequenceNumber, Rank};
 use hashbrown::{HashTable, hash_table::Entry};
+use pavane::PrefetchBatch;
 use pavane::borsh::{BorshDeserialize, BorshSerialize};
 use sequencer::TransactionId;
 use smallvec::SmallVec;
@@ -61,6 +62,22 @@ impl Claims {
     #[inline]
     pub fn find_holder(&self, id: TransactionId) -> Option<&Holder> {
         self.holders.find(hash_id(id), |holder| holder.id == id)
+    }
+
+    /// Starts to load what the removal of the holders `ids` touches.
+    pub fn prefetch_holders(&self, ids: impl Iterator<Item = TransactionId> + Clone) {
+        fn add_element<T>(table: &HashTable<T>, hash: u64, batch: &mut PrefetchBatch) {
+            // The search reads only the table's tags.
+            (table.find(hash, |_| true).into_iter()).for_each(|element| batch.add_value(element));
+        }
+        let batch = &mut PrefetchBatch::default();
+        (ids.clone()).for_each(|id| add_element(&self.holders, hash_id(id), batch));
+        batch.start_loads();
+        for holder in ids.filter_map(|id| self.find_holder(id)) {
+            (holder.locks.iter())
+                .for_each(|&lock| add_element(&self.locks, hash_lock(lock), batch));
+        }
+        batch.start_loads();
     }
 
     /// No holder has the id of `holder`.

@@ -273,6 +273,12 @@ impl Locks {
         self.weight
     }
 
+    /// Overlaps the cache misses of [`Self::release_locks`] for `decisions`.
+    pub(crate) fn prefetch_decisions(&self, decisions: &[sequencer::Decision]) {
+        self.claims
+            .prefetch_holders(decisions.iter().map(|decision| decision.id));
+    }
+
     pub(crate) fn release_locks(
         &mut self,
         id: TransactionId,

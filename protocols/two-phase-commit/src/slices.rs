@@ -111,6 +111,7 @@ impl Participant {
                     if index % PREFETCH_DECISION_COUNT == 0 {
                         let end = slice.decisions.len().min(index + PREFETCH_DECISION_COUNT);
                         self.store.prefetch_decisions(&slice.decisions[index..end]);
+                        self.locks.prefetch_decisions(&slice.decisions[index..end]);
                     }
                     self.apply_decision(decision, budget, context);
                 } else {

@@ -50,6 +50,30 @@ those members, which takes them out of the class, and starts again. A search cou
 permutation of the unpinned members: the next step of the explored state has exposed none of them, so it commutes with that permutation. The initial state need not be symmetric. There are at most as many
 restarts as members, and a class of fewer than four is dropped. A violation is a concrete schedule, and is kept from any of these searches.
 
+## `request-ids` and `unused-nonces`
+
+A node without channels compares the ids of instances only for equality, so two assignments of distinct ids have the same executions. A scenario's request starts at most one instance in an execution, whichever
+node or process takes it, so its position among the requests of its procedure is distinct from all others. A retry of the continuation can start several, and takes a counter that begins above those positions. A procedure that
+is also spawned keeps the counter.
+
+A boot nonce must differ only from those that something has kept: the id of an instance, a value that code has read, a message to the node itself, or a host call. The state records whether that has happened since the
+start, and a restart counts only then. The count must have no other reader, so this excludes replicated roles, limits for each node, old or proven disks, mapped recoveries, channels, repeated starts, clock drift and variants.
+
+## `step-memo`
+
+A step is a function of the node's header, its input, the roles that it accesses, and what a shared borrow of the port returns. The node reports the roles that had an input, and the replicated role if it was borrowed
+mutably. The *view* of the port has the result of each getter, which a test enforces. Any step also tests that it has not changed the indexed conditions of other roles, so a step of the replicated role
+depends on each role with such a condition that reads the port. A restart is a function of the header and the disk, apart from its crash points.
+
+An entry is stored only without a violation and without an exposed member, under the set of tracked members. It serves after a second execution has agreed. One later use in 64 runs again, and every use in a debug build;
+a difference makes the result incomplete.
+
+## `idle-collector`
+
+The collector ends a durable frame that nothing can reach. Projection guarantees that a name which waits for a message gets it, with these exceptions: a `?`, a guard, a member's `return`, an interrupted region, and a
+join that needs more replies than it has members. The compiler marks each procedure with one of them. If no durable procedure has the mark or a key, and no node can fail or lose its disk, each waiting frame is reached from a
+running one or from a message, and a sweep finds nothing. The conformance tests require the mark on every random program that the reference semantics can block.
+
 ## `dead-messages`
 
 A message whose frame has ended, or has moved past its receive, is removed. The frame of a durable
@@ -225,6 +249,44 @@ constraints together; that is a multicover problem, solved by backtracking with 
 A constraint that needs every candidate filters their sets and disappears, as does one that always
 holds. Replies that mention an anonymous member are pooled or enumerated.
 
+### Counted replies
+
+A step that ends a map gather gets the senders only through its `Replies`. That type records each call which returns a member or depends on their order, and each encoding of it. Closures cannot keep state between
+values, since the harness rejects interior mutability there. A step with neither record therefore has the same result for all senders of one multiset of values.
+
+The search runs each multiset that the holders can supply, with arbitrary senders, in *every* waiting state of the actor's set. Multisets with equal moves in all of them form a class. A class is covered by ranges: a total, the allowed
+values and a minimum of each. A member holds one reply, so "*total* members held an allowed value, and *minimum* held each value" is satisfiable exactly if some multiset of the range was available. Each range lies within its class, and each
+multiset of the class has a subset in a range, whose constraint is weaker. If any step has a record, or leaves the gather open, the senders are pooled or enumerated.
+
+### Inert steps
+
+A step is *inert* if it sends and emits nothing, keeps all fields, and only removes whole instances or deposed leaders from its node. Its source simulates its target by never running them, and has at least its messages and budgets.
+So the step is omitted, and only its coverage is recorded. The simulation fails where a waiting frame is observable, and each such case is excluded:
+
+| A waiting frame | Condition |
+|---|---|
+| Holds a permit or a key, or calls with a key | Not inert |
+| Counts toward the `limit` of a timer or condition | Not inert |
+| Counts toward the `limit` of a request | Assumed not to matter. The first `Overloaded` refusal starts the search again without that |
+| Takes a message that would start its part again | Not inert if the part can start by a message |
+| Has a request that a crash ends | Not inert if a monitor reads that request |
+| Counts toward `frame_limit`, or is on an old disk, in a channel or on a log | The reduction is off |
+
+A restart is inert under the same conditions, and the assumption that no code or property reads a nonce or a term. The first read starts the search again.
+
+### Separate leaders
+
+A deposed leader sends nothing. A message that it takes could have stayed undelivered, and a request that it ends is either unobserved or can end in the same way by a broken connection; otherwise the reduction is off. So the other
+nodes have the same executions if each deposed leader stops at once, and the search does that. It records their first states.
+
+Afterwards, each of those states takes every sequence of its own actions within their budgets, and of all messages that the search has interned for its node. The search renames the members that the setup has not
+distinguished, so the messages are closed under those renamings. A sequence has at most one message for each receive of each instance, as every execution has. That includes all real runs of a deposed leader. If none
+fails or reaches a new `sometimes` property, the pass stands. Otherwise, or after too many steps, the search runs again with the deposed leaders in its states, so no false violation is reported.
+
+### Spent budgets
+
+A budget only disables steps, so a state that has spent at most as much of each, and includes another's sets, has all of its executions.
+
 ### Held messages
 
 A step that would be local except for one message keeps that message like a reply, if it also replies to a gather or its
@@ -330,8 +392,10 @@ with the most messages, so it is a lower bound with a witness.
 
 The differential tests expand every search state into concrete states and require exactly those of an
 unreduced search, with the same verdict and `sometimes` properties. Each random protocol runs with all
-reductions, and with one of their 4,096 subsets on two threads with a tiny cache. Twelve planted defects
-must each be detected. `decoupled::compare_with_reference` makes the same comparison for any scenario;
+reductions, and with one of their 4,096 subsets on two threads with a tiny cache. Each planted defect
+must be detected. A second family runs on real nodes, where a seed selects the requests, the faults and the local functions. It covers counted replies, inert steps, separate leaders and
+the reductions of ids, and compares the tuples of all nodes' fields with the least budgets that reach them.
+ `decoupled::compare_with_reference` makes the same comparison for any scenario;
 the log, two-phase commit, the lease and the whole store have such tests. Those of the log cover
 collected backups, and the checker's `shapes` tests cover held messages; the random protocols lack both.
 

@@ -119,6 +119,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     has_several_names: true,
     callees: &[],
     has_only_plain_receives: false,
+    can_leave_names_waiting: true,
     first_points: &[],
     sites: &[SiteInfo {
         kind: SiteKind::Statement,

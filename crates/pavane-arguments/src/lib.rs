@@ -90,6 +90,24 @@ pub enum Reduction {
     OptionalEnds,
     /// Every earlier disk in one decoupled configuration.
     CollectedBackups,
+    /// Permutations of the nodes of an `ordered` family whose indices no code reads.
+    IndexedSymmetry,
+    /// The check of deposed leaders outside decoupled search.
+    SeparateLeaders,
+    /// Quorums as constraints for gathers without a join.
+    CountedReplies,
+    /// The omission of steps that only end frames.
+    InertSteps,
+    /// The inclusion test between decoupled states with different spent budgets.
+    SpentBudgets,
+    /// Instances that are numbered by their request.
+    RequestIds,
+    /// Restarts that keep an unused boot nonce.
+    UnusedNonces,
+    /// The static decision that the collector has no work.
+    IdleCollector,
+    /// The reuse of a step for equal states of its roles, and of a restart for an equal disk.
+    StepMemo,
 }
 
 /// The flags of `pavane check`.

@@ -13,7 +13,7 @@ use crate::search::CheckpointOptions;
 use crate::transitions::{Cause, MessageId, StateId, Transition, Transitions};
 
 const MAGIC: [u8; 8] = *b"pavaneck";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 /// A large file leaves this much of its file system free, for the results and traces of all searches.
 const RESERVED_BYTES: u64 = 512 << 20;

@@ -5,10 +5,12 @@
 //! sends the client's next one. Every method is a pure function.
 
 mod frames;
+mod timers;
 
 use std::time::Duration;
 
 pub use self::frames::{Content, ContentPart, FrameTimers, Keepalives, MessageAddress};
+pub use self::timers::{ArmedTimers, InterruptibleFrame, NodeTimers, TimerInfo, TimerKind};
 use crate::violation::Violation;
 
 /// The number of budgets that can have a limit above zero. They come first in [`Layout::budgets`].
@@ -74,6 +76,8 @@ pub struct NodeLayout {
     pub group: usize,
     /// Nodes of one class are interchangeable. `None` excludes the node from symmetry.
     pub symmetry_class: Option<usize>,
+    /// The class of a node of an `ordered` family, which holds only while no code reads its index.
+    pub indexed_class: Option<usize>,
 }
 
 /// A limit on the number of steps of one kind in an execution.
@@ -170,93 +174,6 @@ pub struct ActionInfo {
     pub gather: Option<u64>,
 }
 
-/// When the action of a [`TimerInfo`] happens on a cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TimerKind {
-    /// A periodic procedure starts.
-    Periodic,
-    /// A condition procedure starts: at once, but no sooner than its interval after the previous start.
-    Condition,
-    /// A role sends its unacknowledged durable messages again.
-    Retransmission,
-    /// A `Timer`, or one key of a `Timers`, expires.
-    Field,
-    /// A timeout of a frame expires.
-    Timeout,
-    /// A `sleep` ends.
-    Sleep,
-    /// A frame that has had no step and no keepalive gives up.
-    Abandonment,
-}
-
-/// An action that waits for a deadline.
-#[derive(Clone, Copy, Debug)]
-pub struct TimerInfo {
-    /// An index into [`StateInfo::actions`].
-    pub action: usize,
-    /// Identifies the timer in all states of its node.
-    pub key: u64,
-    /// Like `key`, but equal for frames that differ only in the ids of their instances.
-    pub class: u64,
-    /// What sets the deadline.
-    pub kind: TimerKind,
-    /// The period, or the duration with which the timer was armed, if each node has its rank.
-    pub duration: Duration,
-    /// The same if no node has a rank.
-    pub unranked_duration: Duration,
-}
-
-impl TimerInfo {
-    /// Is set in the key of a timer that is cancelled in each state without its action.
-    pub const FRAME_BIT: u64 = 1 << 63;
-    /// Stands for a duration that the machine does not know. A search that meets it is incomplete.
-    pub const UNKNOWN_DURATION: Duration = Duration::from_nanos(u64::MAX - 1);
-}
-
-/// The timers whose deadlines a step sets.
-#[derive(Clone, Debug, Default)]
-pub struct ArmedTimers {
-    /// The key and the range of durations of each that it starts.
-    pub started: Vec<(u64, [Duration; 2])>,
-    /// The key of each that gets the deadline of another one, and the key of that.
-    pub moved: Vec<[u64; 2]>,
-}
-
-/// A durable frame that the interruption of a `within` or `scope` would leave to the collector.
-#[derive(Clone, Debug)]
-pub struct InterruptibleFrame {
-    /// The hash of its id.
-    pub id: u64,
-    /// The elements of [`NodeTimers::interruptions`] of which one explains it.
-    pub interruptions: Vec<u64>,
-    /// Like an element of [`StateInfo::frames`].
-    pub description: String,
-}
-
-/// The timers of one state of one node.
-#[derive(Clone, Debug, Default)]
-pub struct NodeTimers {
-    /// Those that can fire.
-    pub timers: Vec<TimerInfo>,
-    /// The hashes of the ids of [`StateInfo::frames`].
-    pub frames: Vec<u64>,
-    /// The further frames that must not remain, unless an interruption explains them.
-    pub interruptible_frames: Vec<InterruptibleFrame>,
-    /// The indices of the actions that start a procedure which the scenario omits.
-    pub omitted_actions: Vec<usize>,
-    /// The hashes of each execution of a region that this node has interrupted.
-    pub interruptions: Vec<u64>,
-    /// For each name that this node has bound as a member of a group, a hash that counts as an interruption
-    /// if one of the others does.
-    pub bindings: Vec<(u64, Vec<u64>)>,
-    /// Whether a frame is inside a loop, and so sends keepalives.
-    pub has_loop: bool,
-    /// Whether a request, or a frame that must end, waits without a deadline of its own or in a loop.
-    pub has_unbounded_wait: bool,
-    /// What decides when the node reclaims frames and messages.
-    pub reclamation: FrameTimers,
-}
-
 /// What the engines need to know about one state of one node.
 #[derive(Clone, Debug, Default)]
 pub struct StateInfo {
@@ -344,6 +261,8 @@ pub enum NodeInput<'a> {
 pub struct Outcome {
     /// The next state of the node.
     pub state: Vec<u8>,
+    /// The lengths of the parts with which `state` ends, if the machine has such parts.
+    pub segment_lengths: pavane_core::SegmentLengths,
     /// The messages that the step sent.
     pub messages: Vec<Vec<u8>>,
     /// The events that the observer reads, in order.
@@ -355,6 +274,9 @@ pub struct Outcome {
     /// The step only stored a reply in the gather [`MessageInfo::gather`]. It commutes with every
     /// step of the node that belongs to another gather or to none, and with other partial steps.
     pub is_partial: bool,
+    /// Whether the outcome can depend on who sent the replies of a map gather. An outcome that
+    /// [`Self::is_partial`] stores them in any case.
+    pub reads_senders: bool,
     /// The placements under which a node without faults never has this outcome.
     pub excluded_placements: PlacementMask,
     /// The coverage sites that the step reached.
@@ -363,6 +285,27 @@ pub struct Outcome {
     pub notes: Vec<String>,
     /// What each frame did, if the machine traces that.
     pub activities: Vec<pavane_core::Activity>,
+}
+
+/// The means by which a step can tell that a frame has ended or that its node has restarted.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
+pub struct ObservedFeatures {
+    /// Code has read its boot nonce, its recovery or its term.
+    pub has_nonces: bool,
+    /// A request was refused as overloaded, as at the `limit` of its procedure.
+    pub has_limits: bool,
+}
+
+impl ObservedFeatures {
+    /// Returns the features of both.
+    pub fn unite(self, other: Self) -> Self {
+        Self {
+            has_nonces: self.has_nonces || other.has_nonces,
+            has_limits: self.has_limits || other.has_limits,
+        }
+    }
 }
 
 /// The result of showing one event to the observer.
@@ -515,6 +458,44 @@ pub trait Machine: Send + Sync {
     /// after a fixed number of replies, sees only their join, and ignores them at a timeout. Every
     /// reply but the last must be [`Outcome::is_partial`].
     fn remove_sender(&self, _reply: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Returns `reply` with the node `sender` as its sender, or else its receiver, if it replies to a gather
+    /// without a join. Only an outcome that [`Outcome::reads_senders`] can tell those apart.
+    fn replace_sender(&self, _reply: &[u8], _sender: Option<usize>) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Returns what the steps so far have observed. It only grows.
+    fn get_observed_features(&self) -> ObservedFeatures {
+        ObservedFeatures::default()
+    }
+
+    /// Whether `source` can take every sequence of steps that `target`, its successor, can take, with the
+    /// same messages, events, views and violations. It assumes that no step observes more than `features`.
+    fn can_simulate(
+        &self,
+        _node: usize,
+        _source: &[u8],
+        _target: &[u8],
+        _features: ObservedFeatures,
+    ) -> bool {
+        false
+    }
+
+    /// Returns `state` after each of its deposed leaders has stopped, and their states. Those can only fail, and
+    /// the last action of each stops it. Returns `None` if there is none, or if a client can observe one.
+    fn split_deposed_leaders(
+        &self,
+        _node: usize,
+        _state: &[u8],
+    ) -> Option<(Vec<u8>, Vec<Vec<u8>>)> {
+        None
+    }
+
+    /// Returns a key of which one deposed leader takes at most one message in an execution, if there is one.
+    fn identify_delivery(&self, _message: &[u8]) -> Option<u128> {
         None
     }
 

@@ -29,6 +29,8 @@ pub struct Reductions {
     pub hashing: bool,
     /// Identifies states that differ by a permutation of interchangeable nodes.
     pub symmetry: bool,
+    /// Extends `symmetry` to the nodes of `ordered` families whose indices no code reads.
+    pub indexed_symmetry: bool,
     /// Removes messages that no destination can ever receive.
     pub dead_messages: bool,
     /// Takes a silent step only together with the next visible step of its node.
@@ -59,6 +61,22 @@ pub struct Reductions {
     pub collected_backups: bool,
     /// Treats each group of replicas as one member of a decoupled state, if there are several.
     pub merged_groups: bool,
+    /// Like `counted_quorums`, for a gather without a join whose result does not depend on the senders.
+    pub counted_replies: bool,
+    /// Omits from decoupled search the steps that only end frames or deposed leaders.
+    pub inert_steps: bool,
+    /// Omits deposed leaders from decoupled search, if no order of the messages that it has seen makes one fail.
+    pub separate_leaders: bool,
+    /// Drops a decoupled state that one with fewer spent budgets includes. It needs `subsumption`.
+    pub spent_budgets: bool,
+    /// Numbers an instance by its request, and not by the order of arrival.
+    pub request_ids: bool,
+    /// Lets a restart keep a boot nonce that nothing has used.
+    pub unused_nonces: bool,
+    /// Reuses a step in each state with the same states of the roles that it accesses, and a restart for each equal disk.
+    pub step_memo: bool,
+    /// Skips the search for work of the collector if no durable procedure can leave a name waiting.
+    pub idle_collector: bool,
 }
 
 impl Reductions {
@@ -86,6 +104,15 @@ impl Reductions {
             optional_ends: is_on,
             collected_backups: is_on,
             merged_groups: is_on,
+            step_memo: is_on,
+            indexed_symmetry: is_on,
+            separate_leaders: is_on,
+            counted_replies: is_on,
+            inert_steps: is_on,
+            spent_budgets: is_on,
+            request_ids: is_on,
+            unused_nonces: is_on,
+            idle_collector: is_on,
         }
     }
 }

@@ -522,6 +522,20 @@ impl Procedure {
         };
         !self.has_loops && self.regions.is_empty() && self.actions.iter().all(is_plain)
     }
+
+    /// Returns the field of `ProcedureInfo` with this name.
+    pub fn can_leave_names_waiting(&self) -> bool {
+        let can_omit_message = |action: &Action| match &action.kind {
+            ActionKind::Send { is_optional, .. } => *is_optional,
+            ActionKind::Receive { guard, .. } => guard.is_some(),
+            // The last member's reply ends any other gather.
+            ActionKind::Gather {
+                message, timeout, ..
+            } => self[*message].kind == MessageKind::Reply { is_join: true } && timeout.is_none(),
+            _ => false,
+        };
+        self.has_returns || !self.regions.is_empty() || self.actions.iter().any(can_omit_message)
+    }
 }
 
 impl ActionKind {

@@ -178,6 +178,10 @@ impl Comparison<'_> {
             Completion::Whole
         };
         let base = &self.subject.scenario;
+        let machine = SystemMachine::new(&self.subject.system, base, &[])?;
+        if self.program.is_durable && behaviours.can_block && machine.is_collector_idle() {
+            return Err("the program can block, but the checker assumes an idle collector".into());
+        }
         let exploration = self.compare_executions("no fault", base, completion)?;
         self.compare_simulations(completion)?;
         self.compare_concurrent_requests(completion)?;

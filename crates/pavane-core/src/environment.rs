@@ -102,6 +102,8 @@ pub struct Observations {
     pub option_counts: Vec<usize>,
     /// The number of further sequences of choices that this one represents under [`crate::MemberClasses`].
     pub omitted_choice_count: u64,
+    /// Whether a role has borrowed the replicated role mutably.
+    pub has_port_access: bool,
     /// Whether a gather stored a reply, and its predicate would have ended it with fewer replies.
     pub has_ordered_reply: bool,
     /// The `Debug` text of each emitted event.
@@ -182,6 +184,8 @@ pub(crate) struct Environment {
     pub disk: Option<Box<dyn Disk>>,
     pub entry_reads: EntryReads,
     pub is_voting: Option<bool>,
+    /// Set by `Context::get_port`.
+    pub has_read_port: std::cell::Cell<bool>,
     pub member_classes: crate::MemberClasses,
     pub interruption: Option<&'static str>,
     /// The last `Output::Watermark` that the node has returned.
@@ -246,6 +250,7 @@ impl Environment {
             disk: None,
             entry_reads: EntryReads::default(),
             is_voting: None,
+            has_read_port: false.into(),
             member_classes: Default::default(),
             interruption: None,
             protocol_name: "",

@@ -20,10 +20,13 @@ const SUBSET_LIMIT: usize = 1 << 14;
 struct Exposure {
     tracked_ids: u128,
     exposed_ids: u128,
+    /// Whether code has read the senders of [`crate::Replies`], if the checker tracks that.
+    has_read_senders: Option<bool>,
 }
 
 thread_local! {
-    static EXPOSURE: Cell<Exposure> = const { Cell::new(Exposure { tracked_ids: 0, exposed_ids: 0 }) };
+    static EXPOSURE: Cell<Exposure> = const { Cell::new(Exposure { tracked_ids: 0, exposed_ids: 0, has_read_senders: None }) };
+    static HAS_ENCODED_SENDERS: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The codec of each type of event that a checked node has emitted, by the name of the type.
@@ -49,9 +52,57 @@ pub(crate) fn register_event_type<T: Data>() {
 pub fn track_exposure(tracked_ids: u128) -> u128 {
     let exposure = Exposure {
         tracked_ids,
-        exposed_ids: 0,
+        ..Exposure::default()
     };
     EXPOSURE.replace(exposure).exposed_ids
+}
+
+/// How a step has used the senders of [`crate::Replies`]. If it has not, other senders of the same values
+/// have the same effect.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SenderUses {
+    /// Whether local code has read a sender, or a result that depends on the order of the senders.
+    pub is_read: bool,
+    /// Whether a sender is in an encoding, such as that of a frame.
+    pub is_encoded: bool,
+}
+
+/// Returns the uses on this thread since the last call, and records further ones if `is_tracking`.
+pub fn track_senders(is_tracking: bool) -> SenderUses {
+    let previous = EXPOSURE.replace(Exposure {
+        has_read_senders: is_tracking.then_some(false),
+        ..EXPOSURE.get()
+    });
+    SenderUses {
+        is_read: previous.has_read_senders == Some(true),
+        is_encoded: HAS_ENCODED_SENDERS.take(),
+    }
+}
+
+/// Records that the caller's result can depend on the senders of replies, unless `is_independent`.
+#[inline]
+pub(crate) fn expose_senders(is_independent: impl FnOnce() -> bool) {
+    if EXPOSURE.get().has_read_senders == Some(false) && !hide_exposure(is_independent) {
+        EXPOSURE.set(Exposure {
+            has_read_senders: Some(true),
+            ..EXPOSURE.get()
+        });
+    }
+}
+
+#[inline]
+pub(crate) fn record_encoded_senders() {
+    HAS_ENCODED_SENDERS.set(true);
+}
+
+/// Returns what the next call of [`track_exposure`] would.
+pub fn get_exposed_ids() -> u128 {
+    EXPOSURE.get().exposed_ids
+}
+
+/// Returns the argument of the last call of [`track_exposure`].
+pub fn get_tracked_ids() -> u128 {
+    EXPOSURE.get().tracked_ids
 }
 
 /// Runs `function`, whose result no protocol code reads, without recording an exposure.

@@ -1,9 +1,10 @@
 //! The results of gathers. A frame holds one as its accumulator while it waits.
 
 use crate::codec::{Data, decode, encode};
+use crate::exposure::{are_ties_identical, expose_senders, record_encoded_senders};
 use crate::{Member, MemberMap};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{io, ops::Deref};
+use std::{fmt, io, ops::Deref};
 
 /// A commutative, associative and idempotent combination of replies.
 pub trait Join {
@@ -106,7 +107,10 @@ impl<T: Join> Joined<T> {
 }
 
 /// The result of a gather without a join: the replies by member.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+///
+/// The checker counts the replies, instead of enumerating their senders, if code calls only the methods of
+/// this type that return no member, and drops the value in the step that ends the gather.
+#[derive(Clone, Eq, BorshDeserialize)]
 pub struct Replies<T> {
     replies: MemberMap<T>,
     member_count: u32,
@@ -137,7 +141,7 @@ impl<T> Replies<T> {
     where
         T: Clone,
     {
-        self.list_members().iter_by_id().any(|member| {
+        self.replies.list_members().iter_by_id().any(|member| {
             let mut subset = self.clone();
             subset.replies.remove(member);
             predicate(&subset)
@@ -154,8 +158,43 @@ impl<T> Replies<T> {
         self.replies.len() == self.get_member_count()
     }
 
+    /// Returns the number of replies.
+    pub fn len(&self) -> usize {
+        self.replies.len()
+    }
+
+    /// Whether no member replied.
+    pub fn is_empty(&self) -> bool {
+        self.replies.is_empty()
+    }
+
+    /// See [`MemberMap::count_values`].
+    pub fn count_values(&self, predicate: impl Fn(&T) -> bool) -> usize {
+        self.replies.count_values(predicate)
+    }
+
+    /// See [`MemberMap::join_values`].
+    pub fn join_values<J: Join + fmt::Debug + BorshSerialize>(
+        &self,
+        transform: impl Fn(&T) -> J,
+    ) -> Option<J> {
+        expose_senders(|| self.replies.has_unordered_join(&transform));
+        self.replies.join_values(transform)
+    }
+
+    /// See [`MemberMap::list_sorted_values`].
+    pub fn list_sorted_values(&self) -> Vec<&T>
+    where
+        T: Ord + fmt::Debug + BorshSerialize,
+    {
+        let values = self.replies.list_sorted_values();
+        expose_senders(|| are_ties_identical(&values));
+        values
+    }
+
     /// Returns the replies.
     pub fn into_map(self) -> MemberMap<T> {
+        expose_senders(|| false);
         self.replies
     }
 }
@@ -181,6 +220,32 @@ impl<T> Deref for Replies<T> {
     type Target = MemberMap<T>;
 
     fn deref(&self) -> &MemberMap<T> {
+        expose_senders(|| false);
         &self.replies
+    }
+}
+
+impl<T: PartialEq> PartialEq for Replies<T> {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other && self.member_count == other.member_count
+    }
+}
+
+impl<T: fmt::Debug> fmt::Debug for Replies<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        (formatter.debug_struct("Replies"))
+            .field("replies", &**self)
+            .field("member_count", &self.member_count)
+            .finish()
+    }
+}
+
+impl<T: BorshSerialize> BorshSerialize for Replies<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.is_empty() {
+            expose_senders(|| false);
+            record_encoded_senders();
+        }
+        (&self.replies, self.member_count).serialize(writer)
     }
 }

@@ -146,13 +146,19 @@ impl<V> MemberMap<V> {
         &self,
         transform: impl Fn(&V) -> J,
     ) -> Option<J> {
-        self.record_exposure(|| {
-            is_join_unordered(self.len(), |index| transform(&self.entries[index].1))
-        });
+        self.record_exposure(|| self.has_unordered_join(&transform));
         self.entries
             .iter()
             .map(|entry| transform(&entry.1))
             .reduce(J::join)
+    }
+
+    /// Whether the transformed values have one join in every order.
+    pub(crate) fn has_unordered_join<J: Join + fmt::Debug + BorshSerialize>(
+        &self,
+        transform: impl Fn(&V) -> J,
+    ) -> bool {
+        is_join_unordered(self.len(), |index| transform(&self.entries[index].1))
     }
 
     /// Returns the values in their own order, which does not depend on member ids.

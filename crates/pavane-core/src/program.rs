@@ -231,6 +231,9 @@ pub struct ProcedureInfo {
     pub has_returns: bool,
     /// Whether it has no loop, and each name blocks at most in one receive without a guard or timeout.
     pub has_only_plain_receives: bool,
+    /// Whether a name can wait for ever although every message arrives and every callee returns: after a `?`, a
+    /// guard or an interruption, for a member that has returned, or for more replies than its group has members.
+    pub can_leave_names_waiting: bool,
     /// The index of a part and a point, for each message that can be the first which that part takes.
     pub first_points: &'static [(u8, u16)],
     /// The statements and branches. [`Context::mark_site`] indexes this slice.

@@ -77,7 +77,7 @@ function createEffect(step) {
 }
 
 function listNewValues(step) {
-  const changes = step.changes.filter(({ name }) => !isFrameName(name) && name !== "restart_count");
+  const changes = step.changes.filter(({ name }) => !isFrameName(name) && name !== "boot_nonce");
   return changes.map(({ name, after }) => `${name.replace(/^\w+\./, "")}: ${after ?? "none"}`);
 }
 

@@ -152,13 +152,13 @@ impl Model<'_> {
     }
 
     /// Returns the probe after `reply`, if its delivery only fills the accumulator.
-    fn store_reply(&self, probe: LocalId, reply: MessageId) -> Option<LocalId> {
+    pub fn store_reply(&self, probe: LocalId, reply: MessageId) -> Option<LocalId> {
         let mut moves = self.list_delivery_moves(probe, reply);
         let next = moves.next().filter(|_| moves.next().is_none())?;
         (next.is_partial && next.label == LOCAL_LABEL).then_some(next.state)
     }
 
-    fn is_last_reply(&self, probe: LocalId, reply: MessageId) -> bool {
+    pub fn is_last_reply(&self, probe: LocalId, reply: MessageId) -> bool {
         self.is_ready(probe, reply) && self.store_reply(probe, reply).is_none()
     }
 
@@ -238,7 +238,9 @@ impl Model<'_> {
         let moves = self.create_node_moves(state, filled, Input::Deliver(last), 0);
         // Counting discards the other replies, so nothing may take them afterwards.
         let takes_more = |next: Move| {
-            !self.labels.get_value(next.label).is_violation && self.is_ready(next.state, last)
+            !next.is_inert
+                && !self.labels.get_value(next.label).is_violation
+                && self.is_ready(next.state, last)
         };
         if self.get_join_value(last).is_some() && self.iterate_moves(&moves).any(takes_more) {
             self.request_fallback(Fallback::SentReplies);

@@ -131,9 +131,9 @@ impl SetStore<'_> {
 
 /// Reads the start of what [`Search::write_pass`] has written.
 pub(super) fn read_settings(input: &mut impl Read) -> io::Result<Settings> {
-    let (reductions, consumed_points) = BorshDeserialize::deserialize_reader(input)?;
+    let (reductions, consumed_points, features) = BorshDeserialize::deserialize_reader(input)?;
     let mut settings = Settings::new(reductions);
-    settings.consumed_points = consumed_points;
+    (settings.consumed_points, settings.features) = (consumed_points, features);
     Ok(settings)
 }
 
@@ -163,8 +163,10 @@ impl Search<'_> {
         output: &mut impl Write,
     ) -> io::Result<()> {
         let settings = &self.engine.sets.model.get_node_model().settings;
-        (**settings, &settings.consumed_points).serialize(output)?;
+        (**settings, &settings.consumed_points, settings.features).serialize(output)?;
         self.engine.sets.write_tables(output)?;
+        let deposed_states = self.engine.sets.model.deposed_states.iter();
+        Vec::from_iter(deposed_states.map(|state| *state)).serialize(output)?;
         self.paths.edges.write_values(output)?;
         write_table(output, self.paths.extensions.count(), |id| {
             self.paths.extensions[id as usize]
@@ -209,6 +211,9 @@ impl Search<'_> {
     /// Fills a new search with what follows the settings.
     pub(super) fn read_pass(&mut self, input: &mut impl Read) -> io::Result<Position> {
         self.engine.sets.read_tables(input)?;
+        for state in Vec::<u32>::deserialize_reader(input)? {
+            self.engine.sets.model.deposed_states.insert(state);
+        }
         self.paths.edges.read_values(input)?;
         read_table(input, |_, extension| {
             self.paths.extensions.push(extension) as u32

@@ -224,7 +224,7 @@ impl<'c, 'a> Closure<'c, 'a> {
                     model.get_sequence(end),
                     GatherEnd::Reply,
                 );
-                for next in moves.filter(|next| next.label == LOCAL_LABEL) {
+                for next in moves.filter(|next| next.label == LOCAL_LABEL && !next.is_inert) {
                     let mut result = self.dictionary.apply_move(model, source, next, None);
                     if !has_defect!(model, UnconditionalEnds) {
                         result.items.remove(waiver);

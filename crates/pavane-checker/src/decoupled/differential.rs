@@ -17,14 +17,19 @@ use crate::transitions::{StateId, Transitions};
 use crate::violation::{Violation, ViolationKind};
 use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 /// A global state without its network: the nodes, the observer and the spent budgets.
 type Projection = (Vec<StateId>, Box<[u8]>, SpentBudgets);
 
+/// Under the reductions that omit states: the encoded views of each node, the observer and the spent budgets.
+type ViewProjection = (Vec<Vec<Option<Box<[u8]>>>>, Box<[u8]>, SpentBudgets);
+
 /// Checks that decoupled search stands for exactly the node states, monitor states and budgets that
-/// an unreduced search of `machine` reaches, with the same verdict. Returns the number of their
+/// an unreduced search of `machine` reaches, with the same verdict. With inert steps omitted, only the
+/// views of the nodes must agree. Returns the number of
 /// combinations up to symmetry, or `None` if the unreduced search exceeds `state_limit` states.
 ///
 /// # Errors
@@ -36,12 +41,48 @@ pub fn compare_with_reference(
     let Some(reference) = Reference::explore_machine(machine, state_limit) else {
         return Ok(None);
     };
-    reference.compare_search(Settings::new(Reductions::ALL), &SearchOptions::default())?;
+    for inert_steps in [false, true] {
+        let settings = Settings::new(Reductions {
+            inert_steps,
+            separate_leaders: inert_steps,
+            ..Reductions::ALL
+        });
+        reference.compare_search(settings, &SearchOptions::default())?;
+    }
     Ok(Some(reference.projections.len()))
+}
+
+/// Removes each element of `projections` that another one with fewer spent budgets dominates.
+fn retain_least_budgets<A: Clone + Eq + Hash, B: Clone + Eq + Hash>(
+    projections: &mut HashSet<(A, B, SpentBudgets)>,
+) {
+    let mut budgets = HashMap::<_, Vec<_>>::default();
+    for (nodes, observer, spent) in projections.iter().cloned() {
+        budgets.entry((nodes, observer)).or_default().push(spent);
+    }
+    projections.retain(|(nodes, observer, spent)| {
+        let mut others = budgets[&(nodes.clone(), observer.clone())].iter();
+        !others
+            .any(|other| other != spent && other.iter().zip(spent).all(|(other, own)| other <= own))
+    });
+}
+
+fn compare_sets<T: Eq + Hash>(actual: &HashSet<T>, expected: &HashSet<T>) -> Result<(), String> {
+    let (missing_count, extra_count) = (
+        expected.difference(actual).count(),
+        actual.difference(expected).count(),
+    );
+    match (missing_count, extra_count) {
+        (0, 0) => Ok(()),
+        _ => Err(format!(
+            "{missing_count} states are missing and {extra_count} are extra"
+        )),
+    }
 }
 
 /// What an unreduced search reaches. It continues past failed invariants, as decoupled search does.
 pub(super) struct Reference {
+    machine: Arc<dyn Machine>,
     transitions: Transitions,
     projections: HashSet<Projection>,
     violations: HashSet<Violation>,
@@ -54,7 +95,7 @@ pub(super) struct Reference {
 impl Reference {
     /// Returns `None` if `machine` has more than `state_limit` states.
     pub(super) fn explore_machine(machine: Arc<dyn Machine>, state_limit: usize) -> Option<Self> {
-        let transitions = Transitions::with_watchdog(machine, Arc::default(), 0);
+        let transitions = Transitions::with_watchdog(machine.clone(), Arc::default(), 0);
         let semantics = Semantics {
             records_coverage: true,
             ..Semantics::new(&transitions)
@@ -112,6 +153,7 @@ impl Reference {
         });
         let (projections, goals) = (projections.collect(), transitions.get_reached_goals());
         let mut reference = Self {
+            machine,
             transitions,
             projections: HashSet::default(),
             violations,
@@ -166,9 +208,87 @@ impl Reference {
             .collect()
     }
 
+    /// Returns the views of every renaming of `projections`, with the least budgets that reach them.
+    fn project_views(&self, projections: &HashSet<Projection>) -> HashSet<ViewProjection> {
+        let (transitions, mut result) = (&self.transitions, HashSet::default());
+        for permutation in list_permutations(transitions.get_layout()) {
+            let mut views_by_state = HashMap::default();
+            let list_views = |state| {
+                let views = transitions
+                    .get_details(transitions.rename_state(state, &permutation))
+                    .views
+                    .iter();
+                Vec::from_iter(
+                    views.map(|view| Some(transitions.get_value(view.as_ref()?.0).bytes.clone())),
+                )
+            };
+            for (nodes, observer, spent) in projections {
+                let mut views = vec![Vec::new(); nodes.len()];
+                for (&state, &image) in nodes.iter().zip(&permutation) {
+                    views[image].clone_from(
+                        views_by_state
+                            .entry(state)
+                            .or_insert_with(|| list_views(state)),
+                    );
+                }
+                result.insert((views, observer.clone(), *spent));
+            }
+        }
+        retain_least_budgets(&mut result);
+        result
+    }
+
+    /// Compares what `other`, whose machine has other ids of instances, reaches.
+    #[cfg(test)]
+    pub(super) fn compare_views(&self, other: &Self) -> Result<(), String> {
+        compare_sets(
+            &other.project_views(&other.projections),
+            &self.project_views(&self.projections),
+        )?;
+        match (&other.violations, other.goals) == (&self.violations, self.goals) {
+            true => Ok(()),
+            false => Err(format!(
+                "violations are {:?}, expected {:?}",
+                other.violations, self.violations
+            )),
+        }
+    }
+
+    fn compare_projections(
+        &self,
+        mut actual: HashSet<Projection>,
+        settings: &Settings,
+    ) -> Result<(), String> {
+        if settings.inert_steps || settings.separate_leaders {
+            // No state may be extra, even if it has the views of a reachable one.
+            compare_sets(&(&actual | &self.projections), &self.projections)?;
+            return compare_sets(
+                &self.project_views(&actual),
+                &self.project_views(&self.projections),
+            );
+        }
+        let mut expected = self.projections.clone();
+        if settings.subsumption && settings.spent_budgets {
+            compare_sets(&(&actual | &expected), &expected)?;
+            retain_least_budgets(&mut actual);
+            retain_least_budgets(&mut expected);
+        }
+        compare_sets(&actual, &expected)
+    }
+
     /// Runs decoupled search and describes the first difference.
     pub(super) fn compare_search(
         &self,
+        settings: Settings,
+        options: &SearchOptions,
+    ) -> Result<(), String> {
+        self.compare_machine(self.machine.clone(), settings, options)
+    }
+
+    /// Like [`Self::compare_search`], on an equal `machine`.
+    pub(super) fn compare_machine(
+        &self,
+        machine: Arc<dyn Machine>,
         settings: Settings,
         options: &SearchOptions,
     ) -> Result<(), String> {
@@ -193,7 +313,7 @@ impl Reference {
             u64::MAX
         };
         let (transitions, exploration) = loop {
-            let transitions = self.transitions.create_empty_copy();
+            let transitions = Transitions::with_watchdog(machine.clone(), Arc::default(), 0);
             let options = SearchOptions {
                 collects_outcomes: true,
                 progress: Arc::new(crate::search::Progress::with_state_limit(state_limit)),
@@ -211,12 +331,8 @@ impl Reference {
         let violations = &exploration.outcomes.violations;
         if let Some(reason) = exploration.incomplete_reason {
             Err(reason)
-        } else if projections != self.projections {
-            let missing_count = self.projections.difference(&projections).count();
-            Err(format!(
-                "{missing_count} states are missing and {} are extra",
-                projections.difference(&self.projections).count()
-            ))
+        } else if let Err(difference) = self.compare_projections(projections, &settings) {
+            Err(difference)
         } else if violations.is_empty() != self.violations.is_empty()
             || !violations
                 .iter()

@@ -3,11 +3,13 @@
 //! A state is subsumed by one with the same center whose sets include its own: member by member for
 //! the named members, and under some matching for the anonymous ones. The states of one center form
 //! a trie with one level for each named member, so one failed inclusion excludes a whole subtree.
+//! A center that differs only in fewer spent budgets also subsumes, so a query visits its trie too.
 
 use super::interner::Interner;
 use super::locals::LocalId;
 use super::paths::PathId;
 use super::sets::{SetId, SetStore};
+use super::settings::{Settings, has_defect};
 use super::state::{Center, SortKey, State};
 use super::successors::Engine;
 use dashmap::DashMap;
@@ -15,7 +17,7 @@ use foldhash::{HashMap, fast::RandomState};
 use smallvec::SmallVec;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, RwLock};
 
 pub type StateId = u32;
 
@@ -231,21 +233,60 @@ fn augment_matching(
     false
 }
 
+/// The states of one center.
+struct Root {
+    center: u32,
+    /// With the number of its insertions.
+    trie: RwLock<(Trie, usize)>,
+}
+
+const LOCK_MESSAGE: &str = "no thread panics during an insertion";
+
 pub struct Frontier {
     centers: Interner<Center>,
     entries: boxcar::Vec<Entry>,
-    tries: DashMap<u32, Arc<Mutex<Trie>>, RandomState>,
+    /// By the id of the center, without its spent budgets if those can differ in a subsumption.
+    roots: DashMap<u32, Arc<[Arc<Root>]>, RandomState>,
     use_subsumption: bool,
+    compares_budgets: bool,
 }
 
 impl Frontier {
-    pub fn new(use_subsumption: bool) -> Self {
+    pub fn new(settings: &Settings) -> Self {
         Self {
             centers: Interner::default(),
             entries: boxcar::Vec::new(),
-            tries: DashMap::default(),
-            use_subsumption,
+            roots: DashMap::default(),
+            use_subsumption: settings.subsumption,
+            compares_budgets: settings.subsumption && settings.spent_budgets,
         }
+    }
+
+    /// Returns the roots of `class`, among which it adds that of `center` if necessary.
+    fn get_roots(&self, class: u32, center: u32) -> Arc<[Arc<Root>]> {
+        let has_center = |roots: &[Arc<Root>]| roots.iter().any(|root| root.center == center);
+        if let Some(roots) = self.roots.get(&class).filter(|roots| has_center(roots)) {
+            return Arc::clone(&roots);
+        }
+        let mut roots = self.roots.entry(class).or_default();
+        if !has_center(&roots) {
+            let root = Arc::new(Root {
+                center,
+                trie: RwLock::default(),
+            });
+            *roots = roots.iter().cloned().chain([root]).collect();
+        }
+        Arc::clone(&roots)
+    }
+
+    /// Whether the center `left` has spent at most as much of each budget as `right`, and less of one.
+    fn has_spent_less(&self, left: u32, right: u32) -> bool {
+        let [left_spent, right_spent] = [left, right].map(|id| &self.centers.get_value(id).spent);
+        left != right
+            && left_spent
+                .iter()
+                .zip(right_spent)
+                .all(|(left, right)| left <= right)
     }
 
     pub fn get_state(&self, id: StateId) -> (State, PathId) {
@@ -307,12 +348,39 @@ impl Frontier {
             anonymous_ranges,
             use_subsumption: self.use_subsumption,
         };
+        let mut class = center.clone();
+        class.spent.retain(|_| !self.compares_budgets);
         let center = self.centers.intern_value(center);
-        let root = Arc::clone(&self.tries.entry(center).or_default());
-        let mut trie = &mut *root.lock().expect("no thread panics during an insertion");
-        if self.has_superset(trie, &keys, &mut query) {
+        let roots = self.get_roots(self.centers.intern_value(class), center);
+        let own = roots.iter().find(|root| root.center == center);
+        let own = own.expect("the roots include that of the center");
+        let insertion_count = match &*own.trie.read().expect(LOCK_MESSAGE) {
+            (trie, _) if self.has_superset(trie, &keys, &mut query) => return None,
+            &(_, count) => count,
+        };
+        let is_stronger = |left, right| match has_defect!(sets.model, ReversedBudgets) {
+            true => self.has_spent_less(right, left),
+            false => self.has_spent_less(left, right),
+        };
+        // A thread holds one lock at a time. The order of centers is strict, so no two states remove each other.
+        for root in roots.iter().filter(|root| is_stronger(root.center, center)) {
+            if self.has_superset(&root.trie.read().expect(LOCK_MESSAGE).0, &keys, &mut query) {
+                return None;
+            }
+        }
+        for root in roots.iter().filter(|root| is_stronger(center, root.center)) {
+            self.remove_subsets(
+                &mut root.trie.write().expect(LOCK_MESSAGE).0,
+                &keys,
+                &mut query,
+            );
+        }
+        let mut guard = own.trie.write().expect(LOCK_MESSAGE);
+        guard.1 += 1;
+        if guard.1 != insertion_count + 1 && self.has_superset(&guard.0, &keys, &mut query) {
             return None;
         }
+        let mut trie = &mut guard.0;
         self.remove_subsets(trie, &keys, &mut query);
         for &key in &keys {
             trie = trie.get_or_add_branch(sets, key);

@@ -11,7 +11,7 @@ use super::optional_ends::OptionalEnd;
 use super::settings::has_defect;
 use super::state::{CandidateState, State};
 use super::successors::{Engine, Expansion, Repliers};
-use super::transforms::{Selection, Transform};
+use super::transforms::{Selection, SelectionId, Transform};
 use crate::transitions::MessageId;
 use std::collections::BTreeSet;
 
@@ -76,6 +76,14 @@ impl Engine<'_> {
                         .iter()
                         .any(|&budgets| expansion.check_budgets(budgets))
                     && !has_defect!(model, MissingPartialTimeouts);
+                if values.is_none()
+                    && is_actor_named
+                    && self
+                        .add_counted_reply_steps(expansion, source, actor, &holders, has_timeout)
+                        .is_some()
+                {
+                    return;
+                }
                 let list_subsets =
                     |offers: &[Offer]| {
                         let probes = waiting.probes.iter();
@@ -107,7 +115,7 @@ impl Engine<'_> {
         values: &[MessageId],
         count: u8,
     ) {
-        let (sets, model) = (&self.sets, &self.sets.model);
+        let model = &self.sets.model;
         for selection in list_selections(model, values, count.into()) {
             let is_allowed = |&reply: &MessageId| {
                 model
@@ -133,14 +141,8 @@ impl Engine<'_> {
             let mut draft = source.clone();
             self.remove_optional_end(&mut draft.state, selection.result);
             expansion.skips_silent_step = is_optional;
-            let constraints = &mut draft.state.center.constraints;
-            constraints.extend(selection.list_constraints(count));
-            constraints.sort_unstable();
             let selection = model.selections.intern_value(selection);
-            for holder in holders {
-                let set = &mut draft.state.members[holder.member];
-                *set = sets.apply_total_transform(*set, Transform::CountReplies(selection));
-            }
+            self.constrain_replies(&mut draft.state, holders, selection, count);
             let cause = Cause::Gather(model.get_sequence(end), GatherEnd::Reply);
             self.add_steps(
                 expansion,
@@ -149,6 +151,31 @@ impl Engine<'_> {
                 cause,
                 &Repliers::Counted { selection, count },
             );
+        }
+    }
+
+    /// Replaces the replies of `holders` by the constraint that `count` of them fit `selection`.
+    pub fn constrain_replies(
+        &self,
+        state: &mut State,
+        holders: &[Holder],
+        selection: SelectionId,
+        count: u8,
+    ) {
+        let constraints = &mut state.center.constraints;
+        constraints.extend(
+            self.sets
+                .model
+                .selections
+                .get_value(selection)
+                .list_constraints(count),
+        );
+        constraints.sort_unstable();
+        for holder in holders {
+            let set = &mut state.members[holder.member];
+            *set = self
+                .sets
+                .apply_total_transform(*set, Transform::CountReplies(selection));
         }
     }
 

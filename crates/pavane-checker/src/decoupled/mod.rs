@@ -11,7 +11,10 @@ mod chunks;
 mod closure;
 mod configuration;
 mod constraints;
+mod count_ranges;
+mod counted_replies;
 mod deferred;
+mod deposed_leaders;
 mod differential;
 mod frontier;
 mod gathers;
@@ -54,6 +57,9 @@ use crate::transitions::Transitions;
 /// A matching between anonymous members is a row of 128 bits for each.
 const NODE_LIMIT: usize = 127;
 
+pub(crate) const PROGRESS_UNDECIDED: &str =
+    "the scenario requires progress, which decoupled search cannot decide";
+
 /// Decides the safety and `sometimes` properties. Deadlocks, leaked frames and progress are not
 /// checked: dominance keeps undelivered messages, so it does not preserve quiescent states. The
 /// result of a scenario that requires progress is therefore incomplete at best.
@@ -70,8 +76,7 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
         .iter()
         .any(|property| property.kind == ViewPropertyKind::Progress);
     if (layout.requires_progress || has_progress_goal) && result.counterexample.is_none() {
-        let reason = "the scenario requires progress, which decoupled search cannot decide";
-        result.incomplete_reason.get_or_insert(reason.into());
+        (result.incomplete_reason).get_or_insert(PROGRESS_UNDECIDED.into());
     }
     result
 }
@@ -126,6 +131,8 @@ fn run_passes(
     };
     loop {
         let (mut search, position) = resumed.take().unwrap_or_else(|| {
+            settings.features =
+                (settings.features).unite(transitions.get_machine().get_observed_features());
             let search = Search::new(transitions, options, settings.clone(), initial);
             let position = search.insert_initial_state();
             (search, position)
@@ -176,6 +183,16 @@ fn list_reductions(model: &model::Model) -> Vec<&'static str> {
         (
             "collected-backups",
             settings.dead_messages && settings.collected_backups,
+        ),
+        (
+            "counted-replies",
+            settings.held_replies && settings.counted_replies,
+        ),
+        ("inert-steps", settings.inert_steps),
+        ("separate-leaders", !model.deposed_states.is_empty()),
+        (
+            "spent-budgets",
+            settings.subsumption && settings.spent_budgets,
         ),
         ("merged-groups", model.groups.is_some()),
     ];

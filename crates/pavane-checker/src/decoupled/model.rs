@@ -1,6 +1,7 @@
 //! The transition layer, seen by member: routes, labels and coverage.
 
 use super::accumulators::Accumulators;
+use super::counted_replies::ReplyCounts;
 use super::groups::Groups;
 use super::interner::Interner;
 use super::locals::{LocalId, LocalInfo, Locals};
@@ -54,6 +55,7 @@ pub struct Route {
     /// The site of its receive.
     point: u64,
     join_value: OnceLock<Option<MessageId>>,
+    map_value: OnceLock<Option<MessageId>>,
 }
 
 pub struct Model<'a> {
@@ -66,6 +68,9 @@ pub struct Model<'a> {
     pub selections: Interner<Selection>,
     pub renamings: Renamings,
     pub accumulators: Accumulators,
+    pub reply_counts: ReplyCounts,
+    /// The states in which the search has removed a deposed leader.
+    pub deposed_states: dashmap::DashSet<LocalId>,
     max_set_size: AtomicUsize,
     pub progress: &'a Progress,
     fallback: OnceLock<Fallback>,
@@ -92,6 +97,8 @@ impl<'a> Model<'a> {
             selections: Interner::default(),
             renamings: Renamings::new(),
             accumulators: Accumulators::new(),
+            reply_counts: ReplyCounts::new(),
+            deposed_states: Default::default(),
             max_set_size: AtomicUsize::new(0),
             progress,
             fallback: OnceLock::new(),
@@ -269,6 +276,7 @@ impl<'a> Model<'a> {
                 && !self.settings.consumed_points.contains(&point),
             point,
             join_value: OnceLock::new(),
+            map_value: OnceLock::new(),
         }
     }
 
@@ -292,10 +300,44 @@ impl<'a> Model<'a> {
         })
     }
 
+    /// Returns `reply` without its sender, if its gather has no join.
+    pub fn get_map_value(&self, reply: MessageId) -> Option<MessageId> {
+        *(self.get_route(reply).map_value).get_or_init(|| self.replace_sender(reply, None))
+    }
+
+    /// Returns `reply` without its sender, for either kind of gather.
+    pub fn get_reply_value(&self, reply: MessageId) -> Option<MessageId> {
+        self.get_join_value(reply)
+            .or_else(|| self.get_map_value(reply))
+    }
+
+    /// See [`Machine::replace_sender`](crate::machine::Machine::replace_sender).
+    pub fn replace_sender(&self, reply: MessageId, sender: Option<usize>) -> Option<MessageId> {
+        let bytes = &self.transitions.get_message(reply).bytes;
+        let bytes = self
+            .transitions
+            .get_machine()
+            .replace_sender(bytes, sender)?;
+        Some(self.transitions.intern_message(&bytes))
+    }
+
+    /// Ends the pass if a step has observed what the omitted steps have assumed to be unobservable.
+    pub fn verify_features(&self) {
+        let (assumed, machine) = (self.settings.features, self.transitions.get_machine());
+        if self.settings.inert_steps && assumed.unite(machine.get_observed_features()) != assumed {
+            self.get_node_model()
+                .request_fallback(Fallback::ObservedEnds);
+        }
+    }
+
     pub fn intern_coverage(&self, sites: Box<[u64]>, goals: GoalMask) -> CoverageId {
         // The inner search records the coverage of a merged group.
         let is_reached = || AtomicBool::new(self.groups.is_some());
         self.coverage.get_or_insert(&(sites, goals), is_reached).0
+    }
+
+    pub fn get_goals(&self, coverage: CoverageId) -> GoalMask {
+        self.coverage.get_key(coverage).1
     }
 
     /// Returns the last statement of a move with this coverage.

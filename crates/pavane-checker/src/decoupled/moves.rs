@@ -21,6 +21,11 @@ pub struct Effect {
     pub coverage: CoverageId,
     /// See [`crate::machine::Outcome::is_partial`].
     pub is_partial: bool,
+    /// See [`crate::machine::Outcome::reads_senders`].
+    pub reads_senders: bool,
+    /// Whether the source can simulate the result, so that only the coverage of the step matters. The state is
+    /// then that of the source.
+    pub is_inert: bool,
     /// Whether the step is local, keeps the state and satisfies no further `sometimes` property.
     pub is_stutter: bool,
     /// Whether the step is a backup whose count is ignored. The state is then that of the source,
@@ -48,7 +53,7 @@ impl Deref for Move<'_> {
 impl Move<'_> {
     /// Whether the move is local, and its result is not dominated by its source.
     pub fn is_local_change(&self) -> bool {
-        self.label == LOCAL_LABEL && !(self.is_stutter && self.items.is_empty())
+        self.label == LOCAL_LABEL && !self.is_inert && !(self.is_stutter && self.items.is_empty())
     }
 }
 
@@ -307,8 +312,9 @@ impl Model<'_> {
                     outcome: index as u32,
                 };
                 let (state, effect) = self.convert_outcome(source, encoded, step, budgets, outcome);
-                let is_useless = effect.is_stutter
+                let is_useless = (effect.is_stutter || effect.is_inert)
                     && effect.items.is_empty()
+                    && !effect.reads_senders
                     && self.is_covered(effect.coverage);
                 (!is_useless).then(|| (state, self.moves.effects.intern_value(effect)))
             });
@@ -329,17 +335,50 @@ impl Model<'_> {
         }
     }
 
+    /// Whether `source` can simulate `outcome`, which follows `encoded` and thus any replies in its accumulator.
+    fn is_inert(&self, source: LocalId, encoded: EncodedState<'_>, outcome: &Outcome) -> bool {
+        let is_silent =
+            outcome.violation.is_none() && outcome.messages.is_empty() && outcome.events.is_empty();
+        let can_simulate = |source: EncodedState<'_>| {
+            let key = source.fingerprint.rotate_left(1) ^ encoded.fingerprint;
+            self.transitions.run_guarded(key, |machine| {
+                machine.can_simulate(
+                    source.node,
+                    source.bytes,
+                    &outcome.state,
+                    self.settings.features,
+                )
+            })
+        };
+        self.settings.inert_steps
+            && is_silent
+            && !outcome.is_partial
+            && outcome.state != encoded.bytes
+            && self.visit_node_state(source, can_simulate) == Ok(true)
+    }
+
     fn convert_outcome(
         &self,
         source: LocalId,
         encoded: EncodedState<'_>,
         step: Step,
         budgets: BudgetMask,
-        outcome: Outcome,
+        mut outcome: Outcome,
     ) -> (LocalId, Effect) {
         let (transitions, member) = (self.transitions, self.get_member(source));
+        if self.settings.separate_leaders
+            && outcome.violation.is_none()
+            && let Some((state, leaders)) =
+                (transitions.get_machine()).split_deposed_leaders(encoded.node, &outcome.state)
+        {
+            outcome.state = state;
+            for leader in leaders {
+                (self.deposed_states).insert(self.intern_node_state(encoded.node, &leader));
+            }
+        }
         let is_collected_backup = self.can_collect_backup(source, step.input, &outcome);
-        let state = match outcome.violation.is_some() || is_collected_backup {
+        let is_inert = self.is_inert(source, encoded, &outcome);
+        let state = match outcome.violation.is_some() || is_collected_backup || is_inert {
             true => source,
             false => self.intern_node_state(encoded.node, &outcome.state),
         };
@@ -379,9 +418,11 @@ impl Model<'_> {
             label,
             coverage: self.intern_coverage(outcome.sites.into(), outcome.goals | info.goals),
             is_partial: outcome.is_partial,
+            reads_senders: outcome.reads_senders,
+            is_inert,
             is_collected_backup,
             is_stutter: label == LOCAL_LABEL
-                && outcome.state == encoded.bytes
+                && (is_inert || outcome.state == encoded.bytes)
                 && outcome.goals & !info.goals == 0,
             items,
         };
@@ -405,6 +446,8 @@ impl Model<'_> {
                 label: self.labels.intern_value(next.label),
                 coverage: self.intern_coverage(next.site.into_iter().collect(), 0),
                 is_partial: false,
+                reads_senders: false,
+                is_inert: false,
                 is_stutter: false,
                 is_collected_backup: false,
                 items: SmallVec::new(),

@@ -128,7 +128,9 @@ impl Engine<'_> {
                     {
                         summary.new_coverage.push(next.coverage);
                     }
-                    if next.label != LOCAL_LABEL {
+                    if next.is_inert {
+                        continue;
+                    } else if next.label != LOCAL_LABEL {
                         summary.has_global_move = true;
                     } else if !summary.has_silent_move {
                         summary.has_silent_move = !sets.is_end_dominated(

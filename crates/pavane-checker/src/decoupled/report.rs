@@ -44,8 +44,8 @@ impl Branching {
     fn get_advice(self) -> &'static str {
         match self {
             Self::Subset => {
-                "is a gather whose subsets of senders are enumerated. Neither store nor send the ids of \
-                 its senders, give its replies at most four values or a `join`, and avoid an `ordered` family"
+                "is a gather whose subsets of senders are enumerated. Neither read nor keep the ids of \
+                 its senders, and give its replies fewer values or a `join`"
             }
             Self::Quorum => {
                 "is a gather that ends in many ways. Give its replies fewer values, or run fewer \

@@ -88,7 +88,7 @@ impl<'a> Search<'a> {
         settings: Settings,
         global_initial: &'a GlobalState,
     ) -> Self {
-        let frontier = Frontier::new(settings.subsumption);
+        let frontier = Frontier::new(&settings);
         let mut engine = Engine::new(Arc::new(Model::new(
             transitions,
             settings,
@@ -186,6 +186,15 @@ impl<'a> Search<'a> {
                 self.save_pass(&layer, depth, &workers, &mut result.notes);
             }
         }
+        if layer.is_empty() && !self.is_finished() {
+            self.verify_deposed_leaders(
+                workers
+                    .iter()
+                    .map(|worker| worker.counts.transition_count)
+                    .sum(),
+            );
+        }
+        self.engine.sets.model.verify_features();
         result.incomplete_reason = result
             .incomplete_reason
             .or_else(|| progress.get_stop_reason().cloned());
@@ -298,6 +307,7 @@ impl<'a> Search<'a> {
                 .map(|target| (path, Ending::Views(target))),
         );
         let expansion = engine.expand_scope(&state, None);
+        engine.sets.model.verify_features();
         inspect(self, &state, path);
         let is_violation = expansion
             .successors
@@ -375,7 +385,7 @@ impl<'a> Search<'a> {
         self.dropped_set_count += sets.count_sets();
         self.collection_count += 1;
         let engine = Engine::new(Arc::clone(&sets.model));
-        let frontier = Frontier::new(sets.model.settings.subsumption);
+        let frontier = Frontier::new(&sets.model.settings);
         let old_engine = replace(&mut self.engine, engine);
         let old_frontier = replace(&mut self.frontier, frontier);
         std::thread::scope(|scope| {

@@ -36,6 +36,7 @@ pub struct Summary {
 
 /// The frames of one set that wait in one gather.
 pub struct Waiting {
+    pub states: Box<[LocalId]>,
     pub probes: SmallVec<[LocalId; 2]>,
     /// The distinct budgets of the actions that can read the accumulator.
     pub timeout_budgets: SmallVec<[BudgetMask; 2]>,
@@ -258,13 +259,16 @@ impl<'a> SetStore<'a> {
     pub fn get_waiting(&self, set: SetId, session: SessionId) -> &Waiting {
         let compute = || {
             let (mut probes, mut timeout_budgets) = (BTreeSet::new(), BTreeSet::new());
+            let mut states = Vec::new();
             for state in self.get_set(set).list_states() {
                 if let Some(probe) = self.model.find_probe(state, session) {
+                    states.push(state);
                     probes.insert(probe);
                     timeout_budgets.extend(self.model.list_timeout_budgets(state, session));
                 }
             }
             Waiting {
+                states: states.into(),
                 probes: probes.into_iter().collect(),
                 timeout_budgets: timeout_budgets.into_iter().collect(),
             }
@@ -317,15 +321,17 @@ impl<'a> SetStore<'a> {
                         {
                             new_coverage.push(next.coverage);
                         }
-                        let is_redundant = next.label == LOCAL_LABEL
-                            && match cause {
-                                Cause::Budgets(_) => true,
-                                Cause::SharedMessage(_)
-                                | Cause::SharedDuplicate(..)
-                                | Cause::HeldMessage(_) => !next.is_local_change(),
-                                Cause::Gather(sequence, _) => self
-                                    .is_end_dominated(dictionary, &sources, source, next, sequence),
-                            };
+                        let is_redundant = next.is_inert
+                            || next.label == LOCAL_LABEL
+                                && match cause {
+                                    Cause::Budgets(_) => true,
+                                    Cause::SharedMessage(_)
+                                    | Cause::SharedDuplicate(..)
+                                    | Cause::HeldMessage(_) => !next.is_local_change(),
+                                    Cause::Gather(sequence, _) => self.is_end_dominated(
+                                        dictionary, &sources, source, next, sequence,
+                                    ),
+                                };
                         if !is_redundant {
                             let entry = images
                                 .entry(next.label)

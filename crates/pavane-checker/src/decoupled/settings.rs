@@ -1,6 +1,6 @@
 //! The switches of one pass of the search.
 
-use crate::machine::Machine;
+use crate::machine::{Machine, ObservedFeatures};
 use crate::search::Reductions;
 use std::ops::{Deref, DerefMut};
 
@@ -10,6 +10,8 @@ pub struct Settings {
     reductions: Reductions,
     /// The receives whose messages are not kept after they are answered.
     pub consumed_points: Vec<u64>,
+    /// All that a step may observe, as far as the omission of inert steps is concerned.
+    pub features: ObservedFeatures,
     /// An unsound variant that the differential tests must detect.
     #[cfg(test)]
     pub defect: Option<Defect>,
@@ -20,6 +22,7 @@ impl Settings {
         Self {
             reductions,
             consumed_points: Vec::new(),
+            features: ObservedFeatures::default(),
             #[cfg(test)]
             defect: None,
         }
@@ -43,6 +46,14 @@ impl Settings {
             Fallback::ConcreteIds => {
                 self.symmetry = false;
                 "the id of a replica occurs outside its group".into()
+            }
+            Fallback::ObservedEnds => {
+                self.features = self.features.unite(machine.get_observed_features());
+                "a step reads its nonce or is refused at a limit, so fewer steps are inert".into()
+            }
+            Fallback::DeposedLeaders => {
+                self.separate_leaders = false;
+                "a deposed leader may fail, or has too many states to be checked by itself".into()
             }
             Fallback::ConsumedMessages(point) => {
                 self.consumed_points.push(point);
@@ -68,6 +79,10 @@ pub enum Fallback {
     NamedHolders,
     /// The id of a replica left its merged group, so the group cannot permute its nodes.
     ConcreteIds,
+    /// A step has observed more than [`Settings::features`].
+    ObservedEnds,
+    /// A deposed leader is not safe under every order of its messages.
+    DeposedLeaders,
     /// A message to this receive could have an effect a second time.
     ConsumedMessages(u64),
 }
@@ -112,6 +127,14 @@ pub enum Defect {
     StaleMarks,
     /// One member can supply all replies of a pool.
     UncountedPools,
+    /// The replies of a map gather need not have the least number of each value.
+    MissingMinimums,
+    /// One state of the receiver decides which numbers of replies have equal results in all.
+    SampledPartitions,
+    /// A state with more spent budgets subsumes one with fewer.
+    ReversedBudgets,
+    /// The deposed leaders are omitted, and never checked.
+    UncheckedLeaders,
 }
 
 /// Whether the settings plant the named [`Defect`]. Constant outside tests.

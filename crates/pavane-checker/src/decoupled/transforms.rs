@@ -10,24 +10,28 @@ use smallvec::SmallVec;
 
 pub type SelectionId = u32;
 
-/// The quorums of one join gather whose replies join to `result`. Values are replies without a sender.
+/// Quorums of one gather that have one effect. Values are replies without a sender.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Selection {
     pub session: SessionId,
+    /// The join of the replies, or any value if the gather has no join.
     pub result: MessageId,
-    /// The values that `result` absorbs. Every member of the quorum sent one.
+    /// Every member of the quorum sent one of these values.
     pub allowed: Vec<MessageId>,
-    /// Values whose join is `result`; each occurs in the quorum. Empty if that is implied.
+    /// The quorum has each value at least as often as this list, in which equal values are adjacent.
     pub witnesses: Vec<MessageId>,
 }
 
 impl Selection {
     /// Lists the constraints under which a quorum of `count` members has this selection.
     pub fn list_constraints(&self, count: u8) -> impl Iterator<Item = Constraint> {
-        let witnesses = self.witnesses.iter().map(|&value| Constraint {
-            token: Item::Witness(value),
-            count: 1,
-        });
+        let witnesses = self
+            .witnesses
+            .chunk_by(MessageId::eq)
+            .map(|copies| Constraint {
+                token: Item::Witness(copies[0]),
+                count: copies.len() as u8,
+            });
         witnesses.chain([Constraint {
             token: Item::Quorum(self.result),
             count,
@@ -76,8 +80,8 @@ impl Rewrite {
                 });
                 for (index, reply) in dictionary.list_replies(model, selection.session) {
                     let value = model
-                        .get_join_value(reply)
-                        .expect("a counted gather has a join");
+                        .get_reply_value(reply)
+                        .expect("the replies of a counted gather have values");
                     rewrite.removed.insert(index);
                     if selection.allowed.contains(&value) {
                         rewrite

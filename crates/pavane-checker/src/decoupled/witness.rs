@@ -8,6 +8,7 @@ use super::closure::Closure;
 use super::configuration::{Cause, Configuration, Dictionary, Item};
 use super::constraints::{MAX_CONSTRAINT_COUNT, MaskTable};
 use super::initial::ConcreteState;
+use super::locals::LocalId;
 use super::model::{LabelId, Model, SessionId};
 use super::multicover::{retain_maximal_masks, solve_multicover};
 use super::optional_ends::OptionalEnd;
@@ -49,8 +50,8 @@ struct ConcreteStep {
 enum Record {
     /// A step after the global step of the epoch.
     Local(Step),
-    /// The global step of the epoch.
-    Global(Step),
+    /// The global step of the epoch, and its source.
+    Global(Step, LocalId),
     /// A collected backup. The schedule takes it only if it restores this disk.
     Backup(Step, Item),
     /// A local step that takes an optional end.
@@ -400,10 +401,14 @@ impl Engine<'_> {
                 step.cause,
                 &source.items,
                 |dictionary, next, consumed| {
-                    if next.label == step.label {
+                    if next.label == step.label && !next.is_inert {
                         list.push((
                             dictionary.apply_move(model, &source, next, consumed),
-                            extend_history(&history, epoch, Record::Global(next.step)),
+                            extend_history(
+                                &history,
+                                epoch,
+                                Record::Global(next.step, source.state),
+                            ),
                         ));
                     }
                 },
@@ -515,7 +520,7 @@ impl Engine<'_> {
             }
         }
         let deliveries = records.iter().flatten().filter_map(|record| match record {
-            Record::Local(step) | Record::Global(step) => step.input.get_message(),
+            Record::Local(step) | Record::Global(step, _) => step.input.get_message(),
             _ => None,
         });
         let deliveries: Vec<_> = deliveries.map(Item::Message).collect();
@@ -527,14 +532,14 @@ impl Engine<'_> {
                     _ => None,
                 }));
             }
-            if let Some(&Record::Global(last)) = records
+            if let Some(&Record::Global(last, source)) = records
                 .iter()
-                .find(|record| matches!(record, Record::Global(_)))
+                .find(|record| matches!(record, Record::Global(..)))
             {
                 let Epoch::Step(step) = &steps[epoch - 1] else {
                     unreachable!("a marking is no step")
                 };
-                let replies = self.list_delivered_replies(step, records)?;
+                let replies = self.list_delivered_replies(step, source, records)?;
                 schedule.extend(replies.into_iter().map(|reply| Step {
                     input: Input::Deliver(reply),
                     outcome: 0,
@@ -564,7 +569,7 @@ impl Engine<'_> {
                     Record::Backup(step, disk) => {
                         schedule.extend(deliveries.contains(&disk).then_some(step))
                     }
-                    Record::Global(_) | Record::Reply(_) => {}
+                    Record::Global(..) | Record::Reply(_) => {}
                 }
             }
         }
@@ -574,6 +579,7 @@ impl Engine<'_> {
     fn list_delivered_replies(
         &self,
         step: &ConcreteStep,
+        source: LocalId,
         records: &[Record],
     ) -> Option<Vec<MessageId>> {
         let (selection, count) = match step.repliers {
@@ -597,7 +603,8 @@ impl Engine<'_> {
                 (self.sets.model.selections.get_value(selection), count)
             }
         };
-        let get_value = |reply| self.sets.model.get_join_value(reply);
+        let model = &self.sets.model;
+        let get_value = |reply| model.get_reply_value(reply);
         let mut available: Vec<_> = records
             .iter()
             .filter_map(|record| match *record {
@@ -609,10 +616,18 @@ impl Engine<'_> {
             .collect();
         for (index, &witness) in selection.witnesses.iter().enumerate() {
             let position = available
+                .get(index..)?
                 .iter()
                 .position(|&reply| get_value(reply) == Some(witness))?;
-            available.swap(index, position);
+            available.swap(index, index + position);
         }
-        available.get(..count.into()).map(<[_]>::to_vec)
+        let mut replies = available.get(..count.into())?.to_vec();
+        if let Cause::Gather(sequence, GatherEnd::Reply) = step.cause
+            && model.get_map_value(selection.result).is_some()
+        {
+            let session = model.get_session(model.accumulators.sequences.get_value(sequence)[0]);
+            model.order_replies(model.find_probe(source, session)?, &mut replies)?;
+        }
+        Some(replies)
     }
 }

@@ -31,5 +31,14 @@ pub(super) fn get_reductions(arguments: &CheckArguments) -> Reductions {
         optional_ends: is_on(Reduction::OptionalEnds),
         collected_backups: is_on(Reduction::CollectedBackups),
         merged_groups: is_on(Reduction::MergedGroups),
+        step_memo: is_on(Reduction::StepMemo),
+        indexed_symmetry: is_on(Reduction::IndexedSymmetry),
+        separate_leaders: is_on(Reduction::SeparateLeaders),
+        counted_replies: is_on(Reduction::CountedReplies),
+        inert_steps: is_on(Reduction::InertSteps),
+        spent_budgets: is_on(Reduction::SpentBudgets),
+        request_ids: is_on(Reduction::RequestIds),
+        unused_nonces: is_on(Reduction::UnusedNonces),
+        idle_collector: is_on(Reduction::IdleCollector),
     }
 }

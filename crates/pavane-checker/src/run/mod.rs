@@ -10,6 +10,7 @@ mod race;
 mod report;
 mod setup_ends;
 mod setups;
+mod smaller_bounds;
 mod strategy;
 mod supervisor;
 mod vacuity;
@@ -28,12 +29,13 @@ pub use self::command::run_main;
 pub use self::diagnosis::Diagnosis;
 pub use self::engines::check_machine;
 pub use self::report::{BoundReport, CoverageReport, PropertyReport, ScenarioReport, Verdict};
+pub use self::smaller_bounds::CompletedBound;
 use self::supervisor::Supervision;
 use crate::conformance::{ConformanceReport, check_conformance};
 use crate::machine::Machine;
 use crate::scenario::Scenario;
 use crate::search::{CheckpointOptions, Engine, SearchOptions, run_on_worker};
-use crate::system::SystemMachine;
+use crate::system::{IdReductions, SystemMachine};
 use crate::trace::{self, Replay, Trace, TraceStep};
 use crate::transitions::Transitions;
 use crate::violation::{Violation, ViolationKind};
@@ -158,6 +160,12 @@ impl Checker {
         }
         let scenarios = Vec::from_iter(scenarios.into_iter().map(|scenario| Scenario {
             omits_durations: arguments.engine.or(scenario.engine) == Some(Engine::Decoupled),
+            has_step_memo: arguments.engine.or(scenario.engine) != Some(Engine::Oracle)
+                && arguments::get_reductions(arguments).step_memo,
+            id_reductions: match arguments.engine.or(scenario.engine) {
+                Some(Engine::Oracle) => IdReductions::default(),
+                _ => IdReductions::new(arguments::get_reductions(arguments)),
+            },
             ..scenario.clone()
         }));
         let create = |scenario: &Scenario| self.create_machine(scenario, &arguments.volatile_field);
@@ -209,7 +217,10 @@ impl Checker {
         // The user may edit the files during the search.
         let sources = pages::load_sources(machine.list_sites().iter().map(|site| site.file));
         let finding = self.search_leader_changes(scenario, &machine, arguments, start);
+        let completed_bounds =
+            self.search_smaller_bounds(scenario, &*machine, &finding, arguments, start);
         let mut report = finding.report;
+        report.completed_bounds = completed_bounds;
         report.name.clone_from(&scenario.name);
         report
             .contracts
@@ -217,6 +228,7 @@ impl Checker {
         report.contracts.extend(machine.list_contracts());
         report.unstarted_procedures = machine.list_unstarted_procedures(&finding.coverage.sites);
         (report.warnings).extend(std::mem::take(&mut *self.lock_checkpoint_failures()));
+        report.reductions.extend(machine.list_id_reductions());
         report.client_count = scenario.clients.len();
         report.properties = report::list_properties(scenario, report.has_checked_quiescence);
         let save_trace =
@@ -232,6 +244,7 @@ impl Checker {
                     variant_index: finding.scenario.variant_index,
                     setup_choices: finding.scenario.setup_choices.clone(),
                     setup_members: finding.scenario.setup_members,
+                    id_reductions: finding.scenario.id_reductions,
                     has_leader_notices: finding.scenario.has_leader_notices,
                     allows_deadlock: finding.scenario.allows_deadlock,
                     collection_limit: finding.scenario.limits.collections,
@@ -362,6 +375,7 @@ impl Checker {
         scenario.has_leader_notices = trace.has_leader_notices;
         scenario.setup_choices.clone_from(&trace.setup_choices);
         scenario.setup_members = trace.setup_members;
+        scenario.id_reductions = trace.id_reductions;
         scenario.omits_retries = trace.model_version < 2;
         scenario.has_legacy_model = trace.model_version < 3;
         scenario.allows_deadlock |= trace.allows_deadlock && trace.variant_index > 0;

@@ -164,6 +164,8 @@ pub struct ScenarioReport {
     pub violation: Option<Violation>,
     /// Why the search is incomplete.
     pub incomplete_reason: Option<String>,
+    /// The largest smaller scenarios that pass, if a limit has ended the search.
+    pub completed_bounds: Vec<super::CompletedBound>,
     /// The engine.
     pub engine: Engine,
     /// The reductions that were on.
@@ -277,6 +279,7 @@ impl ScenarioReport {
                 .incomplete_reason
                 .clone()
                 .filter(|_| violation.is_none()),
+            completed_bounds: Vec::new(),
             violation,
             engine,
             reductions: exploration.reductions.clone(),
@@ -367,6 +370,7 @@ impl ScenarioReport {
         self.incomplete_reason
             .iter()
             .try_for_each(|reason| writeln!(formatter, "  {reason}"))?;
+        (self.completed_bounds.iter()).try_for_each(|bound| writeln!(formatter, "  {bound}"))?;
         self.trace_path.iter().try_for_each(|path| {
             writeln!(formatter, "  replay it: pavane replay {}", path.display())
         })?;
@@ -427,7 +431,7 @@ impl ScenarioReport {
     }
 }
 
-fn format_count(count: u64, noun: &str) -> String {
+pub(super) fn format_count(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 

@@ -154,8 +154,10 @@ impl Checker {
         }
         let mut finding = finding.expect("a setup has an end");
         if is_truncated && !finding.has_violation() {
+            let earlier_reason = finding.report.incomplete_reason.take();
+            let prefix = earlier_reason.map_or_else(String::new, |reason| reason + "; ");
             finding.report.set_incomplete(format!(
-                "the choices and durations in the setup have more sequences of outcomes than {SETUP_BRANCH_LIMIT}, or than \
+                "{prefix}the choices and durations in the setup have more sequences of outcomes than {SETUP_BRANCH_LIMIT}, or than \
                  the limits of time and memory allow; make fewer choices there, or let a client send that request"
             ));
         }

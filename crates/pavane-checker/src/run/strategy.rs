@@ -15,6 +15,7 @@ use crate::machine::Machine;
 use crate::scenario::{Coverage, Scenario};
 use crate::search::{Engine, Exploration, Progress, SearchOptions, run_on_worker};
 use crate::semantics::Semantics;
+use crate::symmetry::NodeMask;
 use crate::system::SystemMachine;
 use crate::trace::{self, TraceStep};
 use crate::transitions::Transitions;
@@ -23,7 +24,7 @@ use crate::violation::ViolationKind;
 /// The limit of the search for work of the collector, after decoupled search. The search with a sweep then decides.
 const PROBE_STATE_LIMIT: u64 = 1_000_000;
 
-const DEADLOCK_UNDECIDED: &str = "decoupled search found no safety violation, but cannot decide \
+pub(super) const DEADLOCK_UNDECIDED: &str = "decoupled search found no safety violation, but cannot decide \
     deadlocks and leaked frames; check those with the stateful engine at a size that it finishes, \
     and give them up here with `allow_deadlock()` or `set_engine(Engine::Decoupled)`";
 
@@ -42,6 +43,8 @@ pub(super) struct Finding {
     pub is_interrupted: bool,
     /// The code that refuted symmetry. Only a counterexample is valid then.
     asymmetry: Option<String>,
+    /// The nodes of `ordered` families whose indices that code has read.
+    indexed_nodes: NodeMask,
 }
 
 impl Finding {
@@ -103,12 +106,14 @@ impl Checker {
                 }
             })
         };
+        let is_collector_idle = super::arguments::get_reductions(arguments).idle_collector
+            && machine.is_collector_idle();
         // Random schedules never pass, so they need no proof.
         if !(has_ended
             && machine.can_add_collection()
             && (machine.has_frame_limit()
                 || run_on_worker(|| machine.sample_unreachable_initiators())
-                || report.engine != Engine::Random && can_collector_work()))
+                || report.engine != Engine::Random && !is_collector_idle && can_collector_work()))
         {
             return finding;
         }
@@ -166,9 +171,21 @@ impl Strategy<'_> {
             && self.scenario.engine != Some(Engine::Decoupled)
     }
 
-    /// Runs `engine`, and again without symmetry if the code refutes it.
+    /// Runs `engine`, and again with less symmetry if the code refutes it.
     pub(super) fn run_engine(&self, engine: Engine) -> Finding {
-        let finding = self.run_supervised(engine);
+        let reductions = super::arguments::get_reductions(&self.arguments);
+        let has_symmetry =
+            reductions.symmetry && !matches!(engine, Engine::Oracle | Engine::Random);
+        let mut pinned_nodes = (has_symmetry && reductions.indexed_symmetry).then_some(0);
+        let finding = loop {
+            let finding = self.run_supervised(engine, pinned_nodes);
+            match &mut pinned_nodes {
+                Some(nodes) if finding.indexed_nodes != 0 && finding.counterexample.is_none() => {
+                    *nodes |= finding.indexed_nodes
+                }
+                _ => break finding,
+            }
+        };
         let Some(cause) = finding
             .asymmetry
             .as_ref()
@@ -178,14 +195,14 @@ impl Strategy<'_> {
         };
         let mut strategy = self.clone();
         strategy.arguments.disable.push(Reduction::Symmetry);
-        let mut finding = strategy.run_supervised(engine);
+        let mut finding = strategy.run_supervised(engine, None);
         finding.report.warnings.push(format!(
             "the search is slower, without symmetry, because {cause}"
         ));
         finding
     }
 
-    fn run_supervised(&self, engine: Engine) -> Finding {
+    fn run_supervised(&self, engine: Engine, pinned_nodes: Option<NodeMask>) -> Finding {
         let (arguments, scenario) = (&self.arguments, self.scenario.clone());
         let supervision = Supervision {
             progress_label: (!arguments.quiet).then(|| scenario.name.clone()),
@@ -195,12 +212,19 @@ impl Strategy<'_> {
             memory_bytes: self.memory_bytes,
             step_timeout: arguments.step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
             repeat_count: 1,
+            pinned_nodes,
             control: self.control.clone(),
         };
-        let options = SearchOptions {
+        let mut options = SearchOptions {
             idle_ratio: self.idle_ratio,
             ..(self.checker).create_options(&scenario, engine, arguments, supervision.memory_bytes)
         };
+        // The searches that find the pinned nodes must not remove the file of the last one.
+        if let Some((checkpoint, nodes)) = options.checkpoint.as_mut().zip(pinned_nodes)
+            && nodes != 0
+        {
+            (checkpoint.path).set_extension(format!("pinned-{nodes:x}.checkpoint"));
+        }
         let result = supervision.run_job(self.machine, move |transitions, progress| {
             run_search(
                 transitions,
@@ -248,6 +272,7 @@ impl Strategy<'_> {
             has_exceeded_shared_memory: reason.starts_with(MEMORY_REASON_PREFIX),
             is_interrupted: true,
             asymmetry: None,
+            indexed_nodes: 0,
         }
     }
 }
@@ -284,6 +309,7 @@ fn explore_scenario(
         }
         if exploration.counterexample.is_none()
             && exploration.incomplete_reason.is_none()
+            && !scenario.is_smaller_bound
             && let Err(violation) = vacuity::check_vacuity(transitions, scenario, engine, &initial)
         {
             exploration.record_violation(violation, Vec::new);
@@ -321,6 +347,9 @@ fn run_search(
         let execution = trace::replay_steps(transitions, &steps).execution;
         counterexample = Some((steps, execution));
     }
+    if transitions.get_layout().get_unpinned_nodes() != 0 {
+        exploration.reductions.push("indexed-symmetry");
+    }
     let mut report = ScenarioReport::new(transitions, engine, &exploration);
     let reason = options
         .progress
@@ -330,7 +359,9 @@ fn run_search(
         Verdict::Passed => {
             report.estimated_orderings_log10 = crate::random::estimate_ordering_count(transitions)
         }
-        Verdict::Incomplete if engine != Engine::Random && reason != CANCELLATION_REASON => {
+        Verdict::Incomplete
+            if engine != Engine::Random && reason != CANCELLATION_REASON && asymmetry.is_none() =>
+        {
             report.diagnosis = Some(diagnosis::diagnose_explosion(
                 transitions,
                 &exploration.causes,
@@ -350,5 +381,6 @@ fn run_search(
             sites: Vec::from_iter(transitions.list_reached_sites()),
         },
         asymmetry,
+        indexed_nodes: transitions.get_indexed_nodes(),
     }
 }

@@ -40,6 +40,8 @@ pub(super) struct Supervision {
     pub step_timeout: Duration,
     /// The number of further runs of each step that must give the same result.
     pub repeat_count: usize,
+    /// The nodes of `ordered` families that are not interchangeable, or `None` for all of them.
+    pub pinned_nodes: Option<crate::symmetry::NodeMask>,
     pub control: Arc<RaceControl>,
 }
 
@@ -54,6 +56,7 @@ impl Supervision {
             memory_bytes: usize::MAX,
             step_timeout: step_timeout.unwrap_or(super::DEFAULT_STEP_TIMEOUT),
             repeat_count: 0,
+            pinned_nodes: None,
             control: Arc::default(),
         }
     }
@@ -74,8 +77,11 @@ impl Supervision {
                 Arc::new(Progress::with_state_limit(self.state_limit)),
                 mpsc::channel(),
             );
-            let transitions =
+            let mut transitions =
                 Transitions::with_watchdog(machine.clone(), watchdog.clone(), self.repeat_count);
+            if let Some(pinned_nodes) = self.pinned_nodes {
+                transitions.assume_indexed_symmetry(pinned_nodes);
+            }
             let (job, job_progress) = (job.clone(), progress.clone());
             let mut poll_time = Instant::now();
             let builder = std::thread::Builder::new().stack_size(STACK_BYTES);

@@ -31,7 +31,10 @@ const INDEPENDENT_TIMING_FACTOR: u64 = 8;
 /// Returns the number of permutations under which the search of `report` has merged states.
 fn count_permutations(machine: &SystemMachine, report: &ScenarioReport) -> u64 {
     let nodes = machine.get_layout().nodes.iter();
-    let classes = nodes.filter_map(|node| node.symmetry_class);
+    let has_indexed_classes = report.reductions.contains(&"indexed-symmetry");
+    let classes = nodes.filter_map(|node| {
+        (node.symmetry_class).or(node.indexed_class.filter(|_| has_indexed_classes))
+    });
     let mut class_sizes = BTreeMap::<_, u64>::new();
     let classes = classes.filter(|_| report.reductions.contains(&"symmetry"));
     classes.fold(1, |count, class| {

@@ -215,8 +215,17 @@ pub struct Scenario {
     pub(crate) omits_durations: bool,
     /// What a replay uses in their place.
     pub(crate) durations: Arc<crate::system::DurationTable>,
+    /// See [`crate::search::Reductions::step_memo`].
+    pub(crate) has_step_memo: bool,
+    pub(crate) id_reductions: crate::system::IdReductions,
+    #[cfg(test)]
+    pub(crate) defect: Option<crate::system::Defect>,
     /// The procedures that [`Self::allow_refusals`] names.
     pub(crate) refusing_procedures: Vec<String>,
+    /// Whether it is a part of a scenario that could not finish, and so need not exercise the properties.
+    pub(crate) is_smaller_bound: bool,
+    /// Replaces each greater limit of a budget, unless that is unlimited.
+    pub(crate) budget_limit: Option<u16>,
     /// The number of states at which an optional search, such as that of a variant, stops.
     pub(crate) state_limit: Option<u64>,
     /// Whether the only frames that must end are the initiators which the collector would end.

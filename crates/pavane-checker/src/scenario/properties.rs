@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use pavane_core::{Call, Data, Member, Node, Role, decode, encode};
 
@@ -16,8 +17,8 @@ pub struct NodeView<'a> {
     index: usize,
     group_index: usize,
     kind_name: &'static str,
-    /// The term, if the node stands for a whole group under `run_unreplicated`.
-    unreplicated_term: Option<u64>,
+    /// The term, if the node stands for a whole group under `run_unreplicated`, and the flag that records its read.
+    unreplicated_term: Option<(u64, &'a AtomicBool)>,
     is_replaced: bool,
 }
 
@@ -27,7 +28,7 @@ impl<'a> NodeView<'a> {
         index: usize,
         group_index: usize,
         kind_name: &'static str,
-        unreplicated_term: Option<u64>,
+        unreplicated_term: Option<(u64, &'a AtomicBool)>,
         is_replaced: bool,
     ) -> Self {
         Self {
@@ -95,9 +96,13 @@ impl<'a> NodeView<'a> {
     }
 
     /// Returns the term in which the node runs its group's replicated role. Under
-    /// [`Scenario::run_unreplicated`], the first term is 1, and each restart begins the next.
+    /// [`Scenario::run_unreplicated`], each restart begins a higher term.
     pub fn get_leadership(&self) -> Option<u64> {
-        self.unreplicated_term.or(self.node.get_leadership())
+        let Some((term, is_read)) = self.unreplicated_term else {
+            return self.node.get_leadership();
+        };
+        is_read.store(true, Ordering::Relaxed);
+        Some(term)
     }
 }
 

@@ -7,11 +7,13 @@
 //! so a search runs on concrete ids and its traces need no translation.
 
 mod alignment;
+mod indexed;
 mod shape;
 mod verification;
 
 use smallvec::SmallVec;
 
+pub(crate) use self::indexed::NodeMask;
 pub(crate) use self::shape::Shape;
 pub(crate) use self::verification::{CompletedCall, SymmetryVerifier, omit_symmetry_samples};
 use crate::machine::{Item, Layout};

@@ -9,15 +9,15 @@
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use foldhash::quality::FixedState;
-use pavane_core::exposure::track_exposure;
+use pavane_core::exposure::{get_exposed_ids, track_exposure};
 use pavane_core::{Member, find_members, rename_members};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 
-use super::Classes;
+use super::{Classes, NodeMask};
 use crate::machine::{
     GoalMask, Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
 };
@@ -79,6 +79,9 @@ pub(crate) struct SymmetryVerifier {
     sample_interval: u64,
     progress: Arc<Progress>,
     asymmetry: OnceLock<String>,
+    /// The interchangeable nodes of `ordered` families, and those of them that a call has exposed.
+    unpinned_nodes: NodeMask,
+    indexed_nodes: Mutex<NodeMask>,
 }
 
 /// Lists the reversal and the rotations of the classes, then random permutations.
@@ -142,6 +145,14 @@ impl Transitions {
         }
     }
 
+    /// Returns the nodes of `ordered` families that the next search must pin.
+    pub(crate) fn get_indexed_nodes(&self) -> NodeMask {
+        let verifier = self.symmetry_verifier.get();
+        verifier.map_or(0, |verifier| {
+            *verifier.indexed_nodes.lock().expect("no holder panics")
+        })
+    }
+
     /// Describes the call that refuted symmetry, if one did.
     pub fn get_asymmetry(&self) -> Option<&String> {
         self.symmetry_verifier.get()?.get_asymmetry()
@@ -172,12 +183,26 @@ impl SymmetryVerifier {
             sample_interval,
             progress,
             asymmetry: OnceLock::new(),
+            unpinned_nodes: layout.get_unpinned_nodes(),
+            indexed_nodes: Mutex::new(0),
         })
     }
 
     /// Describes the first call that depended on the ids of interchangeable nodes.
     pub fn get_asymmetry(&self) -> Option<&String> {
         self.asymmetry.get()
+    }
+
+    /// Stops the search if the last call of this thread has exposed a node of an `ordered` family.
+    pub fn check_indexed_nodes(&self) {
+        let exposed_ids = get_exposed_ids();
+        if exposed_ids & self.unpinned_nodes != 0 {
+            *self.indexed_nodes.lock().expect("no holder panics") |=
+                exposed_ids & self.unpinned_nodes;
+            let cause = || "a step reads the index of a member".to_owned();
+            self.progress
+                .request_stop(self.asymmetry.get_or_init(cause));
+        }
     }
 
     /// Repeats `call`, which is the last one of this thread, and returns whether it is symmetric.

@@ -44,6 +44,17 @@ impl SystemMachine {
         self.scenario.limits.collections.is_none() && self.plan.collection_budgets != 0
     }
 
+    /// Returns whether the compiler has shown that some running frame or message can always reach each durable frame.
+    /// That needs every durable message to arrive, and no cycle of calls with keys.
+    pub fn is_collector_idle(&self) -> bool {
+        let can_wait_for_ever = |part: &pavane_core::PartInfo| {
+            let rule = &self.plan.procedures[&super::plan::get_procedure_key(part)];
+            rule.can_be_durable && (rule.is_keyed || part.procedure.can_leave_names_waiting)
+        };
+        !self.list_parts().any(can_wait_for_ever)
+            && !(self.plan.groups.iter()).any(|(_, rule)| rule.can_lose_disk())
+    }
+
     /// Returns whether the collection of any frame can make room for another one.
     pub(crate) fn has_frame_limit(&self) -> bool {
         super::faults::has_node_parameter(&self.scenario, "frame_limit")

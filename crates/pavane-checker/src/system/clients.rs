@@ -71,7 +71,10 @@ impl SystemMachine {
                 node.set_timing(timing);
                 self.send_request(node, request);
                 let has_started = !node.take_observations().sites.is_empty();
-                is_accepted = has_started || !node.poll_output().is_some_and(is_refused);
+                let output = node
+                    .poll_output()
+                    .inspect(|output| self.record_overload(output));
+                is_accepted = has_started || !output.is_some_and(is_refused);
                 let reads = node.get_timing_reads();
                 self.record_reads(index, reads);
                 node.set_timing(Timing::default());

@@ -108,7 +108,8 @@ impl SystemMachine {
             Item::State(index, state) => {
                 let (mut lines, header) =
                     self.read_node(index, state, |header, node| (node.describe_state(), header));
-                lines.push(("restart_count".to_owned(), header.restart_count.to_string()));
+                let nonce = self.compute_nonce(index, header.restart_count);
+                lines.push(("boot_nonce".to_owned(), nonce.to_string()));
                 for deposed in super::failover::list_deposed_leaders(state) {
                     let (fields, term) = self.read_node(index, &deposed.state, |header, node| {
                         let term = self.compute_nonce(index, header.restart_count);

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::exposure::find_event_codec;
 use pavane_core::host_call::HostCallEvent;
 use pavane_core::{
-    CheckedNode, Codec, Fidelity, Member, Message, Mode, NodeConfig, decode, encode, rename_members,
+    CheckedNode, Codec, Fidelity, Member, Message, Mode, NodeConfig, SegmentLengths, decode,
+    encode, rename_members,
 };
 
 use super::SystemMachine;
@@ -37,8 +38,11 @@ impl ClientRequest {
 /// What the checker keeps in front of the state of a [`CheckedNode`].
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct StateHeader {
-    /// Outside a variant, the boot nonce is this number plus one, which keeps the nodes symmetric.
+    /// Outside a variant, the boot nonce is this number plus one, which keeps the nodes symmetric. It omits
+    /// the restarts that have kept an unused nonce.
     pub restart_count: u32,
+    /// Whether something other than a counted instance depends on that nonce, if a restart can keep it.
+    pub has_used_nonce: bool,
     /// The backups since the last restart, if restarts are limited per node.
     pub backup_count: u16,
     /// The latest restarts that kept an id of the recovery: failovers, or those with a proven disk.
@@ -153,7 +157,7 @@ impl Envelope {
 }
 
 /// A node, and its encoded state if that is known.
-type CachedNode = (CheckedNode, Option<Vec<u8>>);
+type CachedNode = (CheckedNode, Option<(Vec<u8>, SegmentLengths)>);
 
 thread_local! {
     /// The id of the last machine on this thread, and its nodes. A node cannot move between threads.
@@ -224,7 +228,7 @@ impl SystemMachine {
     ) -> R {
         self.visit_cached_node(index, |(node, loaded)| {
             let (header, body) = StateHeader::split_state(state);
-            if loaded.take().as_deref() != Some(body) {
+            if loaded.take().is_none_or(|loaded| loaded.0 != body) {
                 node.decode_state(body)
                     .expect("a node decodes its own state");
             }
@@ -239,14 +243,27 @@ impl SystemMachine {
         state: &[u8],
         visit: impl FnOnce(StateHeader, &mut CheckedNode) -> R,
     ) -> R {
+        self.read_segments(index, state, |header, node, _| visit(header, node))
+    }
+
+    /// Like [`Self::read_node`], with the lengths of the segments with which `state` ends.
+    pub(super) fn read_segments<R>(
+        &self,
+        index: usize,
+        state: &[u8],
+        visit: impl FnOnce(StateHeader, &mut CheckedNode, &SegmentLengths) -> R,
+    ) -> R {
         self.visit_cached_node(index, |(node, loaded)| {
             let (header, body) = StateHeader::split_state(state);
-            if loaded.as_deref() != Some(body) {
-                node.decode_state(body)
-                    .expect("a node decodes its own state");
-                *loaded = Some(body.to_vec());
-            }
-            visit(header, node)
+            loaded.take_if(|loaded| loaded.0 != body);
+            let (_, lengths) = loaded.get_or_insert_with(|| {
+                let lengths = node.decode_state(body);
+                (
+                    body.to_vec(),
+                    lengths.expect("a node decodes its own state"),
+                )
+            });
+            visit(header, node, lengths)
         })
     }
 

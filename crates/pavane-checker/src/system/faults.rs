@@ -13,7 +13,7 @@ pub(super) fn has_node_parameter(scenario: &Scenario, name: &str) -> bool {
     keys.any(|key| key.strip_prefix("Node.").unwrap_or(key) == name)
 }
 
-fn is_replicated(kind: &NodeKind) -> bool {
+pub(super) fn is_replicated(kind: &NodeKind) -> bool {
     kind.programs
         .iter()
         .any(|program| program.role.is_replicated)

@@ -48,10 +48,11 @@ impl SystemMachine {
 
     /// Describes `state` without its deposed leader.
     pub(super) fn inspect_node(&self, index: usize, state: &[u8]) -> StateInfo {
-        self.read_node(index, state, |header, node| {
+        self.read_segments(index, state, |header, node, lengths| {
             node.set_timing(Default::default());
             let actions = self.list_actions(index, &header, node);
             let has_hints = node.get_timing_reads().combination_count > 0;
+            self.record_state_keys(index, state, lengths, &actions, node);
             let timing_violation = self.verify_conditions_and_gauges(index, node);
             let mut infos = Vec::from_iter(
                 actions

@@ -4,7 +4,9 @@ mod ancestry;
 mod armed_timers;
 pub(crate) mod bounds;
 mod channels;
+mod classification;
 mod clients;
+mod defects;
 mod describe;
 mod drift;
 mod durations;
@@ -15,6 +17,8 @@ mod faults;
 mod frame_history;
 mod gathers;
 mod host_calls;
+mod ids;
+mod inert_steps;
 mod inspection;
 mod join_laws;
 mod leader_changes;
@@ -24,7 +28,9 @@ mod outcomes;
 mod plan;
 mod repetition;
 mod replacement;
+mod separate_leaders;
 mod setup;
+mod step_memo;
 mod steps;
 mod timer_budgets;
 mod timing;
@@ -42,9 +48,12 @@ use pavane_core::{
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
 pub(crate) use self::channels::adapt_scenario_to_trace;
+#[cfg(test)]
+pub(crate) use self::defects::Defect;
 pub(crate) use self::drift::{DriftLimit, TimerChange};
 pub(crate) use self::durations::{DurationRanges, DurationTable};
 use self::encoding::{ClientRequest, Envelope, ProcessKind, StateHeader, Transmission};
+pub use self::ids::IdReductions;
 use self::plan::Plan;
 pub use self::setup::SetupMembers;
 pub(crate) use self::setup::{SETUP_BRANCH_LIMIT, compute_setup_refusal_site, start_setup};
@@ -74,7 +83,12 @@ pub struct SystemMachine {
     group_reads: Vec<AtomicBool>,
     /// Whether a state has a passive frame with a permit that would be no leak.
     has_exempt_permit: AtomicBool,
+    /// See [`ObservedFeatures::has_limits`].
+    has_refused_overload: AtomicBool,
+    /// Whether a property has read the term of a role that runs without its log.
+    has_viewed_term: AtomicBool,
     ancestry: ancestry::Ancestry,
+    step_memo: step_memo::StepMemo,
 }
 
 fn get_gather_key(frame: FrameId) -> u64 {
@@ -118,7 +132,10 @@ impl SystemMachine {
             is_tracing: false,
             applied_bounds: Default::default(),
             has_exempt_permit: false.into(),
+            has_refused_overload: false.into(),
+            has_viewed_term: false.into(),
             ancestry: Default::default(),
+            step_memo: Default::default(),
         };
         for field in volatile_fields {
             let first_nodes = machine
@@ -229,7 +246,7 @@ impl SystemMachine {
     }
 
     fn create_view<'a>(
-        &self,
+        &'a self,
         index: usize,
         header: &StateHeader,
         node: &'a pavane_core::CheckedNode,
@@ -239,6 +256,7 @@ impl SystemMachine {
         let term =
             (self.find_term(index, header, node)).filter(|_| !membership.is_replication_enabled());
         let is_replaced = header.process_kind == ProcessKind::Replaced;
+        let term = term.map(|term| (term, &self.has_viewed_term));
         NodeView::new(node, index, group, kind.name, term, is_replaced)
     }
 }
@@ -484,6 +502,39 @@ impl Machine for SystemMachine {
         message.header.sender = message.header.receiver;
         let is_join = self.find_point(&message)?.1.join.is_some();
         (is_join && self.can_delay_reply(&message)).then(|| Envelope::encode_remote(message))
+    }
+
+    fn replace_sender(&self, reply: &[u8], sender: Option<usize>) -> Option<Vec<u8>> {
+        let mut message = Envelope::decode_message(reply).into_message()?;
+        let header = &mut message.header;
+        header.sender = sender.map_or(header.receiver, pavane_core::Member::from_node);
+        // Such code can read the ids in a value without a call that records it.
+        let is_tracked = crate::instrumentation::get_id_access().is_none();
+        let is_map = self.find_point(&message)?.1.join.is_none();
+        (is_map && is_tracked && self.can_delay_reply(&message))
+            .then(|| Envelope::encode_remote(message))
+    }
+
+    fn get_observed_features(&self) -> ObservedFeatures {
+        self.load_observed_features()
+    }
+
+    fn can_simulate(
+        &self,
+        node: usize,
+        source: &[u8],
+        target: &[u8],
+        features: ObservedFeatures,
+    ) -> bool {
+        self.is_step_inert(node, source, target, features)
+    }
+
+    fn split_deposed_leaders(&self, node: usize, state: &[u8]) -> Option<(Vec<u8>, Vec<Vec<u8>>)> {
+        self.remove_deposed_leaders(node, state)
+    }
+
+    fn identify_delivery(&self, message: &[u8]) -> Option<u128> {
+        self.compute_delivery_key(message)
     }
 
     fn join_replies(&self, left: &[u8], right: &[u8]) -> Vec<u8> {

@@ -37,6 +37,8 @@ pub(super) struct ProcedureRule {
     pub calling_regions: BTreeSet<u64>,
     /// Whether it is declared durable, or is so by a `key` or through a caller.
     pub can_be_durable: bool,
+    /// Whether some call of it has a `key`.
+    pub is_keyed: bool,
 }
 
 /// How the nodes of one kind restart.
@@ -69,6 +71,8 @@ pub(super) struct Plan {
     pub groups: Vec<(NodeKind, RestartRule)>,
     pub parts: BTreeMap<PartId, &'static PartInfo>,
     pub procedures: BTreeMap<ProcedureKey, ProcedureRule>,
+    /// The procedures of which a `spawn` or a call with a `key` starts instances, without their protocols.
+    pub spawned_names: BTreeSet<&'static str>,
     /// The timer procedures with unlimited starts, and the reduction that applies to each.
     pub unlimited_timers: BTreeMap<ProcedureKey, Option<Repetition>>,
     /// The budget of 0 of the ordinary starts under [`Repetition::Sending`], if there are any.
@@ -209,6 +213,7 @@ impl Plan {
                 .map(|group| (group.0.clone(), RestartRule::default()))
                 .collect(),
             procedures: BTreeMap::new(),
+            spawned_names: BTreeSet::new(),
             unlimited_timers: BTreeMap::new(),
             continuation_budgets: 0,
             abandon_budgets: 0,
@@ -235,6 +240,23 @@ impl Plan {
             (get_procedure_key(part), rule)
         };
         plan.procedures = plan.parts.values().map(create_rule).collect();
+        for procedure in plan.parts.values().map(|part| part.procedure) {
+            let keyed = procedure
+                .callees
+                .iter()
+                .filter_map(|&(name, is_keyed)| is_keyed.then_some(name));
+            for name in keyed.clone() {
+                let parts = plan
+                    .parts
+                    .values()
+                    .filter(|part| part.procedure.format_name() == name);
+                for key in parts.map(|part| get_procedure_key(part)) {
+                    plan.procedures.entry(key).or_default().is_keyed = true;
+                }
+            }
+            let names = keyed.chain(procedure.spawned_procedures.iter().copied());
+            (plan.spawned_names).extend(names.filter_map(|name| name.rsplit("::").next()));
+        }
         plan.mark_interruptible_procedures();
         plan.validate_names(scenario)?;
         let mut budgets = BudgetTable::default();
@@ -263,6 +285,17 @@ impl Plan {
             has_clock: scenario.drift_limit.is_some(),
             default_start_budgets: plan.layout.default_start_budgets,
         };
+        if let Some(limit) = scenario.budget_limit {
+            (plan.layout.budgets.iter_mut())
+                .for_each(|budget| budget.limit = budget.limit.min(limit));
+            for (_, rule) in plan
+                .groups
+                .iter_mut()
+                .filter(|group| group.1.per_node_limit < usize::MAX)
+            {
+                rule.per_node_limit = rule.per_node_limit.min(limit.into());
+            }
+        }
         plan.layout.tracks_interruptions = plan.layout.checks_quiescence
             && !(scenario.has_legacy_model || scenario.is_collector_probe)
             && plan.parts.values().any(|part| {
@@ -564,9 +597,9 @@ impl Plan {
                 .iter()
                 .filter(|r| !(r.is_replicated && is_replication_enabled));
             let mut roles = local_roles.flat_map(|role| role.info.list_roles());
-            let is_ordered = roles.any(|role| role.family == Family::Ordered)
-                // The zone of the observer identifies a timer by the index of its node.
-                || scenario.drift_limit.is_some()
+            let is_ordered = roles.any(|role| role.family == Family::Ordered);
+            // The zone of the observer identifies a timer by the index of its node.
+            let has_fixed_ids = scenario.drift_limit.is_some()
                 // A sweep addresses the roles by their index.
                 || scenario.limits.collections > Some(0);
             let has_id =
@@ -579,10 +612,12 @@ impl Plan {
                 let key = (group.kind.name, has_id.then_some(group_index), membership);
                 let class_count = classes.len();
                 let class = *classes.entry(key).or_insert(class_count);
+                let class = (!has_fixed_ids && !named.contains(&Some(node))).then_some(class);
                 nodes.push(NodeLayout {
                     name: format!("{}#{node}", group.kind.name),
                     group: group_index,
-                    symmetry_class: (!is_ordered && !named.contains(&Some(node))).then_some(class),
+                    symmetry_class: class.filter(|_| !is_ordered),
+                    indexed_class: class.filter(|_| is_ordered),
                 });
             }
         }

@@ -2,13 +2,15 @@
 
 mod restarts;
 
-use pavane_core::exposure::hide_exposure;
+use pavane_core::exposure::{hide_exposure, track_senders};
 use pavane_core::{
-    Action, ActionKind, CheckedNode, Delivery, FrameId, Member, Message, Output,
-    Readiness as CoreReadiness, Recovery, Refusal, RefusalKind, Rejection, Timing, encode,
+    Action, ActionKind, CheckedNode, Delivery, FrameId, Member, Output, Recovery, Refusal,
+    RefusalKind, Rejection, Timing, encode,
 };
 
+pub(super) use self::restarts::list_crash_points;
 use super::SystemMachine;
+use super::defects::has_defect;
 use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, ProcessKind, StateHeader, Transmission};
 use super::failover::Leadership;
@@ -18,7 +20,7 @@ use super::plan::get_procedure_key;
 use super::repetition::Repetition;
 use super::setup::compute_setup_refusal_site;
 use super::timing::StepResult;
-use crate::machine::{ALL_PLACEMENTS, NodeInput, Outcome, Readiness};
+use crate::machine::{ALL_PLACEMENTS, NodeInput, Outcome};
 use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
 use crate::transitions::catch_panic;
 
@@ -50,6 +52,8 @@ pub(super) struct StepBuilder<'a> {
     header: StateHeader,
     outcome: Outcome,
     has_output: bool,
+    /// Whether it has started an uncounted instance, or sent something that a restart discards.
+    has_used_nonce: bool,
     /// Whether a failover finds a running majority, so that it is no recovery.
     keeps_recovery: bool,
     /// Selects one of `recoveries`, which a start of the node fills.
@@ -140,17 +144,6 @@ impl SystemMachine {
                 );
                 (Some(outcome), option_counts, reads)
             })
-        })
-    }
-
-    pub(super) fn run_step(
-        &self,
-        index: usize,
-        state: &[u8],
-        input: NodeInput<'_>,
-    ) -> Vec<Outcome> {
-        self.execute_step(index, state, input, |step, node| {
-            step.run_input(node, input)
         })
     }
 
@@ -252,6 +245,7 @@ impl SystemMachine {
             header,
             outcome,
             has_output: false,
+            has_used_nonce: false,
             keeps_recovery: false,
             recovery_index: 0,
             recoveries: Vec::new(),
@@ -263,6 +257,7 @@ impl SystemMachine {
             node.mark_timers();
         }
         let previous_term = self.find_term(index, &step.header, node);
+        track_senders(true);
         let result = catch_panic(|| {
             input(&mut step, node);
             step.handle_outputs(node);
@@ -277,8 +272,11 @@ impl SystemMachine {
             if !step.is_deposed() || !step.header.history.expired_frames.is_empty() {
                 step.header.history.record_step(&self.plan, node);
             }
-            step.outcome.state = step.header.encode_state(node);
+            step.record_nonce_use(node);
+            step.outcome.state = encode(&step.header);
+            step.outcome.segment_lengths = node.encode_state(&mut step.outcome.state);
         });
+        let sender_uses = track_senders(false);
         let is_current_process =
             !step.is_deposed() && step.header.process_kind != ProcessKind::Replaced;
         let (mut observations, mut outcome) = (node.take_observations(), step.outcome);
@@ -287,6 +285,10 @@ impl SystemMachine {
         }
         outcome.is_partial &=
             !step.has_output && observations.sites.is_empty() && !observations.has_ordered_reply;
+        outcome.reads_senders = sender_uses.is_read && !has_defect!(self, IgnoredSenderReads)
+            || sender_uses.is_encoded
+                && !outcome.is_partial
+                && !has_defect!(self, IgnoredStoredSenders);
         outcome.sites.extend(
             observations
                 .sites
@@ -317,104 +319,6 @@ impl SystemMachine {
         (outcome, observations.option_counts, timing_reads, hints)
     }
 
-    pub(super) fn classify_envelope(&self, index: usize, state: &[u8], bytes: &[u8]) -> Readiness {
-        let StateHeader {
-            restart_count,
-            process_kind,
-            ..
-        } = StateHeader::split_state(state).0;
-        let is_replaced = process_kind == ProcessKind::Replaced;
-        match Envelope::decode_message(bytes) {
-            Envelope::Message {
-                local_restart_count: Some(count),
-                ..
-            } if count != restart_count => Readiness::Never,
-            Envelope::Message {
-                message,
-                transmission: Transmission::Unlimited,
-                ..
-            } => {
-                match self.read_node(index, state, |_, node| {
-                    self.classify_core_message(node, &message)
-                }) {
-                    Readiness::Ready if !self.has_effect(index, state, bytes) => Readiness::Later,
-                    readiness => readiness,
-                }
-            }
-            Envelope::Message {
-                message,
-                transmission,
-                ..
-            } => self.read_node(index, state, |_, node| {
-                if transmission == Transmission::Persistent && node.is_message_deferred(&message) {
-                    return Readiness::Later;
-                }
-                self.classify_core_message(node, &message)
-            }),
-            Envelope::Request(request) if self.can_overtake_request(&request) => Readiness::Ready,
-            // A client retries until a node accepts its request.
-            Envelope::Request(request)
-            | Envelope::LateRequest(request)
-            | Envelope::RepeatedRequest(request) => {
-                match self.can_accept_request(index, state, &request) {
-                    true => Readiness::Ready,
-                    false => Readiness::Later,
-                }
-            }
-            Envelope::HostCall {
-                restart_count: Some(count),
-                ..
-            } if count != restart_count => Readiness::Never,
-            Envelope::HostCall { .. } => Readiness::Ready,
-            Envelope::LeaderChange { group, .. } => self.read_node(index, state, |header, node| {
-                match self.list_expiring_frames(&header, node, group).is_empty()
-                    && self.list_retransmissions(node, group).is_empty()
-                {
-                    true => Readiness::Later,
-                    false => Readiness::Ready,
-                }
-            }),
-            Envelope::RefusedRequest(_) => Readiness::Later,
-            Envelope::Restore { .. } if is_replaced => Readiness::Never,
-            Envelope::Restore { .. } => {
-                match (restart_count as usize) < self.plan.get_group(index).1.per_node_limit {
-                    true => Readiness::Ready,
-                    false => Readiness::Never,
-                }
-            }
-        }
-    }
-
-    /// Corrects the node's classification where faults or a failover make it temporary or final.
-    fn classify_core_message(&self, node: &CheckedNode, message: &Message) -> Readiness {
-        let header = &message.header;
-        let (is_durable, is_replicated) = (
-            header.frame.is_durable(),
-            header.receiver.get_group_index().is_some(),
-        );
-        let follows_start = |(_, point): (_, &pavane_core::PointInfo)| {
-            point.arrival == pavane_core::Arrival::Follows
-        };
-        match node.classify_message(message) {
-            CoreReadiness::Ready => Readiness::Ready,
-            // An old disk, or the loss of uncommitted changes, brings a durable frame back.
-            CoreReadiness::Never if is_durable && (is_replicated || self.plan.has_old_disks) => {
-                Readiness::Later
-            }
-            CoreReadiness::Never => Readiness::Never,
-            // The volatile frame has already started, and a role that does not run has no frames.
-            CoreReadiness::Later
-                if is_replicated
-                    && !is_durable
-                    && node.get_leadership().is_none()
-                    && self.find_point(message).is_some_and(follows_start) =>
-            {
-                Readiness::Never
-            }
-            CoreReadiness::Later => Readiness::Later,
-        }
-    }
-
     pub(super) fn send_request(&self, node: &mut CheckedNode, request: &ClientRequest) {
         let name = self.get_request(request).name;
         let index = node
@@ -422,7 +326,7 @@ impl SystemMachine {
             .iter()
             .position(|info| info.name == name);
         let index = index.unwrap_or_else(|| panic!("the node does not serve the request `{name}`"));
-        node.handle_request(request.get_token(), index, &request.payload);
+        self.start_numbered_instance(node, index, request);
     }
 }
 
@@ -534,11 +438,11 @@ impl StepBuilder<'_> {
             }
             Envelope::Request(request) | Envelope::RepeatedRequest(request) => {
                 self.observe_request(&request, None);
-                self.machine.send_request(node, &request);
+                self.start_request(node, &request);
                 self.header.pending_requests.push(request);
                 self.header.pending_requests.sort();
             }
-            Envelope::LateRequest(request) => self.machine.send_request(node, &request),
+            Envelope::LateRequest(request) => self.start_request(node, &request),
             Envelope::HostCall { call, .. } => {
                 let note = self.machine.complete_host_call(node, &call);
                 self.outcome.notes.push(note);
@@ -554,6 +458,11 @@ impl StepBuilder<'_> {
             Envelope::RefusedRequest(_) => unreachable!("a refused request is never ready"),
             Envelope::Restore { disk, .. } => self.restart_node(node, Disk::Old, Some(&disk)),
         }
+    }
+
+    fn start_request(&mut self, node: &mut CheckedNode, request: &ClientRequest) {
+        self.has_used_nonce = true;
+        self.machine.send_request(node, request);
     }
 
     fn is_deposed(&self) -> bool {
@@ -581,7 +490,7 @@ impl StepBuilder<'_> {
                 "the request is lost or late"
             }
             Disconnection::BeforeResponse => {
-                self.machine.send_request(node, request);
+                self.start_request(node, request);
                 "the response is lost"
             }
         };
@@ -596,6 +505,7 @@ impl StepBuilder<'_> {
 
     fn handle_output(&mut self, output: Output) {
         self.has_output = true;
+        self.machine.record_overload(&output);
         match output {
             _ if self.is_deposed() => {}
             Output::Message(message) => {
@@ -604,6 +514,7 @@ impl StepBuilder<'_> {
                 let is_local = header.receiver.get_node_index() == Some(self.index)
                     && !is_reliable
                     && !self.machine.has_failovers(header.receiver);
+                self.has_used_nonce |= is_local && !has_defect!(self.machine, IgnoredLocalMessages);
                 self.outcome.messages.push(encode(&Envelope::Message {
                     message,
                     local_restart_count: is_local.then_some(self.header.restart_count),
@@ -622,6 +533,7 @@ impl StepBuilder<'_> {
             }
             Output::Event(event) => {
                 if let Some(call) = event.decode_as() {
+                    self.has_used_nonce = true;
                     let node = Member::from_node(self.index);
                     // A deposed leader can still get its result.
                     let restart_count =

@@ -216,6 +216,7 @@ pub fn create_layout(classes: &[Option<usize>], budgets: &[(&str, u16)]) -> Layo
         name: format!("node-{index}"),
         group: 0,
         symmetry_class,
+        indexed_class: None,
     };
     let create_budget = |&(name, limit): &(&str, u16)| Budget {
         name: name.to_owned(),

@@ -13,7 +13,7 @@ pub use self::minimize::minimize_counterexample;
 pub use self::replay::{Replay, ReplayEnd, replay_leniently, replay_steps};
 use crate::machine::Item;
 use crate::semantics::{GlobalState, Input, Semantics, Step};
-use crate::system::{DurationRanges, SetupMembers};
+use crate::system::{DurationRanges, IdReductions, SetupMembers};
 use crate::transitions::Transitions;
 use crate::violation::Violation;
 
@@ -48,6 +48,9 @@ pub struct Trace {
     /// The members among which the setup has made those choices.
     #[serde(default)]
     pub setup_members: SetupMembers,
+    /// The reductions that determine the ids in its states and messages.
+    #[serde(default)]
+    pub id_reductions: IdReductions,
     /// Whether new leaders sent notices in that search.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_leader_notices: bool,

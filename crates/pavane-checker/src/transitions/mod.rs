@@ -24,7 +24,7 @@ use crate::machine::{
     GoalMask, Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
     ViewPropertyKind,
 };
-use crate::symmetry::{CompletedCall, SymmetryVerifier};
+use crate::symmetry::{CompletedCall, NodeMask, SymmetryVerifier};
 use crate::violation::Violation;
 
 /// Hash tags that separate the kinds of values. A state's tag is its node's index.
@@ -115,6 +115,11 @@ impl Transitions {
         )
     }
 
+    /// See [`Layout::assume_indexed_symmetry`]. The search must verify its symmetry.
+    pub(crate) fn assume_indexed_symmetry(&mut self, pinned_nodes: NodeMask) {
+        self.layout.assume_indexed_symmetry(pinned_nodes);
+    }
+
     /// Returns the machine.
     pub fn get_machine(&self) -> &dyn Machine {
         &*self.machine
@@ -133,12 +138,11 @@ impl Transitions {
         call: impl FnOnce(&dyn Machine) -> R,
     ) -> Result<R, Violation> {
         let _guard = self.call_lock.as_ref().map(|lock| lock.lock());
-        track_exposure(
-            self.symmetry_verifier
-                .get()
-                .map_or(0, |verifier| verifier.symmetric_ids),
-        );
-        self.watchdog.run_call(key, || call(&*self.machine))
+        let verifier = self.symmetry_verifier.get();
+        track_exposure(verifier.map_or(0, |verifier| verifier.symmetric_ids));
+        let result = self.watchdog.run_call(key, || call(&*self.machine));
+        verifier.inspect(|verifier| verifier.check_indexed_nodes());
+        result
     }
 
     /// Verifies that the call which this thread has just made commutes with renaming, if the search

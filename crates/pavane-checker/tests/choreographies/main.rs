@@ -2,6 +2,7 @@
 
 mod deadlocks;
 mod faults;
+mod indexed_symmetry;
 mod local_code;
 mod properties;
 mod responders;

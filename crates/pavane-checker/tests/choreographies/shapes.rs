@@ -413,7 +413,7 @@ fn the_diagnosis_names_the_cause_and_the_remedy() {
     for (scenario, expected) in [
         (
             history.add_request("primary", write_with_history::Request {}),
-            "Neither store nor send the ids",
+            "Neither read nor keep the ids",
         ),
         (
             create_nodes(2).limit_starts("poll", UNLIMITED),

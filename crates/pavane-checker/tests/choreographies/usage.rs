@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pavane::checker::CheckArguments;
 use pavane::checker::prelude::*;
-use pavane::checker::run::Verdict;
+use pavane::checker::run::{Reduction, Verdict};
 use pavane::checker::violation::ViolationKind;
 
 use crate::faults::{acquire, create_lock_scenario, describe_system, nodes};
@@ -127,11 +127,15 @@ fn a_limit_makes_the_result_incomplete_and_explains_the_size() {
         (|arguments| arguments.depth_limit = Some(1), "depth limit"),
     ];
     for (adjust, expected) in limits {
-        let (report, _) = check_with(describe_system(), endless.clone(), adjust);
+        let (report, _) = check_with(describe_system(), endless.clone(), |arguments| {
+            // Each restart then leads to a new state.
+            arguments.disable = vec![Reduction::UnusedNonces, Reduction::InertSteps];
+            adjust(arguments)
+        });
         assert_eq!(report.result, Verdict::Incomplete);
         assert!(report.incomplete_reason.unwrap().contains(expected));
         if expected == "depth limit" {
-            assert_eq!(report.diagnosis.unwrap().fields[0].0, "restart_count");
+            assert_eq!(report.diagnosis.unwrap().fields[0].0, "boot_nonce");
         }
     }
 }

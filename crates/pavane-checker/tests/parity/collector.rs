@@ -231,3 +231,82 @@ fn the_search_with_the_default_sweep_resumes_from_its_own_checkpoint() {
         "{report:#}"
     );
 }
+
+mod idle {
+    use std::time::Duration;
+
+    use pavane::NodeKind;
+    use pavane::checker::prelude::*;
+    use pavane::checker::system::SystemMachine;
+    use pavane::prelude::*;
+
+    choreography! {
+        protocol Idle;
+
+        role Plain[] {}
+        role Guarded[] {}
+        role Returning[] {}
+        role Counting[] {}
+        role Calling[] {}
+
+        node plain { Plain }
+        node guarded { Guarded }
+        node returning { Returning }
+        node counting { Counting }
+        node calling { Calling }
+
+        durable on request poll() at a: Plain {
+            let peers: [Plain] = a.(context.list_members::<Plain>());
+            peers.(true) -> a._: bool until all(true);
+        }
+
+        durable on request ask() at a: Guarded {
+            let b: Guarded = a.(a);
+            b.(false) -> a.is_ready: bool when (is_ready);
+        }
+
+        durable on request leave() at a: Returning {
+            let peers: [Returning] = a.(context.list_members::<Returning>());
+            if peers.(context.choose(2) == 0) {
+                return;
+            }
+            peers.(()) -> a._: () until all;
+        }
+
+        durable on request count() at a: Counting {
+            let peers: [Counting] = a.(context.list_members::<Counting>());
+            peers.(()) -> a._: join () until count(9);
+        }
+
+        durable on request delegate() at a: Calling {
+            call interrupt() at a;
+        }
+
+        procedure interrupt() at a: Calling {
+            within a.(Duration::from_secs(1)) {
+                yield a;
+            }
+        }
+    }
+
+    fn is_idle(kind: NodeKind, disk: Disk) -> bool {
+        let name = kind.name;
+        let scenario = (Scenario::new("idle").add_nodes(kind, 2)).allow_restarts(name, 1, &[disk]);
+        let machine = SystemMachine::new(&describe_system(), &scenario, &[]);
+        machine.expect("the scenario is valid").is_collector_idle()
+    }
+
+    #[test]
+    fn the_collector_is_idle_only_if_every_awaited_message_comes() {
+        assert!(is_idle(nodes::plain(), Disk::Intact));
+        assert!(!is_idle(nodes::plain(), Disk::Empty));
+        for kind in [
+            nodes::guarded(),
+            nodes::returning(),
+            nodes::counting(),
+            nodes::calling(),
+        ] {
+            assert!(!is_idle(kind.clone(), Disk::Intact), "{}", kind.name);
+        }
+    }
+}

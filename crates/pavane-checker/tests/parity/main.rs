@@ -45,6 +45,7 @@ mod setup;
 mod setup_hints;
 mod setup_symmetry;
 mod signals;
+mod smaller_bounds;
 mod start_times;
 mod starts;
 #[path = "../choreographies/support.rs"]

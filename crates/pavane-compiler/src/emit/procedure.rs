@@ -377,6 +377,7 @@ impl<'a> ProcedureEmitter<'a> {
         );
         let is_never_shed = procedure.has_attribute("never_shed");
         let has_only_plain_receives = procedure.has_only_plain_receives();
+        let can_leave_names_waiting = procedure.can_leave_names_waiting();
         let result_schema = &self.result_schema;
         let (schema, has_several_names) = (&self.schema, procedure.names.len() > 1);
         let callees = procedure
@@ -435,6 +436,7 @@ impl<'a> ProcedureEmitter<'a> {
                 regions: &[#(#regions),*],
                 has_returns: #has_returns,
                 has_only_plain_receives: #has_only_plain_receives,
+                can_leave_names_waiting: #can_leave_names_waiting,
                 first_points: &[#(#first_points),*],
                 sites: &[#(#sites),*],
             };

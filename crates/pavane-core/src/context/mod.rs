@@ -116,9 +116,11 @@ impl Context<'_> {
         let members = self
             .find_members::<R>()
             .filter(|members| index < members.len());
-        members
+        let member = members
             .unwrap_or_else(|| panic!("role {} has no member at index {index}", R::INFO.name))
-            .get_at(index)
+            .get_at(index);
+        crate::exposure::expose_id(member);
+        member
     }
 
     /// Returns the index of `member` in the ordered family `R`.
@@ -126,6 +128,7 @@ impl Context<'_> {
     /// # Panics
     /// If `member` does not belong to `R`.
     pub fn get_index<R: Ordered>(&self, member: Member) -> usize {
+        crate::exposure::expose_id(member);
         let index = self
             .find_members::<R>()
             .and_then(|members| members.find_index(member));
@@ -213,6 +216,7 @@ impl Context<'_> {
     /// # Panics
     /// If the node has no replicated role, or this code runs in it.
     pub fn get_port(&self) -> &ReplicatedStateMachine {
+        self.environment.has_read_port.set(true);
         self.port
             .as_deref()
             .expect("the node hosts a replicated role beside this one")
@@ -220,6 +224,7 @@ impl Context<'_> {
 
     /// Like [`Self::get_port`], mutably.
     pub fn get_port_mut(&mut self) -> &mut ReplicatedStateMachine {
+        self.environment.observations.has_port_access = true;
         self.port
             .as_deref_mut()
             .expect("the node hosts a replicated role beside this one")

@@ -41,6 +41,35 @@ impl RoleExecutor {
         });
     }
 
+    /// Whether the host has had no input since [`Self::decode_state`].
+    pub fn is_decoded_state_current(&self) -> bool {
+        self.decoded.is_current
+    }
+
+    /// Evaluates the conditions that [`Self::verify_notifications`] tests.
+    pub fn evaluate_indexed_waits(&mut self, step_context: &mut StepContext) {
+        for (slot, ..) in self.services.waiters.list_indexed_waits() {
+            self.evaluate_condition(step_context, slot);
+        }
+    }
+
+    /// Whether an instance has the current boot nonce in its id.
+    pub fn has_started_instance(&self) -> bool {
+        !self.services.counters.is_empty()
+    }
+
+    /// Sets the number of the next instance of the trigger at `index`, and returns the previous one.
+    pub fn replace_instance_number(&mut self, index: usize, number: u64) -> u64 {
+        let part = self.triggers[index].part.id;
+        self.invalidate_decoded_state();
+        let counters = &mut self.services.counters;
+        let index = counters.partition_point(|entry| entry.0 < part);
+        let has_entry = counters.get(index).is_some_and(|entry| entry.0 == part);
+        let previous = has_entry.then(|| counters.remove(index).1);
+        counters.splice(index..index, (number > 0).then_some((part, number)));
+        previous.unwrap_or(0)
+    }
+
     /// See [`CheckedNode::list_armed_timeouts`](crate::CheckedNode::list_armed_timeouts).
     pub fn list_armed_timeouts(&self) -> impl Iterator<Item = (FrameId, u8, Duration)> {
         self.frames.slots.iter().flat_map(|(_, entry)| {

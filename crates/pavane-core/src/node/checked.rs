@@ -3,7 +3,7 @@
 //! Drain [`Node::poll_output`] after each input and before encoding the state. Decoding also
 //! repairs a node whose last step panicked.
 
-use super::Node;
+use super::{Node, SegmentLengths};
 use crate::context::EntryReads;
 use crate::{
     Action, Fidelity, FrameId, HintValues, KeepaliveEffect, Member, Message, NodeContent,
@@ -221,6 +221,19 @@ impl CheckedNode {
         });
     }
 
+    /// Whether an instance has the current boot nonce in its id, unless [`Self::replace_instance_number`] has
+    /// restored the number before it.
+    pub fn has_started_instance(&self) -> bool {
+        self.list_hosts().any(|host| host.has_started_instance())
+    }
+
+    /// Sets the number of the next instance of the procedure at `request_index` in [`Node::list_requests`], and
+    /// returns the previous one.
+    pub fn replace_instance_number(&mut self, request_index: usize, number: u64) -> u64 {
+        let (host_index, trigger_index) = self.request_targets[request_index];
+        (self.get_host(host_index).0).replace_instance_number(trigger_index, number)
+    }
+
     /// Returns whether delivering `message` now would run a step. Delivering it earlier only buffers
     /// it, which is equivalent to delaying it. A message that the node would reject as unknown or
     /// malformed is ready, so that the rejection is found.
@@ -269,7 +282,11 @@ impl CheckedNode {
 
     /// Appends the state. It omits deadlines, arrival order and the node's own index, except where a
     /// field or frame holds its member.
-    pub fn encode_state(&mut self, output: &mut Vec<u8>) {
+    pub fn encode_state(&mut self, output: &mut Vec<u8>) -> SegmentLengths {
+        let (mut lengths, mut start) = (SegmentLengths::new(), output.len());
+        let mut end_segment = |output: &Vec<u8>| {
+            lengths.push((output.len() - std::mem::replace(&mut start, output.len())) as u32)
+        };
         if self.0.environment.fidelity.has_entries {
             let first_index = self.0.port.as_ref().map_or(1, |port| port.first_index);
             encode_into(&(&self.0.environment.entry_reads, first_index), output);
@@ -288,16 +305,25 @@ impl CheckedNode {
             if has_summary {
                 encode_into(&port.host.services.summary, output);
             }
+            end_segment(output);
             port.host.encode_state(&self.0.environment, output);
+        } else {
+            end_segment(output);
         }
-        self.0
-            .hosts
-            .iter_mut()
-            .for_each(|host| host.encode_state(&self.0.environment, output));
+        end_segment(output);
+        for host in &mut self.0.hosts {
+            host.encode_state(&self.0.environment, output);
+            end_segment(output);
+        }
+        lengths
     }
 
     /// Replaces the state with the output of [`CheckedNode::encode_state`] on a node of the same kind.
-    pub fn decode_state(&mut self, mut input: &[u8]) -> io::Result<()> {
+    pub fn decode_state(&mut self, mut input: &[u8]) -> io::Result<SegmentLengths> {
+        let (mut lengths, mut remaining) = (SegmentLengths::new(), input.len());
+        let mut end_segment = |input: &[u8]| {
+            lengths.push((std::mem::replace(&mut remaining, input.len()) - input.len()) as u32)
+        };
         // The entries and the port come first, because the conditions of the roles may read them.
         let mut first_index = 1;
         if self.0.environment.fidelity.has_entries {
@@ -313,15 +339,20 @@ impl CheckedNode {
                 _ => Vec::deserialize(&mut input)?,
             };
             (port.applied_index, port.is_start_pending) = (applied_index, false);
+            end_segment(input);
             let (host, mut step_context) = self.0.get_host(self.0.hosts.len());
             host.decode_state(&mut step_context, &mut input)?;
             (host.services.problem, host.services.summary) = (problem, summary);
+        } else {
+            end_segment(input);
         }
+        end_segment(input);
         for host_index in 0..self.0.hosts.len() {
             let (host, mut step_context) = self.get_host(host_index);
             host.decode_state(&mut step_context, &mut input)?;
+            end_segment(input);
         }
-        Ok(())
+        Ok(lengths)
     }
 
     /// Returns the state in parts, without the ids of instances and the sequence numbers of messages.

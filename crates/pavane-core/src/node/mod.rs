@@ -8,6 +8,7 @@ mod instances;
 mod maintenance;
 mod parts;
 mod production;
+mod segments;
 mod status;
 
 pub use checked::CheckedNode;
@@ -15,6 +16,7 @@ pub use input::{Input, Setup};
 pub use instances::{BlockedInstance, BlockingCause};
 pub use maintenance::LogMaintenance;
 pub use production::Write;
+pub use segments::{SegmentLengths, SegmentMask};
 pub use status::NodeStatus;
 
 use crate::durable_execution::read_receiving_role;

@@ -1,5 +1,6 @@
 //! Differential tests: decoupled search must denote exactly the reachable states.
 
+mod compiled;
 mod late_reply_machine;
 mod log_machine;
 
@@ -46,8 +47,13 @@ fn create_settings(mask: u64) -> Settings {
         collected_backups,
         held_messages,
         pooled_replies,
+        spent_budgets,
+        inert_steps,
+        separate_leaders,
         ..
     } = &mut *settings;
+    // These machines have no inert steps or deposed leaders, and without those switches the comparison is of whole states.
+    (*inert_steps, *separate_leaders) = (false, false);
     for (index, switch) in [
         symmetry,
         dead_messages,
@@ -60,6 +66,7 @@ fn create_settings(mask: u64) -> Settings {
         collected_backups,
         held_messages,
         pooled_replies,
+        spent_budgets,
     ]
     .into_iter()
     .enumerate()
@@ -81,7 +88,7 @@ fn compare_protocols(seeds: impl Iterator<Item = u64>) -> usize {
         };
         for (mask, options) in [
             (0, SearchOptions::default()),
-            (seed / 2 * 37 % 2048, small_cache),
+            (seed / 2 * 37 % 4096, small_cache),
         ] {
             let settings = create_settings(mask);
             if let Err(difference) = reference.compare_search(settings.clone(), &options) {
@@ -154,6 +161,7 @@ fn planted_defects_are_detected() {
         Defect::LateMarks,
         Defect::StaleMarks,
         Defect::UncountedPools,
+        Defect::ReversedBudgets,
     ];
     let references = (0..1_000).filter_map(explore_reference);
     for reference in [explore_late_reply()].into_iter().chain(references) {

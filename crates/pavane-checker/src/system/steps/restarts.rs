@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::StepBuilder;
 use crate::scenario::Disk;
 use crate::system::SystemMachine;
+use crate::system::defects::has_defect;
 use crate::system::describe::get_crash_point_id;
 use crate::system::encoding::{Envelope, ProcessKind, StateHeader, Transmission};
 use crate::system::failover::{DeposedLeader, Leadership};
@@ -31,6 +32,13 @@ fn compute_start_time_ms(variant_index: u16, index: usize, restart_count: u64) -
         let interval_index = (offset + stride * (index + start_index)) % START_INTERVALS_MS.len();
         time_ms.saturating_add_signed(START_INTERVALS_MS[interval_index])
     })
+}
+
+/// Lists the coverage sites of a crash of `node`.
+pub(in crate::system) fn list_crash_points(node: &CheckedNode) -> impl Iterator<Item = u64> {
+    let blocked =
+        (node.list_frames()).filter_map(|status| Some((status.part, status.frame?.get_site())));
+    blocked.map(|(part, site)| get_crash_point_id(part.procedure, site))
 }
 
 impl SystemMachine {
@@ -85,6 +93,16 @@ impl StepBuilder<'_> {
         self.restart_node(node, Disk::Replaced, Some(&disk));
     }
 
+    /// Records in the header whether the next restart needs a new nonce because of this step.
+    pub(super) fn record_nonce_use(&mut self, node: &CheckedNode) {
+        if self.machine.can_keep_nonce(self.index) {
+            let is_read =
+                node.get_timing_reads().has_nonce && !has_defect!(self.machine, IgnoredNonceReads);
+            let is_used = self.header.has_used_nonce || self.has_used_nonce || is_read;
+            self.header.has_used_nonce = is_used && !node.has_started_instance();
+        }
+    }
+
     pub(super) fn end_pending_requests(&mut self) {
         for request in std::mem::take(&mut self.header.pending_requests) {
             self.end_request(
@@ -95,13 +113,12 @@ impl StepBuilder<'_> {
     }
 
     pub(super) fn restart_node(&mut self, node: &mut CheckedNode, kind: Disk, disk: Option<&[u8]>) {
-        let blocked = node
-            .list_frames()
-            .filter_map(|status| Some((status.part, status.frame?.get_site())));
-        let crash_points = blocked.map(|(part, site)| get_crash_point_id(part.procedure, site));
-        self.outcome.sites.extend(crash_points);
+        self.outcome.sites.extend(list_crash_points(node));
         self.end_pending_requests();
-        self.header.restart_count += 1;
+        let is_nonce_used =
+            std::mem::take(&mut self.header.has_used_nonce) || node.has_started_instance();
+        self.header.restart_count +=
+            u32::from(is_nonce_used || !self.machine.can_keep_nonce(self.index));
         self.header.backup_count = 0;
         self.header.unlimited_messages.clear();
         self.header.history.expired_frames.clear();

@@ -49,12 +49,16 @@ impl SystemMachine {
         let draw_number = |count: u32| xxh3_64(&encode(&(variant_index, index, u64::from(count))));
         if variant_index == 0 {
             u64::from(restart_count) + 1
-        } else if self.is_unreplicated(index) && !self.plan.get_group(index).1.can_lose_disk() {
+        } else if !self.is_unreplicated(index) {
+            draw_number(restart_count)
+        } else if self.plan.get_group(index).1.can_lose_disk() {
+            // Distinct and unordered, but small: a log counts elections, so a role may add terms.
+            let rank = draw_number(restart_count) % TERM_INCREMENT_LIMIT;
+            (rank << u16::BITS) + u64::from(restart_count) + 1
+        } else {
             let increments =
                 (0..=restart_count).map(|count| 1 + draw_number(count) % TERM_INCREMENT_LIMIT);
             increments.sum()
-        } else {
-            draw_number(restart_count)
         }
     }
 }

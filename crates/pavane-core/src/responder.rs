@@ -2,7 +2,7 @@
 
 use crate::credits::{Credits, Permits};
 use crate::response_batch::append_response;
-use crate::{BootNonce, Context, Data, Output, PartId, Refusal, encode_into};
+use crate::{BootNonce, Context, Data, Output, PartId, PrefetchBatch, Refusal, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, fmt, io, marker::PhantomData};
@@ -66,6 +66,25 @@ impl<T: Data> Responder<T> {
     /// Sends `refusal` to the client, like `refuse`. It panics where [`Self::respond`] does.
     pub fn refuse(self, refusal: Refusal, context: &mut Context) {
         self.send_result(Err(refusal), context);
+    }
+
+    /// Starts to load the requests of `responders` into the cache, which speeds up answering many.
+    #[inline]
+    pub fn prefetch_requests<'a>(
+        responders: impl IntoIterator<Item = &'a Self>,
+        context: &Context,
+    ) {
+        let mut responders = responders.into_iter().peekable();
+        let deferred = &context.services.deferred;
+        let Some(index) = (responders.peek()).and_then(|first| deferred.find_index(first.part))
+        else {
+            return;
+        };
+        let (recent, mut batch) = (&deferred.by_part[index].1.recent, PrefetchBatch::default());
+        for responder in responders {
+            batch.add_range(&recent[responder.counter as usize & (recent.len() - 1)], 1);
+        }
+        batch.start_loads();
     }
 
     /// Like [`Context::begin_stage`], for this request.
@@ -187,8 +206,9 @@ impl Context<'_> {
 /// A table of tokens up to this length never shrinks.
 const MIN_SHRINK_LENGTH: usize = 1024;
 
-/// One deferred request.
+/// One deferred request. It lies within one cache line.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[repr(align(32))]
 struct Request {
     counter: u64,
     token: u64,

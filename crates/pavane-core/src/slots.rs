@@ -46,6 +46,15 @@ impl<T> Slots<T> {
         self.values.get(slot).map(prefetch_value);
     }
 
+    /// Like [`Self::prefetch_slot`], for many.
+    #[inline]
+    pub fn prefetch_slots(&self, slots: impl IntoIterator<Item = usize>) {
+        let mut batch = crate::PrefetchBatch::default();
+        (slots.into_iter().filter_map(|slot| self.values.get(slot)))
+            .for_each(|value| batch.add_value(value));
+        batch.start_loads();
+    }
+
     /// Returns the slot of the next insertion.
     #[inline]
     pub fn get_vacant_slot(&self) -> usize {

@@ -308,6 +308,7 @@ impl<'a> Context<'a> {
     }
 }
 
+#[cold]
 pub(crate) fn refuse_as_malformed(procedure_name: &str, error: &io::Error) -> Refusal {
     Refusal::new(
         RefusalKind::Invalid,

@@ -1,4 +1,4 @@
-//! Runs one gateway of the fleet, 64 unreplicated shards and the sequencer without I/O, so that
+//! Runs one gateway of the packed fleet, 8 unreplicated shards and the sequencer without I/O, so that
 //! Callgrind can count the instructions of a request (journal/deferred-responses.md).
 //!
 //! ```text
@@ -23,7 +23,7 @@ use std::{sync::Arc, time::Duration};
 #[global_allocator]
 static ALLOCATOR: pavane::runtime::Allocator = pavane::runtime::Allocator;
 
-const SHARD_COUNT: usize = 64;
+const SHARD_COUNT: usize = 8;
 const SEQUENCER: usize = SHARD_COUNT;
 const GATEWAY: usize = SHARD_COUNT + 1;
 const ROUND_COUNT: usize = 60;
@@ -177,7 +177,7 @@ fn main() {
         "puts" => (0, 768, 0),
         "mixed" => (576, 192, 0),
         "reference" => (576, 192, 20),
-        "transactions" => (0, 0, 20),
+        "transactions" => (0, 0, 200),
         "log" => (1, 0, 0),
         _ => panic!(
             "workload is {workload:?}, expected reads, puts, mixed, reference, transactions or log"

@@ -104,11 +104,6 @@ impl RoleExecutor {
     }
 
     #[inline(always)]
-    fn is_guard_true(&mut self, step_context: &mut StepContext, index: usize) -> bool {
-        self.evaluate_header(step_context, index, self.triggers[index].info.guard)
-    }
-
-    #[inline(always)]
     pub(crate) fn is_below_limit(&mut self, step_context: &mut StepContext, index: usize) -> bool {
         let trigger = &self.triggers[index];
         trigger.running_count + self.services.deferred.count_requests(trigger.part.id)
@@ -274,44 +269,31 @@ impl RoleExecutor {
         token: u64,
         payload: &[u8],
     ) {
-        let name = self.triggers[index].part.procedure.name;
-        let refusal = if !self.is_running && self.services.member.get_node_index().is_some() {
-            Refusal::new(
+        let trigger = &self.triggers[index];
+        let (part, info) = (trigger.part, trigger.info);
+        let count = trigger.running_count + self.services.deferred.count_requests(part.id);
+        let has_room = !self.is_overloaded()
+            && self.services.channels.count_unacknowledged() < self.settings.frame_limit;
+        // It is `None` if the request is unavailable.
+        let is_admitted = (self.is_running && trigger.is_available).then(|| {
+            self.evaluate_header(step_context, index, |role, context| {
+                (info.guard)(role, context).then(|| has_room && count < (info.limit)(role, context))
+            })
+        });
+        let refusal = match is_admitted.flatten() {
+            None => Refusal::new(
                 RefusalKind::Unavailable,
-                format!("the role of `{name}` is not started; the node's status says why"),
-            )
-        } else if !self.is_running {
-            Refusal::new(
-                RefusalKind::Unavailable,
-                format!("`{name}` is served by the leader, which is not this node"),
-            )
-        } else if !self.triggers[index].is_available {
-            Refusal::new(
-                RefusalKind::Unavailable,
-                format!(
-                    "`{name}` does not exist in version {}, which this node runs",
-                    self.version
-                ),
-            )
-        } else if !self.is_guard_true(step_context, index) {
-            Refusal::new(
-                RefusalKind::Unavailable,
-                format!("the `when` guard of `{name}` is false on this node"),
-            )
-        } else if self.is_overloaded()
-            || self.services.channels.count_unacknowledged() >= self.settings.frame_limit
-            || !self.is_below_limit(step_context, index)
-        {
-            Refusal::new(
-                RefusalKind::Overloaded,
-                format!("too many `{name}` requests are running on this node"),
-            )
-        } else {
-            self.add_backlog_bytes(step_context, payload);
-            let Err(error) = self.start_instance(step_context, index, payload, Some(token)) else {
-                return;
-            };
-            crate::view::refuse_as_malformed(name, &error)
+                self.describe_unavailable_request(index),
+            ),
+            Some(false) => refuse_as_overloaded(part.procedure.name),
+            Some(true) => {
+                self.add_backlog_bytes(step_context, payload);
+                let Err(error) = self.start_instance(step_context, index, payload, Some(token))
+                else {
+                    return;
+                };
+                crate::view::refuse_as_malformed(part.procedure.name, &error)
+            }
         };
         // These refusals promise nothing about the state, so they need not wait for a sync.
         self.log.released.push_back(Output::Response {
@@ -319,4 +301,29 @@ impl RoleExecutor {
             result: Err(refusal),
         });
     }
+
+    #[cold]
+    fn describe_unavailable_request(&self, index: usize) -> String {
+        let name = self.triggers[index].part.procedure.name;
+        if !self.is_running && self.services.member.get_node_index().is_some() {
+            format!("the role of `{name}` is not started; the node's status says why")
+        } else if !self.is_running {
+            format!("`{name}` is served by the leader, which is not this node")
+        } else if !self.triggers[index].is_available {
+            format!(
+                "`{name}` does not exist in version {}, which this node runs",
+                self.version
+            )
+        } else {
+            format!("the `when` guard of `{name}` is false on this node")
+        }
+    }
+}
+
+#[cold]
+fn refuse_as_overloaded(name: &str) -> Refusal {
+    Refusal::new(
+        RefusalKind::Overloaded,
+        format!("too many `{name}` requests are running on this node"),
+    )
 }

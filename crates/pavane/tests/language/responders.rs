@@ -38,6 +38,16 @@ choreography! {
         return server.(1);
     }
 
+    #[encoded]
+    on request add(terms: Vec<u32>) -> u32 at server: Server {
+        let sum: u32 = server.(context.view_parameters::<Vec<u32>>().map(Iterator::sum))?;
+        if server.(sum == 0) {
+            yield server;
+            server.{ context.get_parameters(); }
+        }
+        return server.(sum);
+    }
+
     on request forward() at server: Server {
         let others: [Server] = server.(context.list_members::<Server>().exclude(server));
         server.(self.watchers.pop())? -> others.responder: Responder<u32>;
@@ -150,4 +160,23 @@ mod replicated {
         cluster.advance_time(Duration::from_secs(1));
         assert_eq!(list_responses(&cluster), [Err(RefusalKind::Unknown)]);
     }
+}
+
+#[test]
+fn an_encoded_request_reads_its_parameters_in_place() {
+    let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
+    cluster.send_request(
+        0,
+        add::Request {
+            terms: vec![1, 2, 4],
+        },
+    );
+    assert_eq!(list_responses(&cluster), [Ok(7)]);
+}
+
+#[test]
+#[should_panic(expected = "`get_parameters` is called in the first step")]
+fn a_later_step_has_no_parameters() {
+    let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
+    cluster.send_request(0, add::Request { terms: Vec::new() });
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pavane_core::{Refusal, RefusalKind, ResponseBatch, TRACED_TOKEN_BIT, prefetch_range};
+use pavane_core::{PrefetchBatch, Refusal, RefusalKind, ResponseBatch, TRACED_TOKEN_BIT};
 
 use super::converter::{self, Conversion};
 use super::routes::format_result;
@@ -39,15 +39,23 @@ fn get_slot(token: u64) -> usize {
 }
 
 impl Clients {
-    /// Starts to load the end of the output to which the response to `token` is appended. The responses to
-    /// many connections interleave, so the processor detects no sequential access.
+    /// Starts to load the ends of the outputs to which `responses` are appended. The responses to many
+    /// connections interleave, so the processor detects no sequential access.
     #[inline]
-    fn prefetch_output(&self, connections: &mut Connections, token: u64, byte_count: usize) {
-        let id = self.pending[get_slot(token)].destination.connection;
-        if let Some(connection) = connections.find_connection(id) {
-            let end = connection.channel.get_output().as_ptr_range().end;
-            prefetch_range(end, RESPONSE_HEADER_BYTES + byte_count);
+    fn prefetch_outputs<'a>(
+        &self,
+        connections: &mut Connections,
+        responses: impl Iterator<Item = (u64, &'a [u8])>,
+    ) {
+        let mut batch = PrefetchBatch::default();
+        for (token, payload) in responses {
+            let id = self.pending[get_slot(token)].destination.connection;
+            if let Some(connection) = connections.find_connection(id) {
+                let end = connection.channel.get_output().as_ptr_range().end;
+                batch.add_range(end, RESPONSE_HEADER_BYTES + payload.len());
+            }
         }
+        batch.start_loads();
     }
 
     /// Queues a response until [`Self::send_responses`], and starts to load its request meanwhile.
@@ -58,11 +66,13 @@ impl Clients {
     }
 
     pub fn send_responses(&mut self, connections: &mut Connections, now: Duration) {
-        let mut responses = std::mem::take(&mut self.responses);
-        for (token, result) in &responses {
-            let byte_count = result.as_ref().map_or(0, |response| response.0.len());
-            self.prefetch_output(connections, *token, byte_count);
+        if self.responses.is_empty() {
+            return;
         }
+        let mut responses = std::mem::take(&mut self.responses);
+        let payloads = (responses.iter())
+            .filter_map(|(token, result)| Some((*token, &result.as_ref().ok()?.0[..])));
+        self.prefetch_outputs(connections, payloads);
         for (token, result) in &responses {
             self.complete_request(
                 connections,
@@ -83,11 +93,9 @@ impl Clients {
         batch: &ResponseBatch,
         now: Duration,
     ) {
-        (batch.iter_responses()).for_each(|(token, _)| self.pending.prefetch_slot(get_slot(token)));
+        (self.pending).prefetch_slots(batch.iter_responses().map(|(token, _)| get_slot(token)));
         self.send_responses(connections, now);
-        for (token, payload) in batch.iter_responses() {
-            self.prefetch_output(connections, token, payload.len());
-        }
+        self.prefetch_outputs(connections, batch.iter_responses());
         let mut completions = None::<Completions>;
         for (token, payload) in batch.iter_responses() {
             let request = &self.pending[get_slot(token)];

@@ -47,3 +47,23 @@ The later build also has the new admission, and keeps small calls on Unix socket
 | 500,000 on tmpfs, 3 million keys | 15.8 | 13.4 | 10.8 | 9.1 |
 
 With [the new pacing](measured-pacing.md) the gateways take 20.5 and 12.7. The store still saturates near 550,000 a second, at its leaders.
+
+## Prefetching, and what is left
+
+Nine tenths of the samples in `Responder::take_token`, 5% of the process with its inlined copy, were one load of the table of deferred requests. A batch now prefetches its requests' entries in one loop, and those and the runtime's lie within one cache line each.
+Three clusters with one gateway each ran at the same time, twice, at 30,000 commits a second on a machine with a load average of 80 to 120:
+
+| The gateway's µs for a commit | User | Kernel |
+|---|---|---|
+| 0.7.0 | 10.7; 11.0 | 9.9; 11.5 |
+| Before the prefetch | 7.7; 7.7 | 6.0; 5.8 |
+| With it, and with the shorter intervals of the final pacing | 7.3; 7.0 | 6.1; 5.9 |
+
+| Idea | Measurement | Built |
+|---|---|---|
+| Transactions without frames, clones and three ordered maps | They take 29,000 instructions each, but without any the gateway's user time only fell from 6.4 to 5.3 µs | No |
+| Intervals of up to 6 ms at gateways | At 4.8 ms instead of 3, kernel time fell from 5.0 to 4.5 µs. The clients' writes set the number of reads | No |
+| Several event loops in a gateway | A loop now takes 10 µs at 60,000 commits a second, socket calls included, and [threads](io-threads.md) take over those and TLS. More loops would send more batches, as more gateways do | No |
+
+A read still takes about 2,400 instructions beside its copies, and a put 2,600 (`request_cost`, before the prefetch). About 600 of them start the instance, and 300 are its permit and its deferral.
+The kernel has a third of the time, for 0.6 calls a commit.

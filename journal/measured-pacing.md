@@ -21,7 +21,8 @@ An interval `T` with `c` calls costs `c / T`, and delays one request in `n` by `
 Here the price `a` is zero up to a utilization `u` of 15%, and then rises as `(u - 0.15) / (1 - u)` up to 70%.
 
 - `u` is the busy share of the usable processors in `/proc/stat`. It is at least the share of its runnable time that the loop waits, which covers a cgroup's quota, and the share that its own calls take.
-- `n` is the number of groups of the node's kind, lowered as far as the node's share of the machine's busy time exceeds an even one.
+- `n` is the number of groups of the node's kind. For a leader it is at most the inverse of its share of the bytes that its peers send to all groups, which they report ten times a second.
+- The price falls if the loops of one kind take under a tenth of the machine's busy time, since batching then frees little of it.
 - Only a node with 500 calls a second reads those files, ten times a second.
 
 It replaces the budgets of the machine and of the thread, and their growth rule. The terms for queueing rounds and for slow syncs stay, since they follow the disk.
@@ -29,7 +30,7 @@ It replaces the budgets of the machine and of the thread, and their growth rule.
 ## Measurements
 
 1,000 nodes with 3 million keys on an idle 32-core AMD EPYC virtual machine. A temporary build switched the rule between loads of 6 or 7 s on one cluster, in the order of the rows. Each row is one load.
-The price was 220 µs, and a round counted as 40 calls. Intervals are those of gateways, the sequencer and shards.
+The price was 220 µs, a round counted as 40 calls, and `n` followed each node's share of the busy time. Intervals are those of gateways, the sequencer and shards.
 
 | Layout and rate | Rule | p50; p99, ms | Server µs for a commit | Intervals, ms |
 |---|---|---|---|---|
@@ -54,7 +55,18 @@ The price was 220 µs, and a round counted as 40 calls. Intervals are those of g
 The rule saves up to a fifth of the CPU time, and costs latency at 500,000 a second. The optimum is flat: a factor of four in the price moves the p50 by 14% and the CPU time by 18%.
 
 These runs also give the cost of a round: about 0.9 ms of CPU time in its group on tmpfs, and over 2 ms with five replicas on disk, against 6 to 11 µs for a gateway's call. So a round now counts as 120 calls, and the price is 120 µs.
-That keeps the shards' intervals within a fifth, and shortens the gateways' by half below their maximum. **Those two values were not run at full size, and the rule not on separate machines.**
+That keeps the shards' intervals within a fifth, and shortens the gateways' by half below their maximum. **Those two values and the reports below were not run at full size, and the rule not on separate machines.**
+
+## A machine that other programs load
+
+The first version took `n` from the node's share of the machine's busy time. Beside compilers at a load average of 90 to 120, that share was tiny, so the one busy group of 64 looked like one of many.
+
+| Eight HTTP clients of that group, 3 s each | Puts a second without pacing | With it |
+|---|---|---|
+| `n` from the busy time | 2,784 | 167 |
+| `n` from the peers' reports, and the lower price | 1,977; 1,930 | 1,218; 1,892 |
+
+No local counter distinguishes 63 busy groups from a compiler. A table in shared memory would, but only on one machine. The reports also give the right `n` to a leader whose machine has few of the groups.
 
 ## Restored
 

@@ -154,6 +154,8 @@ pub(crate) enum Packet {
     LinkLoss(LinkLoss),
     /// The delay with which the timers of the sender have repeatedly expired. From version 8.
     Lateness { lateness_ms: u32 },
+    /// What the sender has recently sent to the receiver's replicated role. From version 8.
+    TrafficShare(crate::network::TrafficShare),
 }
 
 impl Packet {

@@ -12,6 +12,7 @@ mod resolver;
 mod schedule;
 pub(crate) mod stream;
 mod surplus;
+mod traffic;
 mod tunnels;
 mod waker;
 
@@ -23,4 +24,5 @@ pub(crate) use peers::Peers;
 pub(crate) use resolver::resolve_addresses;
 pub(crate) use schedule::Announcement;
 pub(crate) use stream::SegmentCounts;
+pub(crate) use traffic::{Traffic, TrafficShare};
 pub(crate) use waker::Waker;

@@ -14,6 +14,7 @@
 use std::time::Duration;
 
 use super::machine_load::MachineLoad;
+use super::traffic::TrafficShare;
 use crate::config::{Manifest, NodeEntry};
 
 /// Up to this load, CPU time is free. From the second one on, a longer interval would only add latency.
@@ -25,8 +26,8 @@ const UNIT_INTERVAL: Duration = Duration::from_micros(120);
 const CALL_DURATION: Duration = Duration::from_micros(5);
 /// The cost of a round's syncs and wakeups, in socket calls.
 const ROUND_CALL_COUNT: f64 = 120.0;
-/// The event loops of one kind are assumed to take this share of a machine's busy time.
-const KIND_SHARE: f64 = 0.25;
+/// If the event loops of one kind take less of their machine's busy time, their CPU time is that much cheaper.
+const MIN_KIND_SHARE: f64 = 0.1;
 /// A node with fewer calls in a second would gain nothing from an interval, and does not measure its machine.
 const MIN_CALL_RATE: f64 = 500.0;
 /// With fewer messages in a round, one client at a time is being served, and a delay merges nothing.
@@ -131,6 +132,8 @@ pub(crate) struct Pacer {
     /// Whether the last window served one client at a time.
     is_sequential: bool,
     machine_load: MachineLoad,
+    /// The sum of the recent reports of peers.
+    pub traffic_share: TrafficShare,
     cost_interval: Duration,
     /// It follows each round, so that it does not outlast a few slow syncs.
     pipeline_interval: Duration,
@@ -179,6 +182,7 @@ impl Pacer {
             window: Window::default(),
             is_sequential: true,
             machine_load: MachineLoad::default(),
+            traffic_share: TrafficShare::default(),
             cost_interval: Duration::ZERO,
             pipeline_interval: Duration::ZERO,
             interval: Duration::ZERO,
@@ -284,10 +288,11 @@ impl Pacer {
             self.cost_interval = bound(self.cost_interval / 2);
             self.interval = self.cost_interval;
         } else {
-            if call_rate >= MIN_CALL_RATE {
-                self.machine_load = poll_load().map_or(self.machine_load, |load| {
-                    self.machine_load.smooth_load(load)
-                });
+            if call_rate >= MIN_CALL_RATE
+                && let Some(load) = poll_load()
+            {
+                self.machine_load = self.machine_load.smooth_load(load);
+                self.traffic_share.decay_share();
             }
             self.cost_interval = bound(self.compute_cost_term(call_rate, elapsed));
             let floor = self.interval.mul_f64(get_min_decay_factor(elapsed));
@@ -311,13 +316,17 @@ impl Pacer {
             return Duration::ZERO;
         }
         let (share, load) = (self.share, self.machine_load);
-        // A node that is busier than the others of its kind serves more of the requests.
-        let local_count = (KIND_SHARE / load.own_share).min(share.local_group_count);
-        let peer_count = (local_count * share.group_count / share.local_group_count).max(1.0);
+        let peer_count = self
+            .traffic_share
+            .count_busy_groups()
+            .min(share.group_count);
+        // Batching frees little of a machine that other programs load.
+        let kind_share = load.own_share * peer_count.min(share.local_group_count);
+        let weight = peer_count * (kind_share / MIN_KIND_SHARE).min(1.0);
         let call_count = call_rate * self.interval.max(MIN_INTERVAL).as_secs_f64();
         let call_load = (CALL_DURATION * self.window.call_count).div_duration_f64(elapsed);
         let load = load.utilization.max(call_load);
-        compute_unit_interval(load).mul_f64((call_count * peer_count).sqrt())
+        compute_unit_interval(load).mul_f64((call_count * weight).sqrt())
     }
 
     /// A slow disk on the leader's own node delays no round, so a sync counts for at most a round.

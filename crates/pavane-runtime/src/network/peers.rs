@@ -266,6 +266,11 @@ impl Peers {
             .map_or(0, |connection| connection.channel.get_queued_bytes())
     }
 
+    /// Returns the wire version of the current connection to the node `index`, once it is known.
+    pub fn get_wire_version(&self, connections: &mut Connections, index: usize) -> Option<u8> {
+        (connections.find_connection(self.find_connection(index, Route::Current)?)?).wire_version
+    }
+
     fn find_connection(&self, index: usize, route: Route) -> Option<ConnectionId> {
         let peer = self.peers.get(&index)?;
         match (route, peer.link.get_tunnel_id()) {

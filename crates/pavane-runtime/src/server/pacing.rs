@@ -6,7 +6,7 @@ use std::time::Duration;
 use pavane_core::{BatchCounts, BatchSchedule, Input};
 
 use super::Server;
-use crate::network::{Announcement, LoadSampler};
+use crate::network::{Announcement, LoadSampler, Traffic};
 
 /// A leader whose event loop has this load reads before its batch is due, once the input that has arrived
 /// should take `MAX_HELD_WORK`. A wakeup costs about a twentieth of that.
@@ -22,6 +22,7 @@ pub(super) struct Rounds {
     /// The start of the turn that took the latest batch.
     pub batch_time: Duration,
     load_sampler: LoadSampler,
+    pub traffic: Traffic,
 }
 
 impl Server {

@@ -14,7 +14,7 @@ fn create_pacer(utilization: f64, group_count: f64) -> Pacer {
         node_count: 1,
         has_spare_cores: false,
     };
-    let own_share = KIND_SHARE / group_count;
+    let own_share = 0.25 / group_count;
     Pacer {
         machine_load: MachineLoad {
             utilization,
@@ -115,11 +115,25 @@ fn leaders_that_share_a_busy_machine_take_fewer_batches() {
 #[test]
 fn only_busy_group_of_many_is_paced_like_a_lone_one() {
     let mut pacer = create_pacer(BUSY, 64.0);
-    pacer.machine_load.own_share = KIND_SHARE;
+    pacer.machine_load.own_share = 0.25;
+    pacer.traffic_share = TrafficShare {
+        own_bytes: 9,
+        total_bytes: 9,
+    };
     assert_eq!(
         simulate_rounds(&mut pacer, 12, 1_000),
         simulate_rounds(&mut create_pacer(BUSY, 1.0), 12, 1_000)
     );
+}
+
+#[test]
+fn load_of_other_programs_lengthens_the_interval_less() {
+    let measure_us = |own_share| {
+        let mut pacer = create_pacer(1.0, 1.0);
+        pacer.machine_load.own_share = own_share;
+        simulate_rounds(&mut pacer, 12, 500)
+    };
+    assert!(2 * measure_us(0.01) < measure_us(0.25));
 }
 
 #[test]

@@ -62,6 +62,7 @@ operations = [
 HEALTHY_SECONDS, SETTLE_SECONDS, STALLED_SECONDS = 5, 2, 6
 OVERLOAD_FACTORS, OVERLOAD_SECONDS = (1.5, 3, 10), 5
 LIGHT_FRACTION = 0.05
+CORES = sorted(os.sched_getaffinity(0))
 
 Report = dict[str, Any]
 
@@ -200,7 +201,8 @@ def list_goodputs(report: Report, first_second: int) -> list[int]:
 
 def measure_capacity(directory: Path, options: argparse.Namespace) -> float:
     """Confine the nodes to a few cores, so that the generator can exceed their capacity, and return that."""
-    cores = sorted(os.sched_getaffinity(0))[-options.server_cores :]
+    cores = CORES[-options.server_cores :]
+    os.sched_setaffinity(0, CORES[: -options.server_cores])
     for node in cluster.list_nodes(directory):
         for thread_id in os.listdir(f"/proc/{node['pid']}/task"):
             with contextlib.suppress(ProcessLookupError):
@@ -260,6 +262,7 @@ def main() -> None:
     parser.add_argument("--server-cores", type=int, default=2, help="under overload")
     options = parser.parse_args()
     for case in options.cases:
+        os.sched_setaffinity(0, CORES)
         with start_cluster() as directory:
             if case.startswith("stall:"):
                 result = measure_stall(directory, case.removeprefix("stall:"), options)

@@ -127,6 +127,8 @@ pub(crate) struct Admission<T> {
     /// What has happened since the last update.
     sample: Sample,
     shedding_count: usize,
+    /// The mean cost below which a client is light, or 0 unless the light ones have under half of the total.
+    max_light_cost: f32,
     now: Duration,
     /// Advances only while requests complete, so that a stall makes no queue stand.
     progress_time: Duration,
@@ -152,6 +154,7 @@ impl<T: Copy> Admission<T> {
             running_cost: 0,
             sample: Sample::default(),
             shedding_count: 0,
+            max_light_cost: 0.0,
             now: Duration::ZERO,
             progress_time: Duration::ZERO,
             update_time: Duration::ZERO,
@@ -204,6 +207,17 @@ impl<T: Copy> Admission<T> {
     /// Returns the number of clients whose requests are refused because they exceed their share.
     pub fn get_shedding_count(&self) -> usize {
         self.shedding_count
+    }
+
+    /// Returns whether the client's connections should be read before those of the others.
+    pub fn is_light(&self, client_index: usize) -> bool {
+        let client = &self.clients[client_index];
+        client.mean_started_cost < self.max_light_cost && !client.queue.is_delayed(self.now)
+    }
+
+    /// Returns the limit on the cost of the running requests.
+    pub fn get_window(&self) -> u64 {
+        self.window.limit
     }
 
     /// Returns whether the client's connections with an unanswered request must not be read.
@@ -435,7 +449,7 @@ impl<T: Copy> Admission<T> {
     /// Updates the clients' queues and mean costs, and adds the light clients' cost to the sample.
     fn update_clients(&mut self, elapsed: Duration) {
         let mut indices = std::mem::take(&mut self.active_indices);
-        let mut max_cost = 0.0_f32;
+        let (mut max_cost, mut total_cost) = (0.0_f32, 0.0);
         self.shedding_count = 0;
         indices.retain(|&index| {
             let client = &mut self.clients[index];
@@ -443,6 +457,7 @@ impl<T: Copy> Admission<T> {
                 * UPDATE_INTERVAL.div_duration_f32(elapsed);
             client.mean_started_cost += COST_GAIN * (cost - client.mean_started_cost);
             max_cost = max_cost.max(client.mean_started_cost);
+            total_cost += client.mean_started_cost;
             client.queue.update_state(self.progress_time);
             self.shedding_count += usize::from(client.queue.is_shedding());
             self.sample.queued_cost += client.queue.get_cost();
@@ -459,8 +474,9 @@ impl<T: Copy> Admission<T> {
             .filter(|client| client.queue.is_empty() && !client.queue.is_shedding())
             .map(|client| client.mean_started_cost)
             .filter(|&cost| cost < max_cost * LIGHT_FRACTION);
-        self.sample.light_rate =
-            f64::from(light_costs.sum::<f32>() / UPDATE_INTERVAL.as_secs_f32());
+        let light_cost: f32 = light_costs.sum();
+        self.sample.light_rate = f64::from(light_cost / UPDATE_INTERVAL.as_secs_f32());
+        self.max_light_cost = max_cost * LIGHT_FRACTION * f32::from(2.0 * light_cost < total_cost);
         self.sample.is_shedding = self.shedding_count > 0;
         self.active_indices = indices;
     }

@@ -228,6 +228,10 @@ fn client_within_its_share_is_not_delayed_by_a_flood() {
             count_refusals(&first_outcomes[..1]) + count_refusals(&outcomes[..1]),
             0
         );
+        assert_eq!(
+            [0, 1].map(|index| simulation.admission.is_light(index)),
+            [true, false]
+        );
         let p99_ms = outcomes[0].get_p99_ms();
         assert!(p99_ms <= 3 * SERVICE_MS, "{p99_ms} ms");
         assert!(count_results(&outcomes) >= 4500 * CAPACITY);

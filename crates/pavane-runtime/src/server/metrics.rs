@@ -185,6 +185,11 @@ impl Server {
                 admission.get_queued_count() as f64,
             ),
             (
+                "admission_window",
+                "The limit on running client requests, each of which counts once more for every 2 KiB",
+                admission.get_window() as f64,
+            ),
+            (
                 "overloaded",
                 "Whether the node sheds requests",
                 f64::from(admission.get_shedding_count() > 0),

@@ -91,6 +91,8 @@ pub(crate) struct Connection {
     pub client_index: Option<usize>,
     /// The timeout of its next request.
     pub timeout: Duration,
+    /// Whether it is read before other clients, whose reads take far longer.
+    pub is_light: bool,
     /// The timer lateness that its client is told.
     pub lateness_ms: u32,
     /// The requests that await a response.
@@ -325,8 +327,8 @@ impl Connections {
             if !std::mem::replace(&mut connection.is_read_queued, true) {
                 match connection.is_peer() {
                     true => self.readable_peers.push_back(id),
-                    // Peers may wait behind it in the listener's backlog.
-                    false if connection.usage.is_surplus => {
+                    // Peers may wait behind a surplus one in the listener's backlog.
+                    false if connection.is_light || connection.usage.is_surplus => {
                         self.readable_clients.push_front((id, self.busy_time))
                     }
                     false => self.readable_clients.push_back((id, self.busy_time)),
@@ -430,6 +432,7 @@ impl Connections {
             client_index: None,
             timeout: Duration::MAX,
             lateness_ms: 0,
+            is_light: false,
             wire_version: None,
             has_new_request: false,
             has_deferred_input: false,

@@ -57,6 +57,7 @@ impl Server {
         (self.clients.lateness).report_lateness(&mut self.connections, id);
         let connection = self.connections.find_connection(id)?;
         let client_index = connection.client_index?;
+        connection.is_light = self.clients.admission.is_light(client_index);
         let credit = self.clients.admission.get_credit(client_index);
         Some(RequestBatch {
             connection: id,

@@ -62,6 +62,8 @@ operations = [
 HEALTHY_SECONDS, SETTLE_SECONDS, STALLED_SECONDS = 5, 2, 6
 OVERLOAD_FACTORS, OVERLOAD_SECONDS = (1.5, 3, 10), 5
 LIGHT_FRACTION = 0.05
+# Several instances can run at once.
+SUBNET = f"127.21.{os.getpid() % 256}"
 CORES = sorted(os.sched_getaffinity(0))
 
 Report = dict[str, Any]
@@ -71,7 +73,7 @@ Report = dict[str, Any]
 def start_cluster() -> Iterator[Path]:
     kinds = [kind for kind, count in MACHINE_COUNTS.items() for _ in range(count)]
     machines = "".join(
-        f'[[machine]]\nname = "m{index}"\nhost = "127.21.0.{index + 1}"\nkinds = ["{kind}"]\n'
+        f'[[machine]]\nname = "m{index}"\nhost = "{SUBNET}.{index + 1}"\nkinds = ["{kind}"]\n'
         for index, kind in enumerate(kinds)
     )
     with tempfile.TemporaryDirectory(prefix="cluster-", dir="/dev/shm") as name:

@@ -246,12 +246,13 @@ impl Context<'_> {
                 pressure.retransmission_permille,
                 1000,
             ),
+            // These share the samples of the related counters. Each further hint would triple the variants of a step.
             timer_lateness_us: self.read_number(
-                Hint::Pressure(3),
+                Hint::Pressure(0),
                 pressure.timer_lateness_us,
                 1_000_000,
             ),
-            busy_permille: self.read_number(Hint::Pressure(4), pressure.busy_permille, 1000),
+            busy_permille: self.read_number(Hint::Pressure(1), pressure.busy_permille, 1000),
         }
     }
 }

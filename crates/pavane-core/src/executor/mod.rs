@@ -3,6 +3,7 @@
 //! It joins the state of `frames`, `durable_execution` and `replication`.
 
 mod actions;
+mod blocking;
 mod canonical;
 mod children;
 mod content;

@@ -80,7 +80,7 @@ pub fn write_part(attempt: &Attempt, output: &mut Vec<u8>) {
     }
 }
 
-/// An undecided part, in the encoding of [`write_part`]. A follower only copies it, and a leader reads it once more.
+/// An undecided part, in the encoding of `write_part`. A follower only copies it, and a leader reads it once more.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PreparedPart(Box<[u8]>);
 

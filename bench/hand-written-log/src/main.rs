@@ -206,6 +206,7 @@ static KINDS: [KindInfo; 1] = [KindInfo {
     name: "replica",
     is_optional: false,
     is_scalable: false,
+    is_removable: false,
     roles: &[
         HostedRole {
             info: Leader::INFO,

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
+pub mod json_hash;
 pub mod limits;
 mod log_entries;
 mod responses;
@@ -12,7 +13,7 @@ pub use log_entries::LogEntries;
 pub use responses::*;
 pub use shard_store::{
     ByteString, ClientId, Condition, Item, Key, LEASE_PREFIX, LogEntry, MOVE_CLIENT_ID, MovePhase,
-    Value, Write, compute_shard_index, get_lease_key,
+    Value, Write, compute_key_hash, compute_shard_index, get_lease_key,
 };
 
 pavane::requests! {
@@ -47,6 +48,15 @@ pavane::requests! {
     /// Starts to move `shard` to `group`, or cancels its move if `group` still owns it. `list_shards` shows the progress.
     /// With an `epoch`, it has no effect unless that is the shard's, so a delayed retry cannot undo a later move.
     request move_shard(shard: u32, group: u32, epoch: Option<u64>) -> ();
+
+    /// Like `move_shard`, for the hashes from `first` to `last`, which one group must own. It splits the shards at those
+    /// bounds, and needs no other group. `epoch` is the highest of those shards.
+    request move_range(
+        #[serde(with = "json_hash")] first: u64,
+        #[serde(with = "json_hash")] last: u64,
+        group: u32,
+        epoch: Option<u64>,
+    ) -> ();
 
     /// Grants the lease `name` to `holder`, if it is free.
     request acquire_lease(

@@ -109,12 +109,33 @@ pub struct HolderStatistics {
 pub struct ShardDescription {
     /// The index of the shard, in the order of the key hashes.
     pub shard: u32,
+    /// Its lowest hash.
+    #[serde(with = "crate::json_hash")]
+    pub first: u64,
+    /// Its highest hash.
+    #[serde(with = "crate::json_hash")]
+    pub last: u64,
     /// The index of the group that owns it.
     pub group: u32,
     /// Rises with each of its moves and cancellations.
     pub epoch: u64,
     /// The move that has yet to end.
     pub running_move: Option<MoveDescription>,
+    /// Its load in the last complete `balance_interval`, unless its group's shards or leader have just changed.
+    pub load: Option<LoadDescription>,
+}
+
+/// The load of a shard, from a sample of its keys.
+#[pavane::data(json)]
+pub struct LoadDescription {
+    /// Reads of one key, commits, and parts of transactions.
+    pub operations_per_second: u64,
+    /// The size of those commits and parts.
+    pub bytes_per_second: u64,
+    /// The busiest tag of its group, or key without a tag, if this shard has it. No split divides its load.
+    pub hottest_tag: Option<ByteString>,
+    /// The operations of that tag.
+    pub hottest_tag_operations_per_second: u64,
 }
 
 /// A move that has yet to end.

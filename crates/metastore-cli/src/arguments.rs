@@ -116,7 +116,7 @@ pub enum Command {
     /// Acquire, renew, hand off, release or show a lease.
     #[command(subcommand)]
     Lease(LeaseCommand),
-    /// List the shards, with their groups and the moves in progress.
+    /// List the shards, with their hashes, groups and loads, and the moves in progress.
     Shards,
     /// Move a shard to another group while the store serves, and wait for the end.
     ///
@@ -124,6 +124,20 @@ pub enum Command {
     MoveShard {
         /// The index of the shard, as `shards` prints it.
         shard: u32,
+        /// The index of the group: 3 for `shard-3`.
+        group: u32,
+        /// Return once the move has started.
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Like `move-shard`, for a range of hashes that one group owns. It splits the shards at those bounds.
+    MoveRange {
+        /// The lowest hash, as `shards` prints it.
+        #[arg(value_parser = metastore_api::json_hash::parse_hash)]
+        first: u64,
+        /// The highest hash.
+        #[arg(value_parser = metastore_api::json_hash::parse_hash)]
+        last: u64,
         /// The index of the group: 3 for `shard-3`.
         group: u32,
         /// Return once the move has started.

@@ -20,7 +20,7 @@ use crate::arguments::{
     GrantArguments, LeaseCommand,
 };
 use crate::output::{format_field, format_rows, print_error, print_line, print_lines};
-use crate::shards::{print_shards, run_move};
+use crate::shards::{Selection, print_shards, run_move};
 
 const PAGE_LENGTH: u64 = 4096;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -101,7 +101,31 @@ async fn run_store_command(
             shard,
             group,
             no_wait,
-        } => run_move(&session.client, shard, group, !no_wait, json).await?,
+        } => {
+            run_move(
+                &session.client,
+                Selection::Shard(shard),
+                group,
+                !no_wait,
+                json,
+            )
+            .await?
+        }
+        Command::MoveRange {
+            first,
+            last,
+            group,
+            no_wait,
+        } => {
+            run_move(
+                &session.client,
+                Selection::Range(first, last),
+                group,
+                !no_wait,
+                json,
+            )
+            .await?
+        }
         Command::Bench(arguments) => {
             let report = run_bench(
                 load_workload(&arguments)?,

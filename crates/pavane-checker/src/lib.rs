@@ -42,4 +42,5 @@ pub mod prelude {
         UNLIMITED,
     };
     pub use crate::search::Engine;
+    pub use pavane_core::{GroupChange, Presence};
 }

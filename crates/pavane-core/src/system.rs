@@ -28,6 +28,8 @@ pub struct KindInfo {
     pub is_optional: bool,
     /// `#[scalable]`: whether nodes of this kind may be added to a cluster, also while it runs.
     pub is_scalable: bool,
+    /// `#[removable]`: whether they may be removed from one.
+    pub is_removable: bool,
 }
 
 impl KindInfo {

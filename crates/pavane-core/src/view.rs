@@ -176,6 +176,12 @@ impl<T: Viewable> EncodedList<T> {
         );
     }
 
+    /// Returns the size of all encodings.
+    #[inline]
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Returns the encoding of the item at `index`.
     #[inline]
     pub fn get_encoding(&self, index: usize) -> &[u8] {

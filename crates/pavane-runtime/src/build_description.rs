@@ -25,6 +25,9 @@ pub struct BuildDescription {
     pub invalid_mark: Option<String>,
     /// The kinds of the protocol that are declared `#[scalable]`.
     pub scalable_kinds: BTreeSet<String>,
+    /// Whether this kind is declared `#[removable]`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_removable: bool,
     /// Whether the kind has a replicated role.
     pub is_replicated: bool,
     /// Whether it has a durable field, or a part of a procedure that can be durable.
@@ -134,6 +137,8 @@ impl BuildDescription {
             identity: system.get_build(),
             wire_version: crate::wire::WireVersions::SUPPORTED.max,
             scalable_kinds: scalable_kinds.map(|kind| kind.name.to_owned()).collect(),
+            is_removable: (system.kinds.iter())
+                .any(|info| info.name == kind.name && info.is_removable),
             is_replicated: kind
                 .programs
                 .iter()

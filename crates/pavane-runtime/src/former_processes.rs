@@ -87,7 +87,8 @@ pub(crate) fn verify_no_former_process(
     recorded: Option<&Placement>,
 ) -> Result<(), ConfigError> {
     let (mut changed_nodes, mut sources) = (Vec::new(), Vec::new());
-    for (index, node) in manifest.nodes.iter().enumerate() {
+    for (index, node) in (manifest.nodes.iter().enumerate()).filter(|(_, node)| !node.is_removed())
+    {
         let is_added = recorded.is_some_and(|placement| index >= placement.get_node_count());
         let generation = recorded.map_or(0, |placement| placement.get_generation(index));
         match node.generation > generation {

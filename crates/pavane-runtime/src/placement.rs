@@ -1,6 +1,6 @@
 //! The changes of a cluster's placement since its creation, which nodes store and exchange.
 //!
-//! Copies merge in any order: for each node the higher generation wins, and the list only grows.
+//! Copies merge in any order: for each node the higher generation and the later presence win, and the list only grows.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::config::{
-    ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, SpareMachines, load_checksummed,
-    save_checksummed,
+    ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, NodePresence, SpareMachines,
+    load_checksummed, save_checksummed,
 };
 use crate::log_text::escape_log_text;
 use crate::wire::WireVersions;
@@ -32,6 +32,9 @@ pub struct Placement {
     witness_hash: Option<u64>,
     #[serde(default, skip_serializing_if = "SpareMachines::is_empty")]
     spare_machines: SpareMachines,
+    /// The nodes whose removal has begun, by index.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    departures: BTreeMap<usize, NodePresence>,
 }
 
 /// What a node sends ahead of its messages on each connection.
@@ -78,14 +81,18 @@ impl Placement {
         nodes.any(|(&index, node)| self.get_generation(index) < node.generation)
     }
 
-    /// Returns a hash of the nodes, their generations, and the revisions of the spare machines.
+    /// Returns a hash of the nodes, their generations and presences, and the revisions of the spare machines.
     pub fn compute_hash(&self) -> String {
         let nodes = self.changed_nodes.iter();
         let generations: Vec<_> = nodes
             .map(|(&index, node)| (index, node.generation))
             .collect();
         let revisions = self.spare_machines.list_revision_numbers();
-        let bytes = encode(&(self.layout_hash, self.witness_hash, generations, revisions));
+        let mut bytes =
+            encode(&(self.layout_hash, self.witness_hash, generations, revisions)).to_vec();
+        for (&index, &presence) in &self.departures {
+            bytes.extend(encode(&(index, presence as u8)));
+        }
         format!("{:016x}", xxh3_64(&bytes))
     }
 }
@@ -97,8 +104,8 @@ fn compute_layout_hash(nodes: &[NodeEntry]) -> u64 {
     xxh3_64(&encode(&Vec::from_iter(layout)))
 }
 
-fn compute_witness_hash(nodes: &[NodeEntry]) -> u64 {
-    let indices = (0..nodes.len()).filter(|&index| nodes[index].is_witness);
+fn compute_witness_hash<'a>(nodes: impl Iterator<Item = &'a NodeEntry>) -> u64 {
+    let indices = (nodes.enumerate()).filter_map(|(index, node)| node.is_witness.then_some(index));
     xxh3_64(&encode(&Vec::from_iter(indices)))
 }
 
@@ -116,8 +123,11 @@ impl Manifest {
             changed_nodes: changed_nodes
                 .map(|(index, node)| (index, node.clone()))
                 .collect(),
-            witness_hash: Some(compute_witness_hash(&self.nodes)),
+            witness_hash: Some(compute_witness_hash(self.nodes.iter())),
             spare_machines: self.spare_machines.clone(),
+            departures: (self.nodes.iter().map(|node| node.presence).enumerate())
+                .filter(|(_, presence)| !presence.is_staying())
+                .collect(),
         }
     }
 
@@ -133,7 +143,16 @@ impl Manifest {
     /// # Errors
     /// If the two disagree about the node at an index. The manifest is then unchanged.
     pub fn merge_placement(&mut self, placement: &Placement) -> Result<Vec<usize>, String> {
-        if (placement.witness_hash).is_some_and(|hash| hash != compute_witness_hash(&self.nodes)) {
+        let added_nodes = placement
+            .changed_nodes
+            .range(self.nodes.len()..)
+            .map(|(_, node)| node);
+        let common_nodes = self
+            .nodes
+            .iter()
+            .chain(added_nodes)
+            .take(placement.node_count);
+        if (placement.witness_hash).is_some_and(|hash| hash != compute_witness_hash(common_nodes)) {
             return Err("their manifests have other witnesses, so `is_witness` was edited in one cluster.json; \
                         replace it with a copy from a machine that serves"
                 .to_owned());
@@ -158,7 +177,8 @@ impl Manifest {
                 let min_data_generation = known.min_data_generation.max(node.min_data_generation);
                 let is_later = known.generation < node.generation;
                 if is_later {
-                    *known = node.clone();
+                    let presence = std::mem::replace(known, node.clone()).presence;
+                    known.raise_presence(presence);
                 }
                 known.min_data_generation = min_data_generation;
                 if !is_later {
@@ -175,6 +195,9 @@ impl Manifest {
                     && added.iter().all(|node| node.generation > 0) =>
             {
                 self.nodes = nodes;
+                for (&index, &presence) in placement.departures.range(..placement.node_count) {
+                    self.nodes[index].raise_presence(presence);
+                }
                 (self.spare_machines).merge_revisions(&placement.spare_machines);
                 Ok(changed_indices)
             }

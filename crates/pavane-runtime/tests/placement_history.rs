@@ -157,6 +157,8 @@ fn data_moves_of_version_2_are_kept_and_only_an_export_needs_version_4() {
     let mut exported = edited;
     exported.nodes[0].record_export(&original.nodes[0]);
     assert_eq!(save_manifest(&exported)["version"], 4);
+    exported.nodes[0].is_added = true;
+    assert_eq!(save_manifest(&exported)["version"], 5);
 }
 
 #[test]

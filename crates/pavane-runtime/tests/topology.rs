@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use pavane_runtime::config::{ClusterDirectory, Manifest, ParameterValue, Topology};
+use pavane_runtime::config::{ClusterDirectory, Manifest, NodePresence, ParameterValue, Topology};
 
 const SMALL: &str = r#"
 [parameters]
@@ -239,12 +239,12 @@ fn stored_cluster_keeps_its_id_and_ports_and_refuses_other_nodes() {
     );
     assert_eq!(directory.load_manifest().unwrap(), second);
 
-    std::fs::write(directory.get_manifest_path(), r#"{"version": 5}"#).unwrap();
+    std::fs::write(directory.get_manifest_path(), r#"{"version": 6}"#).unwrap();
     let error = directory.load_manifest().unwrap_err();
     assert!(
         error
             .to_string()
-            .contains("manifest version 5 is not supported"),
+            .contains("manifest version 6 is not supported"),
         "{error}"
     );
 }
@@ -361,8 +361,8 @@ fn topology_that_contradicts_the_placement_is_refused() {
             "has `count = 2, replicas = 2`",
         ),
         (
-            original.replace("count = 2", "count = 3"),
-            "has `count = 3, replicas = 3`",
+            original.replace("count = 2", "count = 1"),
+            "has `count = 1, replicas = 3`",
         ),
         (
             original.replace("count = 1", "count = 0"),
@@ -376,6 +376,69 @@ fn topology_that_contradicts_the_placement_is_refused() {
         let message = update_manifest(&previous, &text).unwrap_err();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+fn resize_shards(previous: &Manifest, count: u32, machines: &[(&str, &str, &str)]) -> Manifest {
+    let text =
+        format_topology(machines).replace("count = 2", &format!("count = {count}\nwitnesses = 1"));
+    let mut topology = parse_topology(&text);
+    topology.scalable_kinds = ["shard".to_owned()].into();
+    topology.removable_kinds = [("shard".to_owned(), NodePresence::Leaving)].into();
+    Manifest::resolve_topology(&topology, Some(previous)).unwrap()
+}
+
+#[test]
+fn added_and_retired_groups_keep_their_indices_and_merge_in_any_order() {
+    let original = resolve_topology(
+        &format_topology(&[A, B, C]).replace("count = 2", "count = 2\nwitnesses = 1"),
+    );
+    let grown = resize_shards(&original, 3, &[A, B, C, D]);
+    assert_eq!(grown.nodes[..7], original.nodes);
+    let ranks = grown.nodes[7..]
+        .iter()
+        .map(|node| (node.rank, node.is_witness, node.is_added));
+    assert_eq!(
+        BTreeSet::from_iter(ranks),
+        [(0, false, true), (1, false, true), (2, true, true)].into()
+    );
+
+    let leaving = resize_shards(&grown, 2, &[A, B, C, D]);
+    assert_eq!(resize_shards(&leaving, 2, &[A, B, C, D]), leaving);
+    let (mut retired, mut moved) = (leaving.clone(), grown.clone());
+    (retired.nodes[7..].iter_mut()).for_each(|node| node.raise_presence(NodePresence::Retired));
+    moved.move_node(7, None).unwrap();
+    let merge_all = |manifests: [&Manifest; 3]| {
+        let mut merged = original.clone();
+        for manifest in manifests {
+            merged.merge_placement(&manifest.get_placement()).unwrap();
+        }
+        merged.nodes
+    };
+    let nodes = merge_all([&moved, &leaving, &retired]);
+    assert!(nodes[7].is_retired() && nodes[7].machine.is_none());
+    assert_eq!(merge_all([&retired, &moved, &leaving]), nodes);
+    assert_ne!(
+        leaving.get_placement().compute_hash(),
+        grown.get_placement().compute_hash()
+    );
+
+    // Machine `d` had only nodes of the retired group.
+    let regrown = resize_shards(&retired, 3, &[A, B, C]);
+    assert_eq!(
+        (&regrown.nodes[..10], &*regrown.nodes[10].name),
+        (&retired.nodes[..], "shard-3-0")
+    );
+    let layout = resolve_topology(&format_topology(&[B, C, D]).replace("count = 2", "count = 3"));
+    let restored = regrown.create_restored(layout, |_| false, 0).unwrap();
+    let list_names = |manifest: &Manifest| {
+        Vec::from_iter(
+            manifest
+                .nodes
+                .iter()
+                .map(|node| (node.name.clone(), node.is_added, node.presence)),
+        )
+    };
+    assert_eq!(list_names(&restored), list_names(&regrown));
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub struct Simulation {
     pub watermarks: BTreeMap<u64, Watermark>,
     kinds: Vec<NodeKind>,
     membership: Arc<Membership>,
+    /// The running nodes that have an earlier one.
+    outdated_nodes: std::collections::BTreeSet<usize>,
     parameters: Arc<Parameters>,
     last_number: u64,
 }
@@ -56,11 +58,39 @@ impl Simulation {
             watermarks: BTreeMap::new(),
             kinds: (0..node_count).map(get_kind).collect(),
             membership: Arc::new(membership),
+            outdated_nodes: Default::default(),
             parameters: Arc::new(Parameters(parameters.collect())),
             last_number: seed << 32,
         };
         (0..node_count).for_each(|node_index| simulation.start_node(node_index));
         simulation
+    }
+
+    /// Gives the nodes that start from now on `membership`, and starts those that it adds, of the kind of `get_kind`.
+    /// Each running node learns of it with [`Self::share_membership`].
+    pub fn change_membership(
+        &mut self,
+        membership: Membership,
+        get_kind: impl Fn(usize) -> NodeKind,
+    ) {
+        let node_indices = self.machines.len()..membership.get_node_count();
+        self.membership = Arc::new(membership);
+        self.outdated_nodes = (0..self.machines.len()).collect();
+        for node_index in node_indices {
+            self.machines.push(Machine::default());
+            self.kinds.push(get_kind(node_index));
+            self.start_node(node_index);
+        }
+    }
+
+    /// Gives the node at `receiver` the latest membership, unless it would get that from a `sender` that lacks it.
+    pub fn share_membership(&mut self, sender: Option<usize>, receiver: usize) {
+        if !sender.is_some_and(|index| self.outdated_nodes.contains(&index))
+            && self.outdated_nodes.remove(&receiver)
+            && let Some(node) = &mut self.machines[receiver].node
+        {
+            node.handle_input(pavane_core::Input::Membership(self.membership.clone()));
+        }
     }
 
     /// Returns a new number, such as a request token or a boot nonce.
@@ -71,6 +101,7 @@ impl Simulation {
 
     /// Starts a process on the machine's disk.
     pub fn start_node(&mut self, node_index: usize) {
+        self.outdated_nodes.remove(&node_index);
         let boot_nonce = self.allocate_number();
         let node = self.create_node(node_index, boot_nonce);
         self.machines[node_index].start_node(node, self.now, boot_nonce);

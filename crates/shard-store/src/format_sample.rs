@@ -15,7 +15,7 @@ pub const SAMPLE: &[u8] = include_bytes!("format_sample.bin");
 pub const CONTENTS_HASH: u64 = 16_107_279_145_396_454_111;
 
 /// Declares that the [`SOURCES`] with this hash read all stored data as the earlier releases did.
-pub const COMPATIBLE_SOURCE_HASH: u64 = 12_179_425_275_736_791_296;
+pub const COMPATIBLE_SOURCE_HASH: u64 = 9_084_290_369_261_328_410;
 
 /// Every other file of this crate, apart from its tests.
 pub const SOURCES: &[&str] = &[

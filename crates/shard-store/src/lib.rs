@@ -49,7 +49,7 @@ pub use record::Payload;
 pub use retries::{RequestContent, RetryLimits};
 pub use shard_map::{
     HashInterval, MovePhase, MovedShards, OwnedShards, Reassignment, Reassignments, ShardMap,
-    compute_shard_index, find_tag,
+    compute_key_hash, compute_shard_index, find_tag,
 };
 pub use transfer::{Delta, OutcomeCursor};
 pub use types::{

@@ -30,17 +30,18 @@ pub fn find_tag(key: &[u8]) -> Option<&[u8]> {
     Some(&rest[..memchr(b'}', rest)?]).filter(|tag| !tag.is_empty())
 }
 
+/// Returns the hash that selects the shard of `key`: that of its tag, if it has one.
 #[inline]
-fn hash_key(key: &[u8]) -> u64 {
+pub fn compute_key_hash(key: &[u8]) -> u64 {
     xxh3_64_with_seed(find_tag(key).unwrap_or(key), ROUTING_SEED)
 }
 
 /// Returns which of `shard_count` equal intervals holds `key`. Of a key that contains a `{tag}`, only
 /// the tag is hashed, so keys with the same tag share a shard.
 ///
-/// With the number of groups as `shard_count`, it is the index of the key's group in epoch 0.
+/// With the initial number of groups as `shard_count`, it is the index of the key's group in epoch 0.
 pub fn compute_shard_index(key: &[u8], shard_count: usize) -> usize {
-    ((u128::from(hash_key(key)) * shard_count as u128) >> 64) as usize
+    ((u128::from(compute_key_hash(key)) * shard_count as u128) >> 64) as usize
 }
 
 /// How far a move is.
@@ -60,14 +61,26 @@ pub enum MovePhase {
 #[pavane::data]
 #[derive(Copy, PartialOrd, Ord)]
 pub struct HashInterval {
-    first: u64,
-    last: u64,
+    /// The lowest hash.
+    pub first: u64,
+    /// The highest hash.
+    pub last: u64,
 }
 
 impl HashInterval {
     /// Whether the hash of `key` is in the interval.
     pub fn contains_key(self, key: &[u8]) -> bool {
-        (self.first..=self.last).contains(&hash_key(key))
+        (self.first..=self.last).contains(&compute_key_hash(key))
+    }
+
+    /// Returns the number of its hashes.
+    pub fn count_hashes(self) -> u128 {
+        u128::from(self.last - self.first) + 1
+    }
+
+    /// Whether it has all hashes of `other`.
+    pub fn contains_interval(self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
     }
 
     /// Whether the intervals share a hash.
@@ -102,7 +115,7 @@ fn join_intervals(intervals: impl Iterator<Item = HashInterval>) -> Vec<HashInte
 }
 
 /// Iterates over the shards of one group in epoch 0. Their union does not depend on `shards_per_group`,
-/// and holds the keys that versions up to 0.5.0 stored in that group.
+/// and holds the keys that versions up to 0.5.0 stored in that group. A group beyond the initial `group_count` has none.
 fn iter_initial_intervals(
     group_index: usize,
     group_count: usize,
@@ -112,7 +125,7 @@ fn iter_initial_intervals(
     let shard_count = group_count as u128 * shards_per_group;
     let compute_start = move |index: u128| (index << 64).div_ceil(shard_count);
     let first_index = group_index as u128 * shards_per_group;
-    (first_index..first_index + shards_per_group).map(move |index| HashInterval {
+    (first_index..shard_count.min(first_index + shards_per_group)).map(move |index| HashInterval {
         first: compute_start(index) as u64,
         last: (compute_start(index + 1) - 1) as u64,
     })
@@ -190,7 +203,7 @@ impl Reassignments {
         self.shards = lasts.into_iter().filter_map(select_later).collect();
     }
 
-    /// Lists all shards in order. In epoch 0, each group owns `shards_per_group` adjacent ones of equal size.
+    /// Lists all shards in order. In epoch 0, each of the initial `group_count` groups owns `shards_per_group` adjacent ones of equal size.
     pub fn list_shards(&self, group_count: usize, shards_per_group: u16) -> Vec<Reassignment> {
         let shards = (0..group_count).flat_map(|index| {
             iter_initial_intervals(index, group_count, shards_per_group).map(move |interval| {
@@ -206,6 +219,16 @@ impl Reassignments {
         };
         all.merge_reassignments(self);
         all.shards
+    }
+
+    /// Divides each of `shards` at the bounds of these reassignments.
+    pub fn split_shards(&self, shards: Vec<Reassignment>) -> Vec<Reassignment> {
+        let mut bounds = self.clone();
+        for shard in &mut bounds.shards {
+            (shard.epoch, shard.group_index) = (0, 0);
+        }
+        bounds.merge_reassignments(&Self { shards });
+        bounds.shards
     }
 
     /// Returns the owners as members. `groups` are by index.
@@ -239,7 +262,8 @@ impl MovedShards {
 
     /// Returns the owner of `key`, which was `initial_group` in epoch 0.
     pub fn find_group(&self, key: &[u8], initial_group: Member) -> Member {
-        find_element(&self.0, hash_key(key), |pair| pair.0).map_or(initial_group, |pair| pair.1)
+        find_element(&self.0, compute_key_hash(key), |pair| pair.0)
+            .map_or(initial_group, |pair| pair.1)
     }
 }
 
@@ -257,7 +281,8 @@ impl ShardMap {
     /// Returns the map of [`Reassignments::list_shards`].
     pub fn new(group_count: usize, shards_per_group: u16, reassignments: &Reassignments) -> Self {
         let shards = reassignments.list_shards(group_count, shards_per_group);
-        let mut intervals = vec![Vec::new(); group_count];
+        let last_index = shards.iter().map(|shard| shard.group_index).max();
+        let mut intervals = vec![Vec::new(); last_index.map_or(0, |index| index as usize + 1)];
         for shard in &shards {
             intervals[shard.group_index as usize].push(shard.interval);
         }
@@ -285,13 +310,18 @@ impl ShardMap {
 
     /// Returns what [`OwnedShards::get_hashes`] is at the group at `group_index`, according to this map.
     pub fn get_hashes(&self, group_index: usize) -> &[HashInterval] {
-        &self.hashes[group_index]
+        self.hashes.get(group_index).map_or(&[], Vec::as_slice)
+    }
+
+    /// Iterates over the indices of the groups that own a shard.
+    pub fn iter_owners(&self) -> impl Iterator<Item = usize> {
+        (0..self.hashes.len()).filter(|&index| !self.hashes[index].is_empty())
     }
 
     /// Returns the index of the group that owns `key`.
     #[inline]
     pub fn find_group_index(&self, key: &[u8]) -> usize {
-        let hash = hash_key(key);
+        let hash = compute_key_hash(key);
         self.shards[self.shards.partition_point(|shard| shard.0 < hash)].1 as usize
     }
 }
@@ -302,6 +332,8 @@ pub struct OwnedShards {
     /// The index of the group.
     pub group_index: u32,
     shard_count: usize,
+    /// The initial number of groups, and that of the shards of each.
+    layout: (usize, u16),
     /// In order, and not adjacent.
     intervals: Vec<HashInterval>,
 }
@@ -311,7 +343,8 @@ impl OwnedShards {
     pub fn create_initial(group_index: usize, group_count: usize, shards_per_group: u16) -> Self {
         Self {
             group_index: group_index as u32,
-            shard_count: shards_per_group.max(1).into(),
+            shard_count: iter_initial_intervals(group_index, group_count, shards_per_group).count(),
+            layout: (group_count, shards_per_group.max(1)),
             intervals: join_intervals(iter_initial_intervals(
                 group_index,
                 group_count,
@@ -333,14 +366,15 @@ impl OwnedShards {
         };
         all.merge_reassignments(reassignments);
         all.shards.retain(|shard| shard.group_index == group_index);
-        let gained_count = all
-            .shards
-            .iter()
-            .filter(|shard| !self.contains_interval(shard.interval))
-            .count();
+        let gained = (all.shards.iter()).filter(|shard| !self.contains_interval(shard.interval));
+        let hash_count: u128 = gained.map(|shard| shard.interval.count_hashes()).sum();
+        let gained_count = hash_count
+            .div_ceil((1u128 << 64).div_ceil(self.count_store_shards(0) as u128))
+            as usize;
         Self {
             group_index,
             shard_count: self.shard_count + gained_count,
+            layout: self.layout,
             intervals: join_intervals(all.shards.iter().map(|shard| shard.interval)),
         }
     }
@@ -353,9 +387,15 @@ impl OwnedShards {
         }
     }
 
-    /// Returns the number of shards that the group owns, or owned in epoch 0. The log of a shard stays at the group that it leaves.
+    /// Returns the size of what the group owns or owned in epoch 0, in shards of that epoch, and at least 1. The log of a
+    /// shard stays at the group that it leaves.
     pub fn count_shards(&self) -> usize {
-        self.shard_count
+        self.shard_count.max(1)
+    }
+
+    /// Returns the same for a whole store that has `group_count` groups now.
+    pub fn count_store_shards(&self, group_count: usize) -> usize {
+        self.layout.0.max(group_count) * usize::from(self.layout.1)
     }
 
     /// Returns the hashes of the shards, in a form that does not depend on the bounds between them.
@@ -372,7 +412,7 @@ impl OwnedShards {
     /// Whether `key` is in one of the shards.
     #[inline]
     pub fn contains_key(&self, key: &[u8]) -> bool {
-        find_element(&self.intervals, hash_key(key), |own| *own).is_some()
+        find_element(&self.intervals, compute_key_hash(key), |own| *own).is_some()
     }
 }
 
@@ -416,6 +456,38 @@ mod tests {
             next_hash = u128::from(last) + 1;
         }
         assert_eq!(next_hash, 1 << 64);
+    }
+
+    #[test]
+    fn fragments_of_one_shard_count_as_one() {
+        let shards = Reassignments::default().list_shards(3, 1);
+        let (mut reassignments, added) = (
+            Reassignments::default(),
+            OwnedShards::create_initial(3, 3, 1),
+        );
+        assert!(added.get_hashes().is_empty());
+        let mut add_interval = |interval, epoch| {
+            reassignments.add_reassignment(Reassignment {
+                interval,
+                epoch,
+                group_index: 3,
+            });
+            added.apply_reassignments(&reassignments).count_shards()
+        };
+        for first in 0..20 {
+            assert_eq!(
+                add_interval(
+                    HashInterval {
+                        first: 10 * first,
+                        last: 10 * first + 5
+                    },
+                    1
+                ),
+                1
+            );
+        }
+        let counts = [0, 1, 2].map(|index| add_interval(shards[index].interval, 2));
+        assert_eq!(counts, [1, 2, 3]);
     }
 
     #[test]

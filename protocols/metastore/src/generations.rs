@@ -2,6 +2,7 @@
 //!
 //! A storage node has no disk to lose, and can be replaced at any time. So the sequencer stores them or, if it
 //! does not answer, every shard. The sequencer and any one shard together therefore have the highest.
+//! That excludes a group without hashes, which may be new or about to retire. A move carries the generations along.
 //!
 //! A shard's last generation is at least its version floor, so a restore or an accepted loss repeats none.
 
@@ -44,6 +45,12 @@ choreography! {
         include sequencer: sequencer::Sequencer,
         /// A gateway raises them before it sends an instruction.
         durable generations: Cell<Generations>,
+        /// What `balance_shards` has seen of the groups.
+        balancer: crate::balancer::Balancer,
+        /// Whether it moves shards to added groups, and from overloaded ones. It always empties a group that is leaving.
+        parameter balances_shards: bool = true,
+        /// The time between two reports of each group's load.
+        parameter balance_interval: Duration = Duration::from_secs(5),
     }
 
     /// Raises the sequencer's generations to `minimum`, and returns them, or `None` after a timeout, which is
@@ -65,11 +72,13 @@ choreography! {
     procedure raise_at_shards(minimum: Generations, needs_all: bool) -> Option<Generations> at coordinator: Coordinator {
         let shards: [Shard] = coordinator.(context.list_members::<Shard>());
         let required_count: usize = coordinator.(if needs_all { shards.len() } else { 1 });
-        coordinator.(minimum) -> shards.minimum: Generations when (self.grantor.participant.source.is_serving());
-        shards.((self.raise_generations(minimum), CommonWatermark(Some(self.grantor.participant.source.get_watermark()))))
+        coordinator.((minimum, needs_all)) -> shards.request: (Generations, bool) when (self.can_raise_generations(request.1));
+        shards.((self.raise_generations(request.0), CommonWatermark(Some(self.grantor.participant.source.get_watermark()))))
             -> coordinator.answers: join (Generations, CommonWatermark)
             until count(required_count) or timeout (self.reply_timeout);
         let answer: Option<(Generations, CommonWatermark)> = coordinator.(answers.into_value());
+        // An answer may have told of an added group, which has got its first shard without `minimum`.
+        if coordinator.(needs_all && shards != context.list_members::<Shard>()) { return coordinator.(None); }
         let watermark: Option<Watermark> = coordinator.(answer.and_then(|answer| answer.1.0));
         let is_verified: bool = call sequencer::await_verification(watermark.unwrap_or_default()) at coordinator;
         return coordinator.(answer.filter(|_| is_verified && watermark.is_some()).map(|answer| answer.0));
@@ -129,7 +138,13 @@ choreography! {
 }
 
 impl crate::Shard {
-    fn raise_generations(&mut self, minimum: Generations) -> Generations {
+    fn can_raise_generations(&self, needs_all: bool) -> bool {
+        let participant = &self.grantor.participant;
+        participant.source.is_serving()
+            && (needs_all || !participant.owned_shards.get_hashes().is_empty())
+    }
+
+    pub(crate) fn raise_generations(&mut self, minimum: Generations) -> Generations {
         // The floor is durable in the shard's session.
         raise_generations(&mut self.generations, minimum).join(Generations {
             last: self.grantor.participant.source.get_version_floor(),

@@ -232,7 +232,7 @@ impl Gateway {
     fn dequeue_commits(&mut self, context: &mut Context) {
         let share = self.large_commit_bytes / SHARE_DIVISOR / context.count_members::<Self>();
         let mut commits = std::mem::take(&mut self.large_commits.by_ticket);
-        let mut loads = [(); 2].map(|()| vec![Load::default(); context.count_members::<Shard>()]);
+        let mut loads = [(); 2].map(|()| vec![Load::default(); context.count_indices::<Shard>()]);
         // A transaction sends nothing while one of its shards is stalled.
         let is_suspended = |commit: &LargeCommit| {
             commit.shards.len() > 1 && self.has_stalled_shard(&commit.shards)

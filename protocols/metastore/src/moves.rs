@@ -3,9 +3,11 @@
 //! The source drives the move from its durable state, so the move outlasts the request and every failover.
 
 use crate::Shard;
+use crate::generations::Generations;
 use pavane::prelude::*;
 use two_phase_commit::{
-    Chunk, ChunkReply, MAX_HANDOVER_TIMEOUT_FACTOR, OutgoingMove, Participant, Reassignments,
+    Chunk, ChunkReply, MAX_HANDOVER_TIMEOUT_FACTOR, OutgoingMove, Participant, Reassignment,
+    Reassignments,
 };
 
 /// The wait for the reply of another group. A change of its leader ends it early.
@@ -22,6 +24,10 @@ choreography! {
         when (self.grantor.participant.moves.outgoing.is_some() && !self.is_moving && self.grantor.participant.can_move())
         interval (RETRY_INTERVAL)
     {
+        if source.(!context.list_members::<Shard>().contains(self.get_move_target(context))) {
+            source.{ self.drop_move_to_retired_group(); }
+            return;
+        }
         source.{ self.is_moving = true; }
         if source.(self.get_participant().is_copying()) {
             call copy_shard() at source;
@@ -40,6 +46,7 @@ choreography! {
         wait source.(self.get_participant().is_marker_covered());
         while let Some(next) = source.(self.get_participant_mut().get_next_chunk()) {
             let reply: Option<ChunkReply> = call send_chunk(target, next) at source;
+            source.{ if !context.list_members::<Shard>().contains(target) { self.get_participant_mut().cancel_copy(); } }
             source.{ self.get_participant_mut().handle_chunk_reply(reply.unwrap_or(ChunkReply::Busy), context); }
             if source.(reply != Some(ChunkReply::Stored)) {
                 sleep source.(RETRY_INTERVAL);
@@ -52,6 +59,8 @@ choreography! {
                 }
                 let entry_count: u64 = source.(self.get_participant_mut().end_draining());
                 wait source.(self.get_participant().source.is_covered(entry_count));
+            } else if source.(self.get_participant().get_chunk_pause().is_some()) {
+                sleep source.(self.get_participant().chunk_interval);
             }
         }
     }
@@ -74,8 +83,9 @@ choreography! {
     procedure end_move() at source: Shard {
         let target: Shard = source.(self.get_move_target(context));
         wait source.(self.get_participant().is_marker_covered());
-        source.(self.reveal_outgoing_move()) -> target.outgoing: OutgoingMove when (self.get_participant().can_move());
-        target.{ self.get_participant_mut().end_import(source, outgoing); }
+        source.(self.reveal_outgoing_move()) -> target.handover: (OutgoingMove, Generations) when (self.get_participant().can_move());
+        target.{ self.raise_generations(handover.1); }
+        target.{ self.get_participant_mut().end_import(source, handover.0); }
         wait target.(self.get_participant().is_marker_covered()) timeout (REPLY_TIMEOUT) else {}
         target.(self.get_participant().is_marker_covered().is_ready().then_some(()))? -> source._: () timeout (REPLY_TIMEOUT) else {
             return;
@@ -92,6 +102,7 @@ choreography! {
         group.{
             self.is_moving = false;
             if let Some(reassignments) = replies.into_value() {
+                let reassignments = self.adopt_retired_shards(reassignments, context);
                 self.get_participant_mut().reconcile_ownership(&reassignments);
             }
         }
@@ -117,9 +128,41 @@ impl Shard {
     }
 
     /// Returns the move for its target, which can then write a released shard. So this group stops answering its reads.
-    fn reveal_outgoing_move(&mut self) -> OutgoingMove {
+    fn reveal_outgoing_move(&mut self) -> (OutgoingMove, Generations) {
         self.get_participant_mut().released_interval = None;
-        self.get_outgoing_move()
+        (self.get_outgoing_move(), *self.generations)
+    }
+
+    /// A group retires only without a copy, so it has taken a released shard, and has passed that on.
+    fn drop_move_to_retired_group(&mut self) {
+        self.get_participant_mut().cancel_copy();
+        self.get_participant_mut().released_interval = None;
+        self.get_participant_mut().moves.outgoing = None;
+    }
+
+    /// Only its source and its target know of a move. If the one is retired and the other has lost that move, the first
+    /// group takes its hashes. `reassignments` are those of all groups.
+    fn adopt_retired_shards(
+        &self,
+        mut reassignments: Reassignments,
+        context: &Context,
+    ) -> Reassignments {
+        let groups = context.list_members::<Self>();
+        let is_present = |index: &usize| groups.contains(context.get_member_at::<Self>(*index));
+        let first_index = (0..).find(is_present).expect("this group is present");
+        if first_index == context.get_index::<Self>(context.get_member()) {
+            for shard in reassignments.list_shards(context.count_initial_members::<Self>(), 1) {
+                if !is_present(&(shard.group_index as usize)) {
+                    let (epoch, group_index) = (shard.epoch + 1, first_index as u32);
+                    reassignments.add_reassignment(Reassignment {
+                        epoch,
+                        group_index,
+                        ..shard
+                    });
+                }
+            }
+        }
+        reassignments
     }
 
     fn get_outgoing_move(&self) -> OutgoingMove {

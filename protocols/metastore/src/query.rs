@@ -163,7 +163,10 @@ impl Query {
             } => {
                 let shards = match find_tag(prefix) {
                     Some(_) => [find_group(map, prefix, context)].into_iter().collect(),
-                    None => context.list_members::<Shard>(),
+                    None => MemberSet::from_iter(
+                        map.iter_owners()
+                            .map(|index| context.get_member_at::<Shard>(index)),
+                    ),
                 };
                 let max_length =
                     extension.map_or(first_pass_length, |_| scan_page::PAGE_LIMIT.length);

@@ -16,6 +16,7 @@ const MIN_PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// The time between two fetches from all groups, while one is stalled.
 const STALLED_FETCH_INTERVAL: Duration = Duration::from_secs(1);
+const RETIRED_FETCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A request of a batch that its group has refused because of a move.
 #[pavane::data]
@@ -49,7 +50,7 @@ choreography! {
         // A second name for the gateway, so that a group that does not answer delays no other.
         let receiver: Gateway = groups.(gateway);
         groups.(self.report_ownership().filter(|report| knows_moves || !report.reassignments.is_empty()))? -> receiver.report: OwnershipReport;
-        receiver.{ self.apply_ownership_report(&report); }
+        receiver.{ self.apply_ownership_report(&report, context); }
     }
 
     /// A group that is stalled, or waits for an operator, cannot tell that a shard has left it.
@@ -57,6 +58,13 @@ choreography! {
         when (!self.get_stalled_members().is_empty() || !self.coordinator.subscriber.mismatches.is_empty())
     {
         gateway.{ self.coordinator.refusing_groups = self.select_groups(|group| !self.get_stalled_members().contains(group), context); }
+    }
+
+    /// Nor can one that is retired.
+    on timer replace_retired_groups at gateway: Gateway every (RETIRED_FETCH_INTERVAL)
+        when (self.verified_retirement_count < count_retired_groups(context))
+    {
+        gateway.{ self.ask_for_retired_shards(context); }
     }
 
     /// Precedes the attempt after `attempt_count` refused ones. Returns false if there is none.
@@ -162,6 +170,10 @@ choreography! {
     }
 }
 
+fn count_retired_groups(context: &Context) -> usize {
+    context.count_indices::<Shard>() - context.count_members::<Shard>()
+}
+
 impl Shard {
     /// Omits a release that old disks could still undo unnoticed. The release of a gained shard has its position.
     pub(crate) fn report_ownership(&self) -> Option<OwnershipReport> {
@@ -184,26 +196,46 @@ impl Shard {
 }
 
 impl Gateway {
-    fn apply_ownership_report(&mut self, report: &OwnershipReport) {
+    pub(crate) fn apply_ownership_report(&mut self, report: &OwnershipReport, context: &Context) {
         let mut reassignments = self.reassignments.clone();
         reassignments.retain_reassignments(|shard| {
             shard.group_index != report.group_index
                 || (report.awaited_intervals.iter()).any(|awaited| awaited.overlaps(shard.interval))
         });
         reassignments.merge_reassignments(&report.reassignments);
-        self.set_reassignments(reassignments);
+        self.set_reassignments(reassignments, context);
     }
 
-    pub(crate) fn set_reassignments(&mut self, reassignments: Reassignments) {
+    pub(crate) fn set_reassignments(&mut self, reassignments: Reassignments, context: &Context) {
         if self.reassignments != reassignments {
             self.reassignments = reassignments;
-            self.shard_map = ShardMap::new(
-                self.groups.len(),
-                self.shards_per_group,
-                &self.reassignments,
-            );
-            self.coordinator.moved_shards = self.reassignments.resolve_groups(&self.groups);
-            self.relay.moved_shards = self.coordinator.moved_shards.clone();
+            self.update_shard_map(context);
+        }
+    }
+
+    /// A node knows each group that a message to it names, so this also covers those that were added since its start.
+    pub(crate) fn update_shard_map(&mut self, context: &Context) {
+        let indices = 0..context.count_indices::<Shard>();
+        self.groups = Vec::from_iter(indices.map(|index| context.get_member_at::<Shard>(index)));
+        self.batches.add_groups(&self.groups);
+        let initial_count = context.count_initial_members::<Shard>();
+        self.shard_map = ShardMap::new(initial_count, self.shards_per_group, &self.reassignments);
+        self.verified_retirement_count = 0;
+        self.coordinator.moved_shards = self.reassignments.resolve_groups(&self.groups);
+        self.relay.moved_shards = self.coordinator.moved_shards.clone();
+    }
+
+    /// Has `fetch_reassignments` ask all groups if the map names a retired one. Each knows how it got its own shards.
+    pub(crate) fn ask_for_retired_shards(&mut self, context: &Context) {
+        let groups = context.list_members::<Shard>();
+        if self
+            .shard_map
+            .iter_owners()
+            .all(|index| groups.contains(self.groups[index]))
+        {
+            self.verified_retirement_count = count_retired_groups(context);
+        } else {
+            self.coordinator.refusing_groups = groups;
         }
     }
 

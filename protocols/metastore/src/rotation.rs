@@ -68,7 +68,7 @@ choreography! {
 
     /// Acquires, hands off or releases one lease of a storage node.
     on timer rotate_lease(key: Key) at storage: Storage from self.rotation_timers when (self.has_stored_generations) {
-        let shard: Member = storage.(context.get_member_at::<Shard>(compute_shard_index(&key, context.count_members::<Shard>())));
+        let shard: Member = storage.(context.get_member_at::<Shard>(compute_shard_index(&key, context.count_initial_members::<Shard>())));
         match storage.(self.plan_rotation(&key, context)) {
             Rotation::Acquire(transfer) => {
                 let is_acquired: bool = call lease::acquire(shard, transfer) at storage;

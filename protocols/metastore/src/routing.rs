@@ -17,7 +17,7 @@ impl Shard {
     pub(crate) fn load_owned_shards(&mut self, context: &Context) {
         let shards = OwnedShards::create_initial(
             context.get_index::<Shard>(context.get_member()),
-            context.count_members::<Shard>(),
+            context.count_initial_members::<Shard>(),
             self.shards_per_group,
         );
         self.grantor.participant.set_initial_shards(shards, context);

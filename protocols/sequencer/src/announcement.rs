@@ -41,6 +41,21 @@ impl Sequencer {
         !self.is_announcing && self.loss.is_none()
     }
 
+    /// A member that has left the cluster never answers.
+    pub(crate) fn forget_retired_members(&mut self, context: &Context) {
+        let (sources, subscribers) = (
+            context.list_members::<Source>(),
+            context.list_members::<Subscriber>(),
+        );
+        for members in [
+            &mut self.uncompared_members,
+            &mut self.unanswered_subscribers,
+        ] {
+            *members = members
+                .select_members(|member| sources.contains(member) || subscribers.contains(member));
+        }
+    }
+
     pub(crate) fn list_uncompared_sources(&self, context: &Context) -> MemberSet {
         (context.list_members::<Source>())
             .select_members(|source| self.uncompared_members.contains(source))

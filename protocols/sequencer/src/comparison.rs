@@ -287,6 +287,11 @@ impl Sequencer {
         snapshot
     }
 
+    /// Returns the first position of the global log that a client can read.
+    pub fn get_first_position(&self) -> u64 {
+        self.get_snapshot().first_position
+    }
+
     pub(crate) fn has_current_votes(&self, transaction: &Transaction) -> bool {
         let is_stale = |source| {
             let Origin { session, term } =

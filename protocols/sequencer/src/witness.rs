@@ -139,7 +139,10 @@ impl Subscriber {
         self.unstored_cuts.attempt_count += 1;
         let delay = (2 * FORWARD_DELAY * factor).min(MAX_FORWARD_DELAY);
         self.forward_timer.set(delay, context);
-        let mut sources = context.list_members::<Source>();
+        // The evidence of a source ends with its retirement.
+        let leaving_sources = context.list_leaving_members::<Source>();
+        let mut sources = (context.list_members::<Source>())
+            .select_members(|source| !leaving_sources.contains(source));
         let source_count = FORWARD_SOURCE_COUNT * factor as usize;
         if sources.len() <= source_count {
             return sources;

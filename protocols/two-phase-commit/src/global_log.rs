@@ -68,11 +68,15 @@ impl Participant {
     /// Precedes the release of a shard, all of whose entries have positions.
     pub(crate) fn keep_log_limit(&mut self) {
         if self.archive_writer.is_some() {
-            let last_index = self.source.get_covered_count().saturating_sub(1);
-            let last_position = self.source.find_position(last_index).unwrap_or(0);
-            let end_position = last_position.max(self.counters.transaction_position) + 1;
-            self.moves.former_log = (self.count_logged_shards(), end_position);
+            self.moves.former_log = (self.count_logged_shards(), self.find_log_end());
         }
+    }
+
+    /// Returns a position above that of each retained entry and transaction of this group.
+    pub(crate) fn find_log_end(&self) -> u64 {
+        let last_index = self.source.get_covered_count().saturating_sub(1);
+        let last_position = self.source.find_position(last_index).unwrap_or(0);
+        last_position.max(self.counters.transaction_position) + 1
     }
 
     pub(crate) fn age_archive(&mut self, context: &mut Context) {

@@ -75,7 +75,7 @@ impl Participant {
     /// Stores `surplus` for all outcomes so far. A queue has each outcome once, so it needs at most one window for each
     /// shard of the store.
     pub(crate) fn set_outcome_surplus(&mut self, surplus: OutcomeSurplus, context: &Context) {
-        let total_count = context.count_members::<Self>() * self.initial_shards.count_shards();
+        let total_count = (self.initial_shards).count_store_shards(context.count_members::<Self>());
         let max_held_count =
             (surplus.max_held_count.min(total_count as u32)).max(self.count_held_shards());
         self.moves.outcome_surplus = OutcomeSurplus {

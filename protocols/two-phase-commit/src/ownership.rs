@@ -55,9 +55,17 @@ pub struct Moves {
     /// The length of the group's log after the marker of the last start or cancellation of a move.
     #[pavane(added)]
     request_count: u64,
+    /// Whether the group has handed over all its data, and takes no shard and appends no entry any more.
+    #[pavane(added)]
+    pub is_closed: bool,
 }
 
 impl Moves {
+    /// Returns a number that rises with each start, cancellation and handover of a move.
+    pub fn get_revision(&self) -> u64 {
+        self.ownership_count.max(self.request_count)
+    }
+
     /// Returns the epoch that a request must name to move `interval` from this group.
     pub fn find_request_epoch(&self, interval: HashInterval) -> u64 {
         (self.reassignments.find_epoch(interval)).max(self.cancellations.find_epoch(interval))
@@ -107,6 +115,23 @@ impl Participant {
                 && (moves.reassignments.find_epoch(interval) >= epoch
                     || !self.owned_shards.contains_interval(interval))
         });
+    }
+
+    /// Whether this group is the source or the target of a move.
+    pub fn is_moving(&self) -> bool {
+        self.moves.outgoing.is_some() || self.count_imported_shards() > 0
+    }
+
+    /// Closes this group if it has no shard, and the global log from `first_position` on has none of its entries.
+    pub fn close_if_drained(&mut self, first_position: u64) {
+        let is_drained = self.can_move()
+            && self.owned_shards.get_hashes().is_empty()
+            && !self.is_moving()
+            && self.source.get_covered_count() == self.counters.progress.count
+            && self.find_log_end() <= first_position;
+        if is_drained && !self.moves.is_closed {
+            self.moves.is_closed = true;
+        }
     }
 
     /// Whether this group has the newest entry of `key`.
@@ -159,7 +184,7 @@ impl Participant {
 
     /// The same for the last marker that changed those, or started or cancelled a move.
     pub fn are_moves_covered(&self) -> Condition {
-        (self.source).is_covered(self.moves.ownership_count.max(self.moves.request_count))
+        self.source.is_covered(self.moves.get_revision())
     }
 
     /// Appends the marker of the start or the cancellation of a move.

@@ -68,6 +68,8 @@ pub enum ChunkReply {
     OutOfOrder,
     /// It is short of memory or disk.
     Full,
+    /// It is about to leave the store.
+    Closed,
 }
 
 #[pavane::data]
@@ -228,7 +230,8 @@ impl Participant {
         };
         match self.moves.outgoing {
             Some(outgoing) => {
-                self.is_copying_interval(interval)
+                self.is_copying()
+                    && outgoing.reassignment.interval.contains_interval(interval)
                     && outgoing.reassignment.group_index == group_index
             }
             None => {
@@ -259,6 +262,22 @@ impl Participant {
             (outgoing.phase, outgoing.marker_id) = (MovePhase::Cancelled, marker_id);
             self.export = None;
         }
+    }
+
+    /// Cancels the outgoing move, unless it is past [`MovePhase::Copying`].
+    pub fn cancel_copy(&mut self) {
+        if let Some(outgoing) = self.moves.outgoing.filter(|_| self.is_copying()) {
+            self.cancel_move(outgoing.reassignment.interval);
+        }
+    }
+
+    /// Returns the pause before the next chunk. It leaves both groups time for their clients during the pass over the table.
+    pub fn get_chunk_pause(&self) -> Option<Duration> {
+        let export = self.export.as_ref()?;
+        (export.stage == Stage::Streaming
+            && export.overflow.is_none()
+            && !self.chunk_interval.is_zero())
+        .then_some(self.chunk_interval)
     }
 
     fn is_copying_interval(&self, interval: HashInterval) -> bool {
@@ -441,6 +460,7 @@ impl Participant {
             ChunkReply::Stored => {}
             ChunkReply::Busy | ChunkReply::Full => return self.count_copy_failure(context),
             ChunkReply::OutOfOrder => self.export = None,
+            ChunkReply::Closed => return self.cancel_copy(),
         }
         let (Some(export), Some(outgoing)) = (&mut self.export, self.moves.outgoing) else {
             return;

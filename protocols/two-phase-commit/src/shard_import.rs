@@ -100,7 +100,9 @@ impl Participant {
     /// Stores `chunk`, if it is the next one. The reply must wait for [`Self::is_marker_covered`].
     pub fn import_chunk(&mut self, source: Member, chunk: Chunk, context: &Context) -> ChunkReply {
         let (incoming, shortage) = (self.get_incoming_move(source), context.get_shortage());
-        if chunk.marker_id != incoming.marker_id || chunk.index > incoming.chunk_count {
+        if self.moves.is_closed {
+            return ChunkReply::Closed;
+        } else if chunk.marker_id != incoming.marker_id || chunk.index > incoming.chunk_count {
             return ChunkReply::OutOfOrder;
         } else if chunk.index < incoming.chunk_count {
             return ChunkReply::Stored;
@@ -144,7 +146,10 @@ impl Participant {
     /// Takes the shard that `source` has released, or deletes the copy of a cancelled move. The reply must wait for
     /// [`Self::is_marker_covered`].
     pub fn end_import(&mut self, source: Member, outgoing: OutgoingMove) {
-        let Some(has_copy) = self.end_earlier_copies(source, outgoing.marker_id) else {
+        // A marker would give a closed group a position that readers of the log need.
+        let Some(has_copy) =
+            (self.end_earlier_copies(source, outgoing.marker_id)).filter(|_| !self.moves.is_closed)
+        else {
             return;
         };
         if has_copy && outgoing.phase == MovePhase::Released {

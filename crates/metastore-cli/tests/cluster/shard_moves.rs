@@ -51,7 +51,7 @@ fn the_load_generator_verifies_a_store_whose_shards_move() {
             [number, number + number / SHARD_COUNT].map(|index| (index % SHARD_COUNT).to_string());
         let output = run_metastore(&cluster, &["move-shard", &shard, &group]);
         assert_eq!(
-            output.trim_end(),
+            output.split(';').next().unwrap(),
             format!(
                 "shard {shard}: group {group}, epoch {}",
                 number / SHARD_COUNT

@@ -12,7 +12,7 @@ use std::time::Duration;
 pub use pavane_arguments::Suite;
 use pavane_core::exposure::hide_exposure;
 use pavane_core::host_call::{HostCall, HostCallEvent};
-use pavane_core::{Call, NodeKind, ParameterValue, Parameters, Recovery};
+use pavane_core::{Call, GroupChange, NodeKind, ParameterValue, Parameters, Recovery};
 
 pub use self::linearizability::SequentialModel;
 pub use self::monitors::Observation;
@@ -184,6 +184,8 @@ pub struct Scenario {
     pub(crate) recovery_mappings: BTreeMap<String, RecoveryMapping>,
     /// The argument of [`Self::set_witnesses`] for each kind.
     pub(crate) witness_counts: BTreeMap<String, usize>,
+    /// By the name of a kind, and the number of one of its groups.
+    pub(crate) group_changes: BTreeMap<(String, usize), GroupChange>,
     pub(crate) node_invariants: Vec<NodeInvariant>,
     pub(crate) view_checks: Vec<ViewCheck>,
     pub(crate) monitors: Vec<Monitor>,
@@ -284,6 +286,13 @@ impl Scenario {
     /// Makes the last `count` nodes of each group of the kind witnesses, like `witnesses` in a topology.
     pub fn set_witnesses(mut self, kind_name: &str, count: usize) -> Self {
         self.witness_counts.insert(kind_name.to_owned(), count);
+        self
+    }
+
+    /// Makes the group `number` of the kind one that was added to the cluster, is leaving, or is retired. All nodes know
+    /// that from the start. The nodes of a retired group still run.
+    pub fn set_group_change(mut self, kind_name: &str, number: usize, change: GroupChange) -> Self {
+        (self.group_changes).insert((kind_name.to_owned(), number), change);
         self
     }
 

@@ -170,6 +170,19 @@ impl BudgetTable {
     }
 }
 
+fn apply_group_changes(membership: Membership, scenario: &Scenario) -> Result<Membership, String> {
+    let mut changes = BTreeMap::new();
+    for ((kind_name, number), change) in &scenario.group_changes {
+        let groups = membership.list_groups().iter().enumerate();
+        let (index, _) = (groups
+            .filter(|(_, group)| group.kind.name == kind_name)
+            .nth(*number))
+        .ok_or_else(|| format!("`set_group_change` needs a group {number} of `{kind_name}`"))?;
+        changes.insert(index, *change);
+    }
+    Ok(membership.with_changes(|index| changes.get(&index).copied().unwrap_or_default()))
+}
+
 impl Plan {
     /// `scenario` has one size for each group.
     pub fn new(system: &System, scenario: &Scenario) -> Result<Self, String> {
@@ -203,6 +216,7 @@ impl Plan {
             true => Membership::new(system, &sizes)?,
             false => Membership::without_replication(system, &sizes)?,
         };
+        let membership = apply_group_changes(membership, scenario)?;
         let parts = groups.iter().flat_map(|group| group.0.list_parts());
         let mut plan = Self {
             layout: Layout::default(),
@@ -609,7 +623,13 @@ impl Plan {
                     .iter()
                     .map(|target| target.contains(&node))
                     .collect();
-                let key = (group.kind.name, has_id.then_some(group_index), membership);
+                let change = (group.change.is_added, group.change.presence as u8);
+                let key = (
+                    group.kind.name,
+                    has_id.then_some(group_index),
+                    membership,
+                    change,
+                );
                 let class_count = classes.len();
                 let class = *classes.entry(key).or_insert(class_count);
                 let class = (!has_fixed_ids && !named.contains(&Some(node))).then_some(class);

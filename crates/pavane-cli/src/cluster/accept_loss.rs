@@ -109,7 +109,7 @@ pub fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
         manifest,
     } = cluster;
     let (mut nodes, mut machines) = (Vec::new(), BTreeSet::new());
-    for node in &manifest.nodes {
+    for node in manifest.list_current_nodes() {
         let path = directory.get_node_directory(&node.name);
         // A dangling link may have been copied from another machine, with its markers.
         let has_run_here = path.try_exists()?

@@ -31,7 +31,9 @@ fn verify_stopped_nodes(build: &Build, survey: &ClusterStatus) -> Result<()> {
                 !kind.durable_procedures.is_empty() && (kind.has_unreplicated_data || !has_leader)
             })
         {
-            let stopped = replicas.iter().filter(|replica| !replica.has_answered());
+            let stopped = replicas
+                .iter()
+                .filter(|replica| !replica.has_answered() && !replica.is_removed());
             names.extend(stopped.map(|replica| replica.name.clone()));
         }
     }

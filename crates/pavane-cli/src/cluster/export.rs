@@ -42,7 +42,7 @@ impl ExportArguments {
             ..
         } = Manifest::resolve_topology(&topology, Some(&previous.manifest))?;
         ensure!(
-            nodes.len() == previous.manifest.nodes.len(),
+            nodes.len() == previous.manifest.list_current_nodes().count(),
             "the topology adds nodes; add them with `pavane cluster init` before or after the export"
         );
         let mut manifest = Manifest {

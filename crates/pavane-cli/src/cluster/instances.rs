@@ -93,7 +93,7 @@ impl InstancesArguments {
         let silent = survey
             .reports
             .iter()
-            .filter(|report| !report.has_answered());
+            .filter(|report| !report.has_answered() && !report.is_removed());
         let mut report = Report {
             instances: Vec::new(),
             omitted_count: 0,

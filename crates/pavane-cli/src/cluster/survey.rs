@@ -350,7 +350,7 @@ impl ClusterStatus {
     /// Returns whether at least half of the nodes do not answer. Those may serve another command, behind a partition.
     pub fn is_minority(&self) -> bool {
         let answers = self.reports.iter().filter(|report| report.has_answered());
-        2 * answers.count() <= self.reports.len()
+        2 * answers.count() <= (self.reports.iter().filter(|report| !report.is_removed())).count()
     }
 
     /// Returns whether a node has a process, which may be paused.

@@ -260,7 +260,7 @@ pub(super) fn emit_nodes(choreography: &Choreography, roles: &Roles) -> TokenStr
     for node in &choreography.nodes {
         let (name, name_text) = (&node.name, node.name.unraw().to_string());
         let mut attributes = node.attributes.clone();
-        let [is_optional, is_scalable] = ["optional", "scalable"].map(|flag| {
+        let [is_optional, is_scalable, is_removable] = ["optional", "scalable", "removable"].map(|flag| {
             let is_flag = |attribute: &mut syn::Attribute| {
                 matches!(&attribute.meta, syn::Meta::Path(path) if path.is_ident(flag))
             };
@@ -290,6 +290,7 @@ pub(super) fn emit_nodes(choreography: &Choreography, roles: &Roles) -> TokenStr
                 roles: &[#(pavane_core::HostedRole { info: <#paths as pavane_core::Role>::INFO, is_replicated: #flags }),*],
                 is_optional: #is_optional,
                 is_scalable: #is_scalable,
+                is_removable: #is_removable,
             }
         });
     }

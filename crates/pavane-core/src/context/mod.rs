@@ -83,7 +83,28 @@ impl Context<'_> {
         self.environment.config.membership.find_members(R::INFO.id)
     }
 
-    /// Returns all members of the role `R`.
+    fn find_family<R: Role>(&self) -> Option<&crate::membership::FamilyMembers> {
+        self.environment.config.membership.find_family(R::INFO.id)
+    }
+
+    /// Returns the members of the role `R` that are being removed, and still run.
+    pub fn list_leaving_members<R: Role>(&self) -> MemberSet {
+        (self.find_family::<R>()).map_or_else(MemberSet::default, |family| family.leaving.clone())
+    }
+
+    /// Returns the number of members that the ordered family `R` had at the cluster's creation. They have the lowest indices.
+    pub fn count_initial_members<R: Ordered>(&self) -> usize {
+        self.find_family::<R>()
+            .map_or(0, |family| family.initial_count)
+    }
+
+    /// Returns the number of members that the ordered family `R` has ever had. A retired one keeps its index.
+    pub fn count_indices<R: Ordered>(&self) -> usize {
+        self.find_family::<R>()
+            .map_or(0, |family| family.indexed.len())
+    }
+
+    /// Returns all members of the role `R`, apart from the retired ones.
     pub fn list_members<R: Role>(&self) -> MemberSet {
         self.find_members::<R>().cloned().unwrap_or_default()
     }
@@ -113,8 +134,7 @@ impl Context<'_> {
     /// # Panics
     /// If `index` is out of range.
     pub fn get_member_at<R: Ordered>(&self, index: usize) -> Member {
-        let members = self
-            .find_members::<R>()
+        let members = (self.find_family::<R>().map(|family| &family.indexed))
             .filter(|members| index < members.len());
         let member = members
             .unwrap_or_else(|| panic!("role {} has no member at index {index}", R::INFO.name))
@@ -129,9 +149,7 @@ impl Context<'_> {
     /// If `member` does not belong to `R`.
     pub fn get_index<R: Ordered>(&self, member: Member) -> usize {
         crate::exposure::expose_id(member);
-        let index = self
-            .find_members::<R>()
-            .and_then(|members| members.find_index(member));
+        let index = (self.find_family::<R>()).and_then(|family| family.indexed.find_index(member));
         index.unwrap_or_else(|| panic!("{member:?} is not a member of role {}", R::INFO.name))
     }
 

@@ -40,7 +40,7 @@ pub enum Input<'a> {
     Version(crate::ClusterVersion),
     /// Makes `Context::is_stopping` true.
     StopRequest,
-    /// Replaces the membership with one that has further nodes of `#[scalable]` kinds at its end.
+    /// Replaces the membership with one that has further groups at its end, or later [`crate::Presence`]s.
     Membership(Arc<Membership>),
     /// Until the next such input, no timer, condition or election starts an instance of these procedures,
     /// and their volatile frames take no step.

@@ -168,6 +168,7 @@ impl ClusterDirectory {
     /// `rollback` can return to that release if this one refuses the stored data.
     pub fn save_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
         let versions = manifest.nodes.iter().map(|node| match node {
+            _ if node.is_added || !node.presence.is_staying() => 5,
             NodeEntry {
                 is_exported: true, ..
             } => 4,

@@ -24,7 +24,7 @@ pub(crate) use directory::write_file_atomically;
 pub(crate) use disk::{DiskHistory, Durability};
 pub use disk::{Grant, PermitRequest, PermitScope, erase_restart_proof};
 pub(crate) use files::allow_missing;
-pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
+pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry, NodePresence};
 pub(crate) use names::is_loopback_host;
 pub use names::{get_listen_address, parse_address, validate_name};
 pub use origin::Origin;

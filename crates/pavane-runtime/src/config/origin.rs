@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterId, Manifest, NodeEntry};
+use super::placement::format_group_name;
+use super::{ClusterId, Manifest, NodeEntry, NodePresence};
 
 /// What a restored cluster knows of those before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,41 +49,83 @@ impl Manifest {
                 .is_some_and(|origin| origin.pending_nodes.contains(&node.name))
     }
 
+    /// Gives the groups of `layout`, in the order of each kind, the names and indices of those here. Stored data refers to both.
+    fn match_nodes(
+        &self,
+        layout: &Self,
+        is_scalable: impl Fn(&str) -> bool,
+    ) -> Result<Vec<NodeEntry>, String> {
+        let mut new_groups =
+            Vec::from_iter(layout.list_groups().filter(|group| !group[0].is_removed()));
+        let describe_surplus = |node: &NodeEntry| {
+            format!(
+                "the topology has the node `{}`, but the backup does not",
+                node.name
+            )
+        };
+        let mut nodes = Vec::new();
+        for group in self.list_groups() {
+            if group[0].is_removed() {
+                let start = nodes.len();
+                nodes.extend_from_slice(group);
+                (nodes[start..].iter_mut())
+                    .for_each(|node| node.raise_presence(NodePresence::Retired));
+                continue;
+            }
+            let is_match = |new: &&[NodeEntry]| {
+                (&new[0].kind, new[0].group.is_some()) == (&group[0].kind, group[0].group.is_some())
+            };
+            let new_group = (new_groups.iter().position(is_match))
+                .map_or(&[][..], |index| new_groups.remove(index));
+            if let Some(node) = group.get(new_group.len()) {
+                return Err(format!(
+                    "the backup has the node `{}`, but the new cluster would not",
+                    node.name
+                ));
+            } else if let Some(node) = new_group.get(group.len()) {
+                return Err(describe_surplus(node));
+            }
+            nodes.extend(group.iter().zip(new_group).map(|(saved, new)| NodeEntry {
+                name: saved.name.clone(),
+                group: saved.group.clone(),
+                is_added: saved.is_added,
+                presence: saved.presence,
+                ..new.clone()
+            }));
+        }
+        for group in new_groups {
+            let kind = &group[0].kind;
+            if !is_scalable(kind) || group[0].group.is_some() && !group[0].is_added {
+                return Err(describe_surplus(&group[0]));
+            }
+            let groups = nodes.chunk_by(NodeEntry::is_same_group);
+            let name =
+                format_group_name(kind, groups.filter(|group| group[0].kind == *kind).count());
+            nodes.extend(group.iter().map(|node| NodeEntry {
+                name: node.name.replacen(node.get_group_name(), &name, 1),
+                group: node.group.as_ref().map(|_| name.clone()),
+                is_added: true,
+                presence: NodePresence::Staying,
+                ..node.clone()
+            }));
+        }
+        Ok(nodes)
+    }
+
     /// Returns the manifest of a new cluster for the data of this one, with the addresses and settings of `layout`.
     ///
     /// # Errors
-    /// Unless `layout` has the same nodes, apart from further single nodes of a kind that `is_scalable`.
+    /// Unless `layout` has as many groups as have run, apart from further ones of a kind that `is_scalable`. Those must
+    /// be single nodes, or groups that were added to the cluster of `layout`.
     pub fn create_restored(
         &self,
         mut layout: Self,
         is_scalable: impl Fn(&str) -> bool,
         max_start_time_ms: u64,
     ) -> Result<Self, String> {
-        const RULE: &str = "stored data depends on `count` and `replicas`, so keep them";
-
-        if let Some(node) = self
-            .nodes
-            .iter()
-            .find(|node| layout.find_node(&node.name).is_none())
-        {
-            return Err(format!(
-                "the backup has the node `{}`, but the new cluster would not; {RULE}",
-                node.name
-            ));
-        }
-        // Stored data refers to nodes by index.
-        layout
-            .nodes
-            .sort_by_cached_key(|node| self.find_node(&node.name).unwrap_or(usize::MAX));
-        let mut added_nodes = layout.nodes[self.nodes.len()..].iter();
-        if let Some(node) =
-            added_nodes.find(|node| node.group.is_some() || !is_scalable(&node.kind))
-        {
-            return Err(format!(
-                "the topology has the node `{}`, but the backup does not; {RULE}",
-                node.name
-            ));
-        }
+        layout.nodes = self.match_nodes(&layout, is_scalable).map_err(|cause| {
+            format!("{cause}; stored data depends on `count` and `replicas`, so keep them")
+        })?;
         for node in &mut layout.nodes {
             (
                 node.generation,

@@ -293,7 +293,10 @@ impl Peers {
         payload: &[u8],
     ) {
         let (id, now) = (self.find_connection(index, route), connections.get_time());
-        if self.is_disconnected || self.is_cut_off(&self.drop_to, index, id) {
+        if self.is_disconnected
+            || self.is_cut_off(&self.drop_to, index, id)
+            || id.is_none() && self.locations.is_retired(index)
+        {
             return;
         }
         let is_link_packet = matches!(packet, Packet::Link(_));

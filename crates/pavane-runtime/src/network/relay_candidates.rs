@@ -14,6 +14,7 @@ struct Location {
     group_id: usize,
     machine_id: usize,
     domain_id: usize,
+    is_retired: bool,
 }
 
 /// The location of each node, by index.
@@ -21,6 +22,11 @@ struct Location {
 pub(super) struct Locations(Vec<Location>);
 
 impl Locations {
+    /// Returns whether the node `index` has left the cluster. Nothing connects to it.
+    pub fn is_retired(&self, index: usize) -> bool {
+        self.0[index].is_retired
+    }
+
     pub fn new(manifest: &Manifest) -> Self {
         let list_ids = |get_name: fn(&NodeEntry) -> &Option<String>| {
             let mut ids = HashMap::default();
@@ -33,11 +39,15 @@ impl Locations {
         let ids = list_ids(|node| &node.group)
             .zip(list_ids(|node| &node.machine))
             .zip(list_ids(|node| &node.domain));
-        let locations = ids.map(|((group_id, machine_id), domain_id)| Location {
-            group_id,
-            machine_id,
-            domain_id,
-        });
+        let locations =
+            (ids.zip(&manifest.nodes)).map(|(((group_id, machine_id), domain_id), node)| {
+                Location {
+                    is_retired: node.is_retired(),
+                    group_id,
+                    machine_id,
+                    domain_id,
+                }
+            });
         Self(locations.collect())
     }
 
@@ -49,7 +59,7 @@ impl Locations {
         let (mut machine_counts, mut domain_counts) = (vec![0; node_count], vec![0; node_count]);
         let mut candidates = Vec::<(usize, usize)>::new();
         for index in (ends[1].group_id..node_count).chain(0..ends[1].group_id) {
-            if index == source || index == destination {
+            if index == source || index == destination || self.is_retired(index) {
                 continue;
             }
             let node = self.0[index];

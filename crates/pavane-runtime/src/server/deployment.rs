@@ -8,10 +8,12 @@ mod maintenance;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pavane_core::{Input, Membership, NodeKind, ReplicatedStateMachine, System};
+use pavane_core::{
+    GroupChange, Input, Membership, NodeKind, Presence, ReplicatedStateMachine, System,
+};
 
 use super::Server;
-use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
+use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry, NodePresence};
 use crate::control::{BuildDescription, ControlRequest, NodeDescription, SourceDescription};
 use crate::drain_record::DrainRecord;
 use crate::former_processes::verify_no_former_process;
@@ -50,15 +52,27 @@ fn describe_replacement(successor: &NodeEntry) -> String {
     )
 }
 
+fn describe_removal(name: &str) -> String {
+    format!("node `{name}` was removed from the cluster, and never runs again")
+}
+
 pub(super) fn create_membership(
     system: &System,
     manifest: &Manifest,
 ) -> Result<Arc<Membership>, String> {
-    let groups = manifest.list_groups();
+    let groups = Vec::from_iter(manifest.list_groups());
     let sizes: Vec<_> = groups
+        .iter()
         .map(|nodes| (nodes[0].kind.as_str(), nodes.len()))
         .collect();
-    let membership = Membership::new(system, &sizes)?;
+    let membership = Membership::new(system, &sizes)?.with_changes(|index| GroupChange {
+        is_added: groups[index][0].is_added,
+        presence: match groups[index][0].presence {
+            NodePresence::Staying => Presence::Staying,
+            NodePresence::Leaving | NodePresence::Stopping => Presence::Leaving,
+            NodePresence::Retired => Presence::Retired,
+        },
+    });
     membership.verify_required_roles(system)?;
     Ok(Arc::new(membership))
 }
@@ -100,6 +114,9 @@ impl Deployment {
             return Err(create_error(format!(
                 "`is_witness` of node `{name}` was edited, and does not fit its stored data; replace the file with a copy from a machine that serves"
             )));
+        }
+        if (manifest.find_node(name)).is_some_and(|index| manifest.nodes[index].is_removed()) {
+            return Err(create_error(describe_removal(name)));
         }
         let certificates = manifest
             .tls
@@ -264,6 +281,13 @@ impl Server {
                 "{}. If that address is on this machine, start the node again",
                 describe_replacement(&manifest.nodes[self.node_index])
             );
+            deployment.failure = Some(ConfigError::from_message(
+                deployment.directory.get_root(),
+                message,
+            ));
+        }
+        if membership.is_retired(self.node_index) {
+            let message = describe_removal(&self.entry.name);
             deployment.failure = Some(ConfigError::from_message(
                 deployment.directory.get_root(),
                 message,

@@ -1,5 +1,6 @@
 //! The move of shard 0 to group 1, beside the requests that it can race with.
 
+mod groups;
 mod outages;
 
 use super::whole_store::add_groups;
@@ -593,6 +594,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 },
             ),
     ];
+    scenarios.extend(groups::list_scenarios());
     scenarios.extend(outages::list_scenarios());
     scenarios
 }

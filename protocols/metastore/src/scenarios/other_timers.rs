@@ -35,7 +35,8 @@ const NAMES_WITH_TIMEOUT: &[&str] = &[
 
 pub(super) fn allow_other_timers(mut scenario: Scenario) -> Scenario {
     if NAMES_WITH_START.contains(&scenario.get_name()) {
-        scenario = scenario.limit_other_starts(1);
+        // Without a change of the groups, the first round of the balancer only multiplies the states.
+        scenario = (scenario.limit_other_starts(1)).limit_starts("balance_shards", 0);
     }
     if NAMES_WITH_TIMEOUT.contains(&scenario.get_name()) {
         scenario = scenario.limit_other_timeouts(1);

@@ -4,7 +4,7 @@
 
 use metastore::{describe_system, nodes};
 use pavane::{Call, NodeKind, Refusal};
-use pavane_core::{Input, Membership, Message, ParameterValue, Rejection};
+use pavane_core::{GroupChange, Input, Membership, Message, ParameterValue, Presence, Rejection};
 use pavane_simulation::{Simulation, TICK};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,6 +30,8 @@ fn get_kind(node_index: usize, shard_count: usize) -> NodeKind {
 pub struct Cluster {
     simulation: Simulation,
     shard_count: usize,
+    /// For each node, its kind and what has happened to it.
+    groups: Vec<(&'static str, GroupChange)>,
     pub random: ChaCha8Rng,
     /// The probability that a message is lost.
     pub loss_probability: f64,
@@ -68,9 +70,67 @@ impl Cluster {
     }
 
     pub fn list_gateways(&self) -> Vec<usize> {
-        (0..self.machines.len())
-            .filter(|&index| get_kind(index, self.shard_count).name == "gateway")
+        self.list_nodes("gateway")
+    }
+
+    /// Lists the indices of the nodes of `kind_name` that are not retired.
+    pub fn list_nodes(&self, kind_name: &str) -> Vec<usize> {
+        let is_listed = |(name, change): (&str, GroupChange)| {
+            name == kind_name && change.presence != Presence::Retired
+        };
+        (0..self.groups.len())
+            .filter(|&index| is_listed(self.groups[index]))
             .collect()
+    }
+
+    /// The other nodes learn of the change with messages, or with [`Self::publish_groups`].
+    fn change_groups(&mut self) {
+        self.publish_groups();
+        let sizes = Vec::from_iter(self.groups.iter().map(|group| (group.0, 1)));
+        let membership = Membership::without_replication(&describe_system(), &sizes).unwrap();
+        let membership = membership.with_changes(|index| self.groups[index].1);
+        self.simulation
+            .change_membership(membership, |_| nodes::shard());
+    }
+
+    pub fn publish_groups(&mut self) {
+        (0..self.machines.len()).for_each(|index| self.share_membership(None, index));
+    }
+
+    pub fn add_groups(&mut self, count: usize) {
+        let change = GroupChange {
+            is_added: true,
+            presence: Presence::Staying,
+        };
+        self.groups.extend(vec![("shard", change); count]);
+        self.change_groups();
+    }
+
+    /// Only the sequencer learns of it at once.
+    pub fn set_presence(&mut self, node_indices: &[usize], presence: Presence) {
+        for &index in node_indices {
+            self.groups[index].1.presence = presence;
+            if presence == Presence::Retired {
+                self.kill_node(index);
+            }
+        }
+        self.change_groups();
+        let sequencer = self.shard_count;
+        self.share_membership(None, sequencer);
+    }
+
+    /// Retires the groups that have closed, as the reconciler does.
+    pub fn retire_closed_groups(&mut self) {
+        let mut indices = self.list_nodes("shard");
+        indices.retain(|&index| {
+            let group = self
+                .get_node(index)
+                .get_role::<two_phase_commit::Participant>();
+            group.is_some_and(|group| group.moves.is_closed)
+        });
+        if !indices.is_empty() {
+            self.set_presence(&indices, Presence::Retired);
+        }
     }
 
     fn start_nodes(
@@ -79,17 +139,27 @@ impl Cluster {
         shard_count: usize,
         gateway_count: usize,
     ) -> Self {
+        let parameters = parameters
+            .iter()
+            .map(|&(name, value)| (name, ParameterValue::Integer(value)));
+        Self::start_with_values(seed, parameters, shard_count, gateway_count)
+    }
+
+    pub fn start_with_values<'a>(
+        seed: u64,
+        parameters: impl IntoIterator<Item = (&'a str, ParameterValue)>,
+        shard_count: usize,
+        gateway_count: usize,
+    ) -> Self {
         let get_kind = move |node_index| get_kind(node_index, shard_count);
         let groups: Vec<_> = (0..shard_count + 1 + gateway_count + STORAGE_NODES.len())
             .map(|index| (get_kind(index).name, 1))
             .collect();
         let membership = Membership::without_replication(&describe_system(), &groups).unwrap();
-        let parameters = parameters
-            .iter()
-            .map(|&(name, value)| (name, ParameterValue::Integer(value)));
         let mut cluster = Self {
             simulation: Simulation::start(membership, get_kind, parameters, seed),
             shard_count,
+            groups: Vec::from_iter(groups.iter().map(|group| (group.0, GroupChange::default()))),
             random: ChaCha8Rng::seed_from_u64(seed),
             loss_probability: 0.0,
             delay_probability: 0.0,
@@ -181,6 +251,8 @@ impl Cluster {
             .filter(|entry| entry.key().0 <= self.simulation.now)
         {
             let message = entry.remove();
+            let [sender, receiver] = [message.header.sender, message.header.receiver];
+            self.share_membership(sender.get_node_index(), receiver.get_node_index().unwrap());
             if let Some(node) =
                 &mut self.machines[message.header.receiver.get_node_index().unwrap()].node
             {

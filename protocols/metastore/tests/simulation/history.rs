@@ -3,9 +3,10 @@
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use metastore::{
     CommitResponse, Condition, Item, Key, LogEntry, MOVE_CLIENT_ID, Write, commit, list_shards,
-    move_shard, read, read_log, scan,
+    move_range, move_shard, read, read_log, scan,
 };
 use pavane::RefusalKind;
+use pavane_core::{ParameterValue, Presence};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -420,6 +421,101 @@ fn history_with_restarts_losses_and_delays_is_linearizable() {
         for workload in list_workloads() {
             run_workload(workload, seed, true);
         }
+    }
+}
+
+/// The store goes from 4 groups to 7 and to 2, and an operator also moves random ranges, even to the leaving groups.
+fn run_resizing(mut workload: Workload, seed: u64) {
+    let parameters = [
+        ("retained_bytes", ParameterValue::Integer(100_000)),
+        ("checkpoint_bytes", ParameterValue::Integer(20_000)),
+        ("outcome_window", ParameterValue::Integer(1 << 20)),
+        (
+            "balance_interval",
+            ParameterValue::Duration(Duration::from_millis(200)),
+        ),
+    ];
+    let mut cluster = Cluster::start_with_values(seed, parameters, SHARD_COUNT, GATEWAYS.len());
+    if seed > 0 {
+        (cluster.loss_probability, cluster.delay_probability) = (0.0002, 0.0002);
+    }
+    let run_until = |workload: &mut Workload,
+                     cluster: &mut Cluster,
+                     is_done: &dyn Fn(&mut Cluster) -> bool| {
+        let deadline = cluster.now + Duration::from_secs(60);
+        while !is_done(cluster) {
+            assert!(
+                cluster.now < deadline,
+                "{:#?}",
+                cluster.call(&list_shards::Request {})
+            );
+            if seed > 0 && cluster.random.random_bool(0.0002) {
+                let indices = [
+                    cluster.list_nodes("shard"),
+                    GATEWAYS.into(),
+                    vec![SEQUENCER],
+                ]
+                .concat();
+                let index = indices[cluster.random.random_range(0..indices.len())];
+                cluster.restart_node(index);
+            }
+            if cluster.random.random_bool(0.002) {
+                let (first, group) = (cluster.random.random(), cluster.random.random_range(0..7));
+                cluster.send_request(&move_range::Request {
+                    first,
+                    last: first.saturating_add(1 << 59),
+                    group,
+                    epoch: None,
+                });
+            }
+            if cluster.random.random_bool(0.001) {
+                cluster.publish_groups();
+            }
+            workload.run_tick(cluster, false);
+            cluster.retire_closed_groups();
+        }
+    };
+    run_until(&mut workload, &mut cluster, &|cluster| {
+        cluster.now > Duration::from_secs(1)
+    });
+    cluster.add_groups(3);
+    run_until(&mut workload, &mut cluster, &|cluster| {
+        cluster.list_nodes("shard").into_iter().all(|index| {
+            let group = cluster.get_node(index).get_role::<Participant>();
+            group.is_some_and(|group| !group.owned_shards.get_hashes().is_empty())
+        })
+    });
+    let indices = cluster.list_nodes("shard");
+    cluster.set_presence(&indices[2..], Presence::Leaving);
+    run_until(&mut workload, &mut cluster, &|cluster| {
+        cluster.list_nodes("shard").len() == 2
+    });
+    cluster.publish_groups();
+    (cluster.loss_probability, cluster.delay_probability) = (0.0, 0.0);
+    GATEWAYS
+        .into_iter()
+        .for_each(|index| cluster.restart_node(index));
+    (0..6000).for_each(|tick| workload.run_tick(&mut cluster, tick > 1000));
+    assert!(
+        workload.pending.is_empty(),
+        "requests are unanswered 5 s after the last one"
+    );
+    check_history(&workload.operations, &workload.log);
+    let shards = cluster.call(&list_shards::Request {}).unwrap();
+    assert!(shards.iter().all(|shard| shard.group < 2), "{shards:?}");
+}
+
+#[test]
+fn history_with_added_and_removed_groups_is_linearizable() {
+    for seed in 0..get_seed_count() {
+        println!("seed {seed}");
+        run_resizing(
+            list_workloads()
+                .into_iter()
+                .nth(seed as usize / 2 % 2)
+                .unwrap(),
+            seed,
+        );
     }
 }
 

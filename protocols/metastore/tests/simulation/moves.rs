@@ -1,5 +1,6 @@
 //! Moves of shards over time. `history.rs` checks random ones under faults.
 
+mod groups;
 mod outages;
 mod outcomes;
 mod progress;

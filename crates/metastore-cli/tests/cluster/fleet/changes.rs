@@ -73,15 +73,11 @@ fn bad_topologies_and_tokens_change_nothing_and_a_good_token_adds_a_machine() {
     );
     for (text, replacement, expected_text) in [
         (
-            "'shard'\ncount = 2",
-            "'shard'\ncount = 3",
-            "stored data depends on these numbers",
+            "count = 2\nreplicas = 3",
+            "count = 2\nreplicas = 1",
+            "stored data depends on `replicas`",
         ),
-        (
-            "'gateway'\ncount = 2",
-            "'gateway'\ncount = 1",
-            "stored data depends on these numbers",
-        ),
+        ("'sequencer'\n", "'sequencer'\ncount = 2\n", "sequencer"),
         ("'gateway'", "'unknown'", "unknown"),
         ("tls = true", "tls = false", "`tls` cannot change"),
         ("'10m'", "'1s'", "`replacement_delay` must be between"),

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod changes;
+mod groups;
 mod healing;
 mod monitoring;
 

@@ -93,6 +93,9 @@ fn plan_sources<'a>(
     };
     for nodes in manifest.list_groups() {
         let reports = (remaining_reports.split_off(..nodes.len())).expect("each node has a report");
+        if nodes[0].is_removed() {
+            continue;
+        }
         let kind = &nodes[0].kind;
         let describe_group = || describe_missing_data(&nodes[0], reports);
         // During a rollout, any of these may have stored the data of a node. A node that is down may have run the installed one.

@@ -28,7 +28,8 @@ pub fn probe_certificates(
     probe_index: usize,
 ) -> Result<Option<bool>> {
     let nodes = &cluster.manifest.nodes;
-    let others = (nodes.iter()).filter(|node| node.machine.as_deref() != Some(machine));
+    let others = (cluster.manifest.list_current_nodes())
+        .filter(|node| node.machine.as_deref() != Some(machine));
     let node = others.cycle().nth(probe_index % nodes.len());
     let Some(node) = node.filter(|_| cluster.manifest.tls) else {
         return Ok(None);

@@ -242,9 +242,9 @@ impl RestoreArguments {
         }
         print_line(format_args!(
             "Restored {} as the new cluster {}. {}",
-            format_count(manifest.nodes.len(), "node"),
+            format_count(manifest.list_current_nodes().count(), "node"),
             manifest.cluster_id,
-            match manifest.nodes.iter().all(NodeEntry::is_local) {
+            match manifest.list_current_nodes().all(NodeEntry::is_local) {
                 true => "Start it with `pavane cluster up`",
                 false =>
                     "As after `init`, start each machine from an empty directory, and then run `pavane cluster bootstrap` here, which sends the data",

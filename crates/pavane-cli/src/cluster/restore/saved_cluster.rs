@@ -224,7 +224,10 @@ impl SavedCluster {
     /// Fails if a group or node of the restored `manifest` would refuse to serve for lack of data.
     pub fn verify_completeness(&self, manifest: &Manifest, build: &Build) -> Result<()> {
         let mut names = Vec::new();
-        for nodes in manifest.list_groups() {
+        for nodes in manifest
+            .list_groups()
+            .filter(|nodes| !nodes[0].is_removed())
+        {
             let (kind, mut lost_nodes) = (&nodes[0].kind, list_durable_nodes(nodes, build));
             lost_nodes.retain(|node| self.is_lost(node));
             let (is_replicated, has_only_copy) = (build.descriptions.get(kind))

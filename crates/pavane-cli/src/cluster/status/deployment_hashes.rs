@@ -34,7 +34,7 @@ impl StatusClient<'_> {
     ) -> Result<bool> {
         let mut queries = JoinSet::new();
         let mut pending_counts = BTreeMap::<&str, usize>::new();
-        for node in &self.cluster.manifest.nodes {
+        for node in self.cluster.manifest.list_current_nodes() {
             if excluded_nodes.iter().any(|other| other.name == node.name)
                 || matches!(self.cluster.look_up_process(node), Ok(Lookup::Found(process)) if process.is_paused())
             {

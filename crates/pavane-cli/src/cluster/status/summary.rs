@@ -25,7 +25,7 @@ pub enum Health {
 /// A cluster serves while each group has a leader or needs none, and a node of each group and of each other kind serves.
 fn is_available(reports: &[NodeReport]) -> bool {
     let mut serving_units = BTreeMap::<_, bool>::new();
-    for report in reports {
+    for report in reports.iter().filter(|report| !report.is_removed()) {
         *serving_units
             .entry((&report.kind, &report.group))
             .or_default() |= report.state == NodeState::Serving && report.is_leader != Some(false);
@@ -107,7 +107,8 @@ fn print_status(
     }
 
     let pending_version = crate::cluster::finalize::describe_pending_version(&survey);
-    let (problems, reports) = (survey.list_problems(), survey.reports);
+    let (problems, mut reports) = (survey.list_problems(), survey.reports);
+    reports.retain(|report| !report.is_removed());
     let leaders_by_machine = count_leaders(&reports);
     let broken_links = describe_broken_links(&reports);
     let slow_machines = super::slow_machines::describe_slow_machines(&reports);
@@ -150,6 +151,7 @@ fn print_status(
     {
         problems.iter().try_for_each(print_line)?;
     }
+    crate::cluster::removal::print_leaving_groups(&cluster.manifest)?;
     controller.map_or(Ok(()), |report| report.print_summary())?;
     broken_links
         .iter()

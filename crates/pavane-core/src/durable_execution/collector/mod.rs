@@ -148,6 +148,9 @@ pub(crate) fn read_receiving_role(message: &Message) -> io::Result<RoleId> {
 fn list_hosts(membership: &Membership) -> Vec<HostAddress> {
     let (mut hosts, has_logs) = (Vec::new(), membership.is_replication_enabled());
     for (group_index, group) in membership.list_groups().iter().enumerate() {
+        if group.change.presence == crate::Presence::Retired {
+            continue;
+        }
         for hosted in group.kind.roles {
             let role = hosted.info.id;
             if hosted.is_replicated && has_logs {

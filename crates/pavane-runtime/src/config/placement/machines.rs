@@ -81,7 +81,10 @@ pub(super) fn assign_machines(
         }
     }
     for group in nodes.chunk_by_mut(NodeEntry::is_same_group) {
-        while let Some(index) = group.iter().position(|node| node.machine.is_none()) {
+        while let Some(index) = group
+            .iter()
+            .position(|node| node.machine.is_none() && !node.is_retired())
+        {
             let NodeEntry { name, kind, .. } = &group[index];
             let is_eligible = |machine: &&MachineSpec| {
                 let domain = Some(machine.get_domain());
@@ -155,7 +158,7 @@ fn identify_machine<'a>(
         && let Some(other) = previous
             .nodes
             .iter()
-            .find(|node| node.get_host() == new_host)
+            .find(|node| node.get_host() == new_host && !node.is_retired())
     {
         return Err(format!(
             "machine `{machine_name}` changes its host from {host} to {new_host}, which is that of machine `{}`; relocate nodes with `pavane cluster move`",

@@ -19,6 +19,7 @@ impl Plan {
         budgets: &mut BudgetTable,
     ) -> Result<(), String> {
         let (limits, mut shared_mask) = (&scenario.limits, None);
+        let omitted_roles = self.list_omitted_roles();
         for part in self.parts.values() {
             let (key @ (protocol, name), trigger) = (get_procedure_key(part), part.trigger);
             let rule = self.procedures.get_mut(&key).expect("a part has a rule");
@@ -27,14 +28,15 @@ impl Plan {
             if !is_timer || rule.start_budgets.is_some() {
                 continue;
             }
+            // The log alone has more timers than there are budgets, and `run_unreplicated` runs none of them.
+            let is_omitted = limits.untimed_protocols.contains(protocol)
+                || (part.procedure.roles.iter()).any(|role| omitted_roles.contains(role));
             let mask = match (limits.other_starts, shared_mask) {
                 (_, Some(mask)) => mask,
                 (Some(limit @ 1..), _) => {
                     *shared_mask.insert(budgets.add_budget("starts of other timers", limit)?)
                 }
-                (None, _) if !limits.untimed_protocols.contains(protocol) => {
-                    budgets.add_budget(format!("starts of {name}"), 1)?
-                }
+                (None, _) if !is_omitted => budgets.add_budget(format!("starts of {name}"), 1)?,
                 _ => budgets.add_omitted_timer_budget(name)?,
             };
             rule.start_budgets = Some(mask);

@@ -18,7 +18,7 @@ use metastore_api::{
     get_assignment_generation, get_lease, read, read_log, release_assigned_leases, renew_lease,
 };
 use pavane::runtime::client::{
-    Client, ClientConfig, ClientError, is_unknown_procedure, query_status,
+    Client, ClientConfig, ClientError, ProcedureId, is_unknown_procedure, query_status,
 };
 use pavane::runtime::config::ClusterDirectory;
 use pavane::{Call, Refusal, RefusalKind, Watermark};
@@ -300,8 +300,9 @@ impl Pool {
 
     /// Sends the call `id` to `gateway`, and reports the result to the balancer. `None` stands for
     /// [`StoreError::HistoryLost`].
-    async fn run_attempt<C: Call>(
+    async fn run_attempt(
         self: Arc<Self>,
+        procedure: ProcedureId,
         id: u64,
         gateway: usize,
         cell: ClientCell,
@@ -313,7 +314,7 @@ impl Pool {
             Ok(client) => {
                 self.start_discovery(gateway, &client);
                 let client = client.with_deadline(deadline.into_std());
-                let result = self.witness.run_call::<C>(&client, &request).await;
+                let result = self.witness.run_call(&client, procedure, &request).await;
                 lateness_ms = client.get_lateness_ms();
                 result
             }
@@ -481,17 +482,36 @@ impl StoreClient {
         Ok(response)
     }
 
-    async fn run_call<C: Call>(
+    fn run_call<C: Call>(
         &self,
         pool: &Arc<Pool>,
         request: &C,
         deadline: Instant,
+    ) -> impl Future<Output = Result<Vec<u8>, StoreError>> {
+        let encoded = pavane::encode(request).into();
+        self.run_attempts(
+            pool,
+            ProcedureId::of::<C>(),
+            encoded,
+            classify_request(request),
+            deadline,
+        )
+    }
+
+    /// Has no type parameter, so that a program does not compile it for each type of request.
+    async fn run_attempts(
+        &self,
+        pool: &Arc<Pool>,
+        procedure: ProcedureId,
+        encoded: Arc<[u8]>,
+        duplication: Duplication,
+        deadline: Instant,
     ) -> Result<Vec<u8>, StoreError> {
         let id = self.call_count.fetch_add(1, Ordering::Relaxed);
-        let encoded: Arc<[u8]> = pavane::encode(request).into();
         let start_attempt = |gateway, open_attempts: &mut OpenAttempts| {
             let cell = pool.select_connection(gateway);
-            let (attempt, handle) = abortable(pool.clone().run_attempt::<C>(
+            let (attempt, handle) = abortable(pool.clone().run_attempt(
+                procedure,
                 id,
                 gateway,
                 cell.clone(),
@@ -505,8 +525,7 @@ impl StoreClient {
         let (mut attempts, probed_gateway) = {
             let mut balancer = lock_mutex(&pool.balancer);
             let affinity = self.affinity.unwrap_or(id as u32);
-            let attempts =
-                balancer.start_request(affinity, classify_request(request), pool.get_time_us());
+            let attempts = balancer.start_request(affinity, duplication, pool.get_time_us());
             (attempts, balancer.start_probe(id, &attempts))
         };
         for gateway in [attempts.get_gateway()].into_iter().chain(probed_gateway) {
@@ -565,7 +584,7 @@ impl StoreClient {
                 Err(error) => {
                     other_kinds.extend(is_from_other_kind(&error).then_some(gateway));
                     open_attempts.has_unknown_outcome |= may_take_effect(&error);
-                    if let Some(own_refusal) = find_attempt_refusal::<C>(&error) {
+                    if let Some(own_refusal) = find_attempt_refusal(procedure, &error) {
                         refusal = Some(own_refusal.clone());
                     } else if is_permanent(&error)
                         || other_kinds.len() == pool.count_gateways()
@@ -712,11 +731,11 @@ pub fn is_permanent_refusal(refusal: &Refusal) -> bool {
 }
 
 /// Returns the refusal in `error` if it depends on the store's state, so that another attempt may still take effect.
-fn find_attempt_refusal<C: Call>(error: &ClientError) -> Option<&Refusal> {
+fn find_attempt_refusal(procedure: ProcedureId, error: &ClientError) -> Option<&Refusal> {
     match error {
         ClientError::Refused(refusal)
             if matches!(refusal.kind, RefusalKind::Expired | RefusalKind::Full)
-                && C::NAME != read_log::Request::NAME =>
+                && procedure != ProcedureId::of::<read_log::Request>() =>
         {
             Some(refusal)
         }

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use metastore_api::{HistoryStatus, read_log, verify_history};
-use pavane::runtime::client::{Client, ClientError};
-use pavane::{Call, Refusal, RefusalKind, Watermark};
+use pavane::runtime::client::{Client, ClientError, ProcedureId};
+use pavane::{Refusal, RefusalKind, Watermark};
 
 use crate::client::lock_mutex;
 use crate::watermark_file::{WatermarkFile, WatermarkRecord};
@@ -111,9 +111,10 @@ impl Witness {
 
     /// Sends the encoded `request` to `client`. Returns the encoded response, or `None` if the history
     /// there lacks the watermark.
-    pub async fn run_call<C: Call>(
+    pub async fn run_call(
         self: &Arc<Self>,
         client: &Client,
+        procedure: ProcedureId,
         request: &[u8],
     ) -> Result<Option<Vec<u8>>, ClientError> {
         self.open_file(client).await?;
@@ -122,8 +123,8 @@ impl Witness {
         {
             return Ok(None);
         }
-        let (response, received) = client.exchange_with_watermark::<C>(request).await?;
-        let is_log_read = C::NAME == read_log::Request::NAME;
+        let (response, received) = client.exchange_erased(procedure, request).await?;
+        let is_log_read = procedure == ProcedureId::of::<read_log::Request>();
         let verify_response = async {
             Ok(
                 (self.raise_watermark(received) || self.verify_history(client, received).await?)

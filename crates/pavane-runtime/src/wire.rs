@@ -49,19 +49,20 @@ pub(crate) fn hash_client_name(name: &[u8]) -> u64 {
 
 /// Identifies an `on request` procedure and the version of its types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ProcedureId {
-    pub name_hash: u32,
-    pub fingerprint: u64,
+pub struct ProcedureId {
+    pub(crate) name_hash: u32,
+    pub(crate) fingerprint: u64,
 }
 
 impl ProcedureId {
-    pub const fn new(name: &str, fingerprint: u64) -> Self {
+    pub(crate) const fn new(name: &str, fingerprint: u64) -> Self {
         Self {
             name_hash: xxhash_rust::const_xxh3::xxh3_64(name.as_bytes()) as u32,
             fingerprint,
         }
     }
 
+    /// Returns the id of the procedure whose parameters are `C`.
     pub fn of<C: Call>() -> Self {
         Self {
             fingerprint: C::get_fingerprint(),

@@ -51,6 +51,20 @@ pub fn list_entries<'a>(
         .flatten()
 }
 
+/// Removes from the profiles of `manifest` the settings of each package that `lock_file` lacks.
+pub fn remove_unused_settings(manifest: &mut Table, lock_file: &Table) {
+    let packages = lock_file.get("package").and_then(Value::as_array);
+    let names = BTreeSet::from_iter(
+        (packages.into_iter().flatten()).filter_map(|package| package.get("name")?.as_str()),
+    );
+    for (_, profile) in list_entries(manifest, "profile") {
+        if let Some(Value::Table(settings)) = profile.get_mut("package") {
+            // The other forms of a key are `*`, and a name with a version or a source.
+            settings.retain(|key, _| names.contains(key) || key.contains(['*', '@', ':']));
+        }
+    }
+}
+
 /// Lists the normal and build dependencies for all platforms.
 pub fn list_dependencies(manifest: &mut Table) -> Vec<(&String, &mut Value)> {
     let mut dependencies = Vec::new();

@@ -28,6 +28,7 @@ use serde::de::DeserializeOwned;
 use crate::admin::AdminRequest;
 pub use crate::admin::{BrokenLink, NodeAddress, NodeList, NodeStatus, Partition, StuckInstance};
 pub use crate::channel::{Channel, ReadState};
+pub use crate::wire::ProcedureId;
 pub use crate::wire::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, WireError, WireVersions};
 use crate::wire::{Packet, UNKNOWN_PROCEDURE_TEXT, encode_packet};
 pub use connect::{ClientConfig, Stream};
@@ -139,8 +140,19 @@ impl Client {
         &self,
         request: &[u8],
     ) -> Result<(Vec<u8>, Watermark), ClientError> {
+        self.exchange_erased(ProcedureId::of::<C>(), request).await
+    }
+
+    /// Like [`Self::exchange_with_watermark`], for a caller that is not compiled for each type of request.
+    pub async fn exchange_erased(
+        &self,
+        procedure: ProcedureId,
+        request: &[u8],
+    ) -> Result<(Vec<u8>, Watermark), ClientError> {
         let response = self.send_packet(|output, id| {
-            codec::encode_request_with::<C>(output, id, |output| output.extend_from_slice(request));
+            crate::wire::encode_request_with(output, id, procedure, |output| {
+                output.extend_from_slice(request)
+            });
             Ok(())
         });
         response.await

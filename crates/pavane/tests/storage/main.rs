@@ -20,6 +20,7 @@ mod key_order;
 mod large_records;
 mod legacy_enums;
 mod legacy_types;
+mod many_fields;
 mod migrated_keys;
 mod names;
 mod namesakes;

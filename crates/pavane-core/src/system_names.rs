@@ -19,12 +19,6 @@ impl Declaration {
             module,
         }
     }
-
-    pub(crate) fn get_crate_name(&self) -> &'static str {
-        self.module
-            .split_once("::")
-            .map_or(self.module, |pair| pair.0)
-    }
 }
 
 /// Returns the first two of `items` for which `is_conflict` holds.

@@ -56,7 +56,6 @@ pub use drain_record::erase_drain_record;
 pub use embedded::EmbeddedNode;
 pub use error::NodeError;
 pub use memory::disable_huge_pages;
-pub use pavane_core::LegacyDifference;
 pub use pavane_core::{BuildIdentity, ClusterVersion};
 pub use pavane_core::{Resolution, SuspendedInstance};
 pub use process::{run_main, run_recorded_main};

@@ -54,9 +54,6 @@ struct QueryArguments {
     /// Prints, as JSON, the fields of the storage description in this file that the build cannot open
     #[arg(long)]
     check_storage: Option<PathBuf>,
-    /// Prints, as JSON, the stored types and procedures that may differ in this executable of 0.1.0 or 0.2.0
-    #[arg(long)]
-    compare_legacy_build: Option<PathBuf>,
 }
 
 fn run_query(
@@ -70,9 +67,6 @@ fn run_query(
     } else if let Some(path) = &query.check_storage {
         let other = serde_json::from_slice(&std::fs::read(path)?)?;
         serde_json::to_writer(std::io::stdout(), &kind.list_storage_conflicts(&other))?;
-    } else if let Some(path) = &query.compare_legacy_build {
-        let differences = kind.list_legacy_differences(system, &std::fs::read(path)?);
-        serde_json::to_writer(std::io::stdout(), &differences)?;
     } else if let Some(json) = &query.describe_source {
         let source = SourceDescription::new(system, kind, serde_json::from_str(json)?);
         serde_json::to_writer(std::io::stdout(), &source)?;

@@ -139,6 +139,9 @@ fn start_stored_cluster(kind: &str, release: &str) -> Cluster {
     } else {
         adopt_extracted_files(root);
         edit_json(&root.join("cluster.json"), remove_ports);
+        if release < "0.3.0" {
+            cluster.run_pavane(&["init", "--unedited", "--executables", &EXECUTABLE_DIRECTORY]);
+        }
     }
 
     // The recorded log entries must outlast this test's own writes.

@@ -248,7 +248,6 @@ impl Checker {
                     has_leader_notices: finding.scenario.has_leader_notices,
                     allows_deadlock: finding.scenario.allows_deadlock,
                     collection_limit: finding.scenario.limits.collections,
-                    model_version: trace::MODEL_VERSION,
                     has_durations: !finding.scenario.omits_durations,
                     durations: Default::default(),
                     violation,
@@ -376,14 +375,8 @@ impl Checker {
         scenario.setup_choices.clone_from(&trace.setup_choices);
         scenario.setup_members = trace.setup_members;
         scenario.id_reductions = trace.id_reductions;
-        scenario.omits_retries = trace.model_version < 2;
-        scenario.has_legacy_model = trace.model_version < 3;
         scenario.allows_deadlock |= trace.allows_deadlock && trace.variant_index > 0;
         scenario.limits.collections = scenario.limits.collections.or(trace.collection_limit);
-        if trace.model_version == 0 {
-            scenario.counts_all_instances = true;
-            scenario.limits.duplicates.get_or_insert(0);
-        }
         let machine = self.create_machine(&scenario, volatile_fields)?;
         let is_nondeterministic = trace
             .violation

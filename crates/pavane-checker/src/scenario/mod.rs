@@ -194,12 +194,6 @@ pub struct Scenario {
     /// The properties and procedures that [`Self::allow_unexercised`] names.
     pub(crate) unexercised_names: Vec<String>,
     pub(crate) allows_deadlock: bool,
-    /// Whether each instance has its own id, as in the traces of earlier format versions.
-    pub(crate) counts_all_instances: bool,
-    /// Whether no refused request is kept for a retry, as in the traces of earlier versions.
-    pub(crate) omits_retries: bool,
-    /// Whether it replays a trace of a version up to 0.6.0, which accepted more scenarios.
-    pub(crate) has_legacy_model: bool,
     pub(crate) has_archived_entries: bool,
     /// `None` requires the variants that the reads of the code need.
     pub(crate) required_variant_count: Option<u16>,

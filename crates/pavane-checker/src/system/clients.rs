@@ -11,7 +11,6 @@ impl SystemMachine {
     /// Whether progress requires that `request` succeeds in a retry, after a refusal of this `kind`.
     pub(super) fn needs_retry(&self, request: &ClientRequest, kind: RefusalKind) -> bool {
         self.plan.layout.requires_progress
-            && !self.scenario.omits_retries
             && !matches!(kind, RefusalKind::Invalid | RefusalKind::Expired)
             && !self.plan.may_refuse(self.get_request(request))
     }
@@ -42,8 +41,7 @@ impl SystemMachine {
         let is_monitored = monitors
             .any(|monitor| !monitor.is_linearizability && (monitor.is_interested)(&arrival));
         let is_retried = self.needs_retry(&request, RefusalKind::Unknown)
-            && request.request_index & ClientRequest::RETRY_BIT == 0
-            && !self.scenario.has_legacy_model;
+            && request.request_index & ClientRequest::RETRY_BIT == 0;
         (self.can_overtake_request(&request) || is_monitored || is_retried).then_some(request)
     }
 

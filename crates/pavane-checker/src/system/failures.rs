@@ -39,7 +39,6 @@ impl Plan {
                 if request.target.kind_name == *kind_name
                     && self.list_target_nodes(&request.target)?.len() <= count
                     && !self.may_refuse(request)
-                    && !scenario.has_legacy_model
                 {
                     let name = request.name;
                     return Err(format!(

@@ -57,7 +57,7 @@ impl Plan {
                 && (self.membership.list_groups().iter())
                     .filter(|group| group.kind.name == kind_name)
                     .all(|group| group.kind.is_replicated() && group.nodes.len() > 1);
-            if disks.contains(&Disk::Proven) && !has_replicas && !scenario.has_legacy_model {
+            if disks.contains(&Disk::Proven) && !has_replicas {
                 return Err(format!(
                     "`{kind_name}` has no `Disk::Proven`, because only one of several replicas of a role on its log has a restart proof"
                 ));
@@ -279,8 +279,7 @@ impl Plan {
         // `allow_duplicates(0)` excludes retransmissions, and so those losses.
         let has_final_losses = self.loss_budgets.is_some()
             && limits.duplicates.is_none()
-            && self.groups.iter().any(|(_, rule)| rule.can_lose_disk())
-            && !scenario.has_legacy_model;
+            && self.groups.iter().any(|(_, rule)| rule.can_lose_disk());
         let has_channels = duplicate_limit > 0
             || has_final_losses
             || is_replicated

@@ -156,9 +156,7 @@ impl SystemMachine {
             // An earlier timer can block it, so a state with a sleep must count as quiescent.
             (Core::Sleep, _) if self.plan.layout.has_clock => create(ActionKind::Timeout, 0),
             // Only a continuation shows what expires while it lasts.
-            (Core::Sleep, _)
-                if self.plan.layout.requires_progress && !self.scenario.has_legacy_model =>
-            {
+            (Core::Sleep, _) if self.plan.layout.requires_progress => {
                 create(ActionKind::Timeout, 0)
             }
             (Core::Abandon, _) => create(ActionKind::Abandon, self.plan.abandon_budgets),

@@ -235,7 +235,6 @@ impl SystemMachine {
             .or_else(|| Some(self.plan.layout.nodes[member.get_node_index()?].group));
         group.is_some_and(|group| self.plan.groups[group].1.can_lose_disk())
             && self.plan.duplicate_budgets.is_some()
-            && !self.scenario.has_legacy_model
     }
 
     /// Whether `member` is a node whose restart leaves a deposed leader.

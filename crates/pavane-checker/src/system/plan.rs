@@ -276,9 +276,7 @@ impl Plan {
         let mut budgets = BudgetTable::default();
         plan.resolve_procedures(scenario, &mut budgets)?;
         plan.resolve_faults(scenario, &mut budgets)?;
-        if !scenario.counts_all_instances {
-            plan.resolve_repetitions(scenario, &mut budgets)?;
-        }
+        plan.resolve_repetitions(scenario, &mut budgets)?;
         let create_property = |check: &crate::scenario::ViewCheck| ViewProperty {
             name: check.name.clone(),
             kind: check.kind,
@@ -311,15 +309,15 @@ impl Plan {
             }
         }
         plan.layout.tracks_interruptions = plan.layout.checks_quiescence
-            && !(scenario.has_legacy_model || scenario.is_collector_probe)
+            && !scenario.is_collector_probe
             && plan.parts.values().any(|part| {
                 let rule = &plan.procedures[&get_procedure_key(part)];
                 rule.can_be_durable
                     && !(rule.calling_regions.is_empty() && part.procedure.regions.is_empty())
             });
         plan.has_durations = plan.layout.checks_quiescence && !scenario.omits_durations;
-        plan.has_process_views = !scenario.has_legacy_model
-            && (plan.groups.iter()).any(|(_, rule)| rule.disks.contains(&Disk::Replaced));
+        plan.has_process_views =
+            (plan.groups.iter()).any(|(_, rule)| rule.disks.contains(&Disk::Replaced));
         Ok(plan)
     }
 
@@ -489,7 +487,7 @@ impl Plan {
                 ));
             }
             let (name, size) = (group.kind.name, group.nodes.len());
-            if is_listed && group.kind.is_replicated() && size > 1 && !scenario.has_legacy_model {
+            if is_listed && group.kind.is_replicated() && size > 1 {
                 return Err(format!(
                     "`{name}` has a group of {size} nodes, but under `run_unreplicated` each node stands for a whole \
                      group; use the size 1, or `add_groups(nodes::{name}(), {size}, 1)` for {size} groups"

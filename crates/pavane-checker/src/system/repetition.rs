@@ -43,9 +43,8 @@ impl Plan {
             let has_single_steps = procedure.has_only_plain_receives
                 && !procedure.is_durable
                 && points.iter().all(|point| point.arrival == Arrival::Starts);
-            let is_ordered = matches!(kind, Some(TriggerKind::Timer(_)))
-                && scenario.drift_limit.is_some()
-                && !scenario.has_legacy_model;
+            let is_ordered =
+                matches!(kind, Some(TriggerKind::Timer(_))) && scenario.drift_limit.is_some();
             let repetition = match points.is_empty() {
                 _ if !has_single_steps => None,
                 true => Some(Repetition::Local),

@@ -121,7 +121,7 @@ impl SystemMachine {
         let is_durable = header.frame.is_durable();
         // Without channels, one message stands for its retransmissions too.
         let is_reliable = is_durable && header.delivery == Delivery::Once;
-        (!is_reliable && !self.scenario.has_legacy_model).then(|| MessageAddress {
+        (!is_reliable).then(|| MessageAddress {
             frame_key: compute_frame_key(header.frame),
             calling_instance: (part.create.is_none())
                 .then(|| compute_frame_key(get_instance_id(header.frame))),

@@ -19,8 +19,6 @@ use crate::violation::Violation;
 
 /// The version of the trace format. Earlier versions hashed messages or states differently.
 pub const FORMAT_VERSION: u32 = 7;
-/// The value of [`Trace::model_version`] in new traces.
-pub const MODEL_VERSION: u16 = 3;
 
 /// The content of a trace file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,11 +58,6 @@ pub struct Trace {
     /// Its limit on the sweeps of the collector, which may be a default that the search has added.
     #[serde(default)]
     pub collection_limit: Option<usize>,
-    /// 0 up to version 0.3.0, in which every instance has its own id and no duplicate is a default.
-    /// 1 up to version 0.5.0, in which no refused request is retried.
-    /// 2 up to version 0.6.0, in which a state has no durations, and an unreplicated group has any size.
-    #[serde(default)]
-    pub model_version: u16,
     /// Whether its states hold the durations of their armed timers, if it decides deadlocks.
     #[serde(default)]
     pub has_durations: bool,

@@ -1,8 +1,7 @@
 //! The crates that hold a protocol's code, and the settings that all their builds share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::path::PathBuf;
 
 use anyhow::Result;
 
@@ -11,7 +10,6 @@ use super::dependency_graph::PackageId;
 use super::libraries::is_known_library;
 use super::manifest::load_manifest;
 use crate::files::read_text;
-use crate::legacy_build::METADATA_KEY;
 use crate::workspace::list_library_sources;
 
 #[derive(Clone, Default)]
@@ -58,47 +56,7 @@ impl Harness<'_> {
     }
 }
 
-/// Returns whether the package in `directory`, or its workspace, has [`METADATA_KEY`].
-fn can_open_legacy_data(directory: &Path) -> bool {
-    let mut manifests = directory
-        .ancestors()
-        .filter_map(|path| load_manifest(path).ok());
-    let package = load_manifest(directory)
-        .ok()
-        .and_then(|mut manifest| manifest.remove("package"));
-    let workspace = manifests.find_map(|mut manifest| manifest.remove("workspace"));
-    let get_flag = |section: toml::Value| {
-        section
-            .get("metadata")?
-            .get("pavane")?
-            .get(METADATA_KEY)?
-            .as_bool()
-    };
-    [package, workspace]
-        .into_iter()
-        .flatten()
-        .find_map(get_flag)
-        == Some(true)
-}
-
 impl UserCrates {
-    /// Returns the local packages that must be compared with an installed build of 0.1.0 or 0.2.0.
-    pub fn select_compared_crates(&self) -> Self {
-        let mut crates = self.clone();
-        crates
-            .packages
-            .retain(|id| (id.directory.as_deref()).is_some_and(|path| !can_open_legacy_data(path)));
-        crates
-    }
-
-    /// Returns the latest modification time of a library source.
-    pub fn find_source_time(&self) -> Result<Option<SystemTime>> {
-        let paths = self.list_library_sources()?.into_iter().flatten();
-        Ok(paths
-            .filter_map(|path| path.metadata().ok()?.modified().ok())
-            .max())
-    }
-
     /// Lists the local packages, or the others.
     pub fn list_packages(&self, is_local: bool) -> impl Iterator<Item = &PackageId> {
         (self.packages.iter()).filter(move |id| id.directory.is_some() == is_local)

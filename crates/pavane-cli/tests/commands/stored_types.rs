@@ -1,7 +1,5 @@
 //! Real nodes open, migrate or refuse the data of a build with other types.
 
-use std::os::unix::fs::PermissionsExt;
-
 use serde_json::json;
 
 use crate::cluster::create_project;
@@ -28,21 +26,11 @@ fn a_changed_durable_struct_opens_correctly_or_is_refused() {
     project.run_pavane(UP, 0);
     project.call_node("primary-0", "write", &json!({ "value": 7 }));
 
-    // Like those of 0.1.0 and 0.2.0, this executable cannot describe itself.
-    project.run_pavane("cluster down --data-dir data", 0);
-    let installed_path = project.directory.join("data/bin/primary");
-    let set_mode =
-        |mode| fs::set_permissions(&installed_path, PermissionsExt::from_mode(mode)).unwrap();
-    set_mode(0o600);
-    let output = redeploy(
+    redeploy(
         "version: u64,\n    pub value: u64,",
         "value: u64,\n    pub version: u64,",
-        2,
+        0,
     );
-    assert_contains(&output.stderr, "stored type `stored_types::Versioned`");
-
-    set_mode(0o700);
-    project.run_pavane(UP, 0);
     assert_eq!(read_register(), json!({ "version": 1, "value": 7 }));
 
     project.replace_text(
@@ -64,7 +52,7 @@ fn a_changed_durable_struct_opens_correctly_or_is_refused() {
 }
 
 #[test]
-fn data_without_a_schema_is_refused_if_its_executables_are_missing() {
+fn data_without_a_schema_needs_a_confirmation() {
     let project = Project::create("missing-executables");
     project.run_pavane(
         "cluster init --topology topologies/local.toml --data-dir data",
@@ -76,7 +64,7 @@ fn data_without_a_schema_is_refused_if_its_executables_are_missing() {
     manifest["version"] = 1.into();
     fs::write(path, manifest.to_string()).unwrap();
 
-    let expected = "`Backup.stored` may have changed";
+    let expected = "with `--unedited`";
     assert_contains(&project.run_pavane(UP, 2).stderr, expected);
     let mut node = Command::new(project.directory.join("data/bin/primary"));
     node.args(["--node", "primary-0", "--data-dir"])
@@ -85,12 +73,7 @@ fn data_without_a_schema_is_refused_if_its_executables_are_missing() {
         &run_command(&mut node, 1).stderr,
         "first run `pavane cluster init`",
     );
-    fs::remove_dir_all(project.directory.join("data/bin")).unwrap();
-    assert_contains(&project.run_pavane(UP, 2).stderr, expected);
-
-    let declaration = "[package.metadata.pavane]\nopens-legacy-data = true\n\n[dependencies]";
-    project.replace_text("Cargo.toml", "[dependencies]", declaration);
-    project.run_pavane(UP, 0);
+    project.run_pavane(&format!("{UP} --unedited"), 0);
 }
 
 pub const REPLICAS: [&str; 3] = ["shard-0-0", "shard-0-1", "shard-0-2"];

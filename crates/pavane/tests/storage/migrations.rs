@@ -246,14 +246,3 @@ fn the_payloads_of_a_migrated_field_are_retained() {
     assert!(node.get_status().get_retained_offset() < second_offset);
     archived::run(log, &[]).unwrap();
 }
-
-#[test]
-fn an_executable_without_schemas_cannot_confirm_the_type_of_a_field() {
-    let differences = list::nodes::store().list_legacy_differences(&list::describe_system(), b"");
-    let is_reported = differences.iter().any(|difference| {
-        difference.subject.contains("`Store.total`")
-            && difference.crate_name.as_deref() == Some("storage")
-            && !difference.is_certain
-    });
-    assert!(is_reported, "{differences:?}");
-}

@@ -136,7 +136,7 @@ impl StepBuilder<'_> {
     /// or their acknowledgements, have died with it, so this spends no budget of duplicates.
     fn repeat_local_messages(&mut self, node: &CheckedNode) {
         let (machine, member) = (self.machine, Member::from_node(self.index));
-        if machine.has_failovers(member) || machine.scenario.has_legacy_model {
+        if machine.has_failovers(member) {
             return;
         }
         let messages = node.list_unacknowledged_messages();
@@ -169,7 +169,7 @@ impl StepBuilder<'_> {
             &self.machine.scenario,
             self.machine.plan.get_group(self.index).0.name,
         );
-        if !scenario.recovery_mappings.contains_key(kind_name) && !scenario.has_legacy_model {
+        if !scenario.recovery_mappings.contains_key(kind_name) {
             let start_count =
                 restart_count - u64::from(kept_count) * u64::from(self.keeps_recovery);
             recovery.start_time_ms = compute_start_time_ms(variant_index, self.index, start_count);

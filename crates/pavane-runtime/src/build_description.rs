@@ -5,6 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use pavane_core::{BuildIdentity, ClusterVersion, NodeKind, StorageDescription, System};
 use serde::{Deserialize, Serialize};
 
+/// The latest wire version of the release after 0.7.0.
+const FIRST_ROLLING_WIRE_VERSION: u8 = 8;
+
 /// The properties of a build of one node kind that decide how it can be deployed. Those that marks change
 /// are of its latest version, unless [`Self::select_version`] has returned it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +20,9 @@ pub struct BuildDescription {
     /// The latest version of the wire protocol that it speaks, or 0 for release 0.6.0 and earlier.
     #[serde(default, skip_serializing_if = "is_unknown_version")]
     wire_version: u8,
+    /// The earliest version that it speaks.
+    #[serde(default)]
+    min_wire_version: u8,
     /// The latest cluster version that it supports.
     #[serde(default, skip_serializing_if = "ClusterVersion::is_initial")]
     pub version: ClusterVersion,
@@ -62,9 +68,17 @@ fn is_unknown_version(version: &u8) -> bool {
 }
 
 impl BuildDescription {
-    /// Returns whether the nodes of this build can work with the commands of this release.
-    pub fn is_current_release(&self) -> bool {
-        self.wire_version == crate::wire::WireVersions::SUPPORTED.max
+    /// Returns whether this build is of a release with cluster versions, which can run beside a later one.
+    pub fn has_cluster_versions(&self) -> bool {
+        self.wire_version >= FIRST_ROLLING_WIRE_VERSION
+    }
+
+    /// Returns whether the nodes of both builds can connect, and read each other's records until a finalization.
+    pub fn has_common_formats(&self, other: &Self) -> bool {
+        let speaks = |build: &Self, other: &Self| {
+            build.has_cluster_versions() && build.wire_version >= other.min_wire_version
+        };
+        speaks(self, other) && speaks(other, self)
     }
 
     pub(crate) fn new(system: &System, kind: &NodeKind) -> Self {
@@ -136,6 +150,7 @@ impl BuildDescription {
             kind: kind.name.to_owned(),
             identity: system.get_build(),
             wire_version: crate::wire::WireVersions::SUPPORTED.max,
+            min_wire_version: crate::wire::WireVersions::SUPPORTED.min,
             scalable_kinds: scalable_kinds.map(|kind| kind.name.to_owned()).collect(),
             is_removable: (system.kinds.iter())
                 .any(|info| info.name == kind.name && info.is_removable),

@@ -309,6 +309,9 @@ impl ClusterStatus {
                         .map(|name| format!("procedure `{name}` differs")),
                 );
                 reasons.extend(describe_undeclared_pair(self, build, running));
+                if build.identity.id != running.identity.id && !build.has_common_formats(running) {
+                    reasons.insert("the releases of Pavane have no common formats".to_owned());
+                }
                 if build.kind != running.kind
                     || !build.is_replicated
                     || build.storage == running.storage

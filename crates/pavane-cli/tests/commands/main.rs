@@ -9,6 +9,7 @@ mod examples;
 mod libraries;
 mod mutation_results;
 mod resumption;
+mod rolling_releases;
 mod rolling_upgrades;
 mod running_builds;
 mod scenario_feature;

@@ -78,11 +78,16 @@ impl Project {
 
     /// Calls `procedure` without parameters at the first node that satisfies `is_selected`, until that succeeds.
     /// A change of leader refuses a request, and a restart may lose one of its messages.
-    fn call_until_answered(&self, is_selected: fn(&&Value) -> bool, procedure: &str) -> Value {
+    pub fn call_until_answered(
+        &self,
+        is_selected: fn(&&Value) -> bool,
+        procedure: &str,
+        body: &Value,
+    ) -> Value {
         let call_node = || {
             let status = run_cluster(self, "status --json", 0).parse_json();
             let node = status["nodes"].as_array()?.iter().find(is_selected)?;
-            let mut stream = send_request(node["http_address"].as_str()?, procedure, &json!({}));
+            let mut stream = send_request(node["http_address"].as_str()?, procedure, body);
             stream.set_read_timeout(Some(ATTEMPT_TIMEOUT)).unwrap();
             let mut response = String::new();
             stream.read_to_string(&mut response).ok()?;
@@ -100,7 +105,7 @@ impl Project {
     }
 
     fn call_manager(&self, procedure: &str) -> Value {
-        self.call_until_answered(|node| node["is_leader"] == true, procedure)
+        self.call_until_answered(|node| node["is_leader"] == true, procedure, &json!({}))
     }
 
     fn list_instances(&self) -> Vec<Value> {
@@ -135,7 +140,8 @@ fn marked_edits_roll_out_back_and_forward_while_nodes_are_down() {
     );
     let mut last_version = 0;
     let mut verify_write = || {
-        let version = project.call_until_answered(|node| node["kind"] == "writer", "write");
+        let version =
+            project.call_until_answered(|node| node["kind"] == "writer", "write", &json!({}));
         let previous_version = std::mem::replace(&mut last_version, version.as_u64().unwrap());
         assert!(last_version > previous_version);
         last_version

@@ -3,7 +3,7 @@
 //! The record takes effect with its last fragment. Any other entry discards the earlier ones, whose
 //! writer has then stopped.
 
-use super::{FORMAT_VERSION, Section};
+use super::Section;
 use crate::encode_into;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -15,7 +15,7 @@ const FRAGMENT_BYTES: usize = 4 << 20;
 pub(crate) fn split_record(record: &[u8]) -> VecDeque<Bytes> {
     let offsets = (0..).step_by(FRAGMENT_BYTES);
     let create_entry = |(bytes, offset): (&[u8], usize)| {
-        let mut entry = vec![FORMAT_VERSION];
+        let mut entry = vec![record[0]];
         encode_into(&(Section::Fragment, offset, record.len()), &mut entry);
         entry.extend_from_slice(bytes);
         entry.into()

@@ -40,7 +40,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// [`Section::Fragment`]. Version 5 adds the build of the stored frames, and the deltas of a `Logged`.
 /// Version 6 tells apart the types of one name in a schema. Version 7 adds
 /// [`Section::VersionedSchemas`], and the cluster version in the addresses of frames.
-const FORMAT_VERSION: u8 = 7;
+///
+/// This lists the format that is written for each value of [`ClusterVersion::pavane`], from 1. A release that
+/// changes the format adds an element, so that its nodes write the earlier one until the cluster is finalized.
+const FORMAT_VERSIONS: [u8; ClusterVersion::PAVANE_NUMBER as usize] = [7];
+/// The latest format that this build reads.
+const FORMAT_VERSION: u8 = FORMAT_VERSIONS[FORMAT_VERSIONS.len() - 1];
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
 /// The `byte_limit` of a chunk with a whole value. Adding it to a length does not overflow.
 const UNLIMITED_CHUNK_BYTES: usize = usize::MAX / 2;
@@ -370,7 +375,7 @@ impl Storage {
         offset: Option<u64>,
         foreign_bytes: usize,
     ) -> Markers {
-        output.push(FORMAT_VERSION);
+        output.push(FORMAT_VERSIONS[usize::from(fields.get_version().pavane) - 1]);
         let is_genesis =
             std::mem::replace(&mut self.coverage, Coverage::Complete) == Coverage::Empty;
         if is_genesis {

@@ -125,7 +125,7 @@ impl RestoreArguments {
             build
                 .descriptions
                 .values()
-                .all(BuildDescription::is_current_release)
+                .all(BuildDescription::has_cluster_versions)
         };
         let directory = if self.install.names_build() {
             (self.install.prepare_executables(&kinds)?).expect("the arguments name a build")

@@ -110,7 +110,7 @@ pub fn set_aside_earlier_release(cluster: &Cluster, time_ms: u64) -> Result<()> 
     if !path.try_exists()?
         || descriptions
             .values()
-            .all(BuildDescription::is_current_release)
+            .all(BuildDescription::has_cluster_versions)
     {
         return Ok(());
     }

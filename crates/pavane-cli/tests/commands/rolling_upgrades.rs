@@ -178,6 +178,7 @@ fn marked_edits_roll_out_back_and_forward_while_nodes_are_down() {
         instance["id"].clone()
     };
     let repair_id = verify_waiting_repair();
+    let repair_time = std::time::Instant::now();
 
     project.write_edited_stripes("");
     let error = run_cluster(&project, INIT, 2).stderr;
@@ -226,6 +227,10 @@ fn marked_edits_roll_out_back_and_forward_while_nodes_are_down() {
     verify_write();
     assert_eq!(project.call_manager("list_reasons"), json!([]));
     assert_eq!(verify_waiting_repair(), repair_id);
+    // The age includes the worker's earlier processes, and is exact to a second on each.
+    let minimum_age = repair_time.elapsed().as_secs().saturating_sub(2);
+    let age = project.list_instances()[0]["age_seconds"].as_u64().unwrap();
+    assert!(age >= minimum_age, "{age} < {minimum_age}");
     assert_contains(
         &run_cluster(&project, "rollback", 2).stderr,
         "cannot be rolled back",

@@ -213,36 +213,66 @@ fn deposed_leader_undoes_the_changes_of_an_earlier_version_and_rebuilds_after_a_
     assert_eq!(format_replica(&mut leader), "0[1, 1, 1]");
 }
 
-mod unrestricted {
-    use pavane::prelude::*;
+/// Defines a build whose `Row` has a field with `mark`, and whose role has a durable field and a message of these types.
+macro_rules! define_invalid_build {
+    ($name:ident, #[$mark:meta], $field:ty, $message:ty) => {
+        #[allow(dead_code)]
+        mod $name {
+            use pavane::prelude::*;
 
-    #[pavane::data]
-    #[derive(PartialOrd, Ord)]
-    pub struct Key {
-        #[since(2)]
-        pub tag: u8,
-    }
+            #[pavane::data]
+            #[derive(Default, PartialOrd, Ord)]
+            pub struct Row {
+                pub number: u8,
+                #[$mark]
+                pub tag: u8,
+            }
 
-    choreography! {
-        #[version(2)]
-        protocol Keys;
-        role Store { durable rows: Table<Key, u8> }
-        node single { Store }
+            choreography! {
+                #[version(2)]
+                protocol Rows;
+                role Store[] { durable rows: $field }
+                node single { Store }
+
+                on request send() at store: Store {
+                    let peer: Store = store.(context.get_member());
+                    store.(Default::default()) -> peer._rows: $message;
+                }
+            }
+        }
+    };
+}
+
+define_invalid_build!(table_key, #[since(2)], Table<Row, u8>, u8);
+define_invalid_build!(ending_field, #[until(2)], Cell<Row>, u8);
+define_invalid_build!(encoded_list, #[since(2)], Cell<u8>, pavane::EncodedList<Row>);
+
+impl pavane::Viewable for encoded_list::Row {
+    type View<'a> = &'a [u8];
+
+    fn split_view<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+        input.split_off(..2)
     }
 }
 
 #[test]
-fn mark_in_the_key_of_a_table_is_refused() {
-    let error = start_node(
-        &get_build!(unrestricted, single),
-        (0, 1),
-        &Log::new(),
-        FIRST,
-    )
-    .err();
-    let message = error.unwrap().to_string();
-    assert!(
-        message.contains("the type of `Store.rows` has a field with `#[since]`"),
-        "{message}"
-    );
+fn mark_that_no_encoding_can_follow_is_refused() {
+    for (build, expected) in [
+        (
+            get_build!(table_key, single),
+            "the type of `Store.rows` has a field with `#[since]`",
+        ),
+        (
+            get_build!(ending_field, single),
+            "has a field with `#[until]`",
+        ),
+        (
+            get_build!(encoded_list, single),
+            "is inside an `EncodedList`",
+        ),
+    ] {
+        let error = start_node(&build, (0, 1), &Log::new(), FIRST).err();
+        let message = error.expect(expected).to_string();
+        assert!(message.contains(expected), "{message}");
+    }
 }

@@ -66,11 +66,23 @@ Only log macros are omitted, by their names. One that uses a variable after its 
 The fingerprints decide. Only after a refusal does `init` ask a running node for its statements and fields, with their lines, and compare them with the new build's.
 The first version ran the installed executable instead, which an operator's directory with agents need not have.
 
+## Results
+
+Each run adds a field of a message, a step, a replicated field and a log line. It rolls them out, back and out again, and finalizes, while one replica of five is down.
+That node then exits with the old build, and serves with the new one. Release builds, on tmpfs, on a 32-core virtual machine with a load average near 100; one run each.
+
+| Protocol | Load | Result |
+|---|---|---|
+| The store, `bench/measure_upgrade.py --rate 2000 --duration 70` | 2,000 commits and 6,000 reads a second, verified against the log and read back | The steps took 37 s. No request failed, no answer was wrong, and the slowest commit took 86 ms. It has no durable procedure, so the step is in `exchange_batch` |
+| A stripe's writes and durable repairs, on 18 nodes | One client, 3,288 writes and 328 repairs | The steps took 24 s. Each request succeeded, and each holder had the committed fragment. The client repeated 33 attempts: 29 whose node was restarting, and 4 that the protocol refuses when a holder restarts |
+
+A group of three replicas with one absent has no majority while another restarts, so its rollout waits until that replica is replaced.
+
 ## Not built: a check of two builds
 
 The declaration of compatible builds is still the author's claim, and the checker runs only the latest version of one build. The plan has three steps.
 
-1. **One build, two versions.** A checked node gets the restrictions of a version, holds that version in its state, and has an action that enables the next. This alone explores instances that span a finalization, `on upgrade`, and a failover during it.
+1. **One build, two versions.** A checked node gets the restrictions of a version, holds that version in its state, and has an action that enables the next. The projection then needs the outlines of earlier variants. This alone explores instances that span a finalization, `on upgrade`, and a failover during it.
 2. **Two builds.** Two releases have different types of `pavane-core`, so the old harness runs as a subprocess, and a `MixedMachine` dispatches on a tag in each node's state. Until the finalization both builds encode messages alike.
    Events and views are encoded in the old version, and decoded by the new observer. An upgrade or a rollback is a restart whose disk passes through a production record, so that conversions run. Symmetry, quorum counting and the reductions of ids are off.
 3. **Evidence.** A pass writes `compatible-builds`.

@@ -156,10 +156,13 @@ def measure_rate(
             key: value - first.get(key, 0) for key, value in last.items()
         }
     class_sizes = Counter(map(cluster.classify_node, all_nodes))
-    wal_bytes_per_second = sum(
-        values["pavane_wal_bytes_total"] / values["time"] * class_sizes[name] / len(by_node)
-        for name, by_node in deltas.items()
-        for values in by_node.values()
+    wal_bytes_per_second = (
+        sum(
+            values["pavane_wal_bytes_total"] / values["time"] * class_sizes[name] / len(by_node)
+            for name, by_node in deltas.items()
+            for values in by_node.values()
+        )
+        or math.nan
     )
     for name in sorted(deltas) if has_stages else []:
         print(*format_stages(name, deltas[name]), sep="\n")

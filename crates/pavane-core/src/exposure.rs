@@ -117,7 +117,8 @@ pub fn hide_exposure<R>(function: impl FnOnce() -> R) -> R {
         }
     }
 
-    let _guard = Guard(EXPOSURE.take());
+    // In a debug build, `take` has an adapter that the symmetry analysis takes for user code.
+    let _guard = Guard(EXPOSURE.replace(Exposure::default()));
     function()
 }
 

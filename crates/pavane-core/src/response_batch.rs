@@ -14,13 +14,16 @@ const HEADER_BYTES: usize = 12;
 
 /// The tokens and encoded results of successful requests.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ResponseBatch(Vec<u8>);
+pub struct ResponseBatch {
+    buffer: Vec<u8>,
+    count: usize,
+}
 
 impl ResponseBatch {
     /// Iterates over the responses in their order.
     #[inline]
     pub fn iter_responses(&self) -> impl Iterator<Item = (u64, &[u8])> + Clone {
-        let mut input = &self.0[..];
+        let mut input = &self.buffer[..];
         std::iter::from_fn(move || {
             Some((
                 u64::split_view(&mut input)?,
@@ -39,15 +42,17 @@ pub(crate) fn append_response(
     result: &(impl BorshSerialize + ?Sized),
 ) -> bool {
     match outputs.last() {
-        Some(Output::Responses(batch)) if batch.0.len() + MIN_ROOM_BYTES <= CAPACITY_BYTES => {}
+        Some(Output::Responses(batch)) if batch.buffer.len() + MIN_ROOM_BYTES <= CAPACITY_BYTES => {
+        }
         Some(Output::Responses(_) | Output::Response { .. }) => {
-            outputs.push(Output::Responses(ResponseBatch(Vec::with_capacity(
-                CAPACITY_BYTES,
-            ))));
+            outputs.push(Output::Responses(ResponseBatch {
+                buffer: Vec::with_capacity(CAPACITY_BYTES),
+                count: 0,
+            }));
         }
         _ => return false,
     }
-    let Some(Output::Responses(ResponseBatch(buffer))) = outputs.last_mut() else {
+    let Some(Output::Responses(ResponseBatch { buffer, count })) = outputs.last_mut() else {
         unreachable!("the last output is a batch");
     };
     let mut header = [0; HEADER_BYTES];
@@ -58,6 +63,7 @@ pub(crate) fn append_response(
     let length = buffer.len() - start;
     if length <= MAX_RESPONSE_BYTES {
         buffer[start - 4..start].copy_from_slice(&(length as u32).to_le_bytes());
+        *count += 1;
     } else {
         let earlier = buffer[..start - HEADER_BYTES].to_vec();
         let result = Ok(Bytes::from(std::mem::replace(buffer, earlier)).slice(start..));
@@ -67,6 +73,15 @@ pub(crate) fn append_response(
 }
 
 impl Output {
+    /// Returns the number of outputs that this one stands for: 1, or the responses of a batch.
+    #[inline]
+    pub fn count_items(&self) -> usize {
+        match self {
+            Self::Responses(batch) => batch.count,
+            _ => 1,
+        }
+    }
+
     /// Iterates over this output, or over an [`Output::Response`] for each response of a batch.
     pub fn split_responses(self) -> impl Iterator<Item = Self> {
         let outputs = match self {
@@ -113,6 +128,10 @@ mod tests {
                 &vec![token as u8; length]
             ));
         }
+        assert_eq!(
+            outputs.iter().map(Output::count_items).sum::<usize>(),
+            lengths.len()
+        );
         let expected = (0..)
             .zip(lengths)
             .map(|(token, length)| create_response(token, length));

@@ -1,7 +1,7 @@
 //! The interface through which a replicated log drives the role that it stores.
 
 use crate::executor::RoleExecutor;
-use crate::{BatchCounts, Recovery};
+use crate::{BatchCounts, Output, Recovery};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -291,7 +291,8 @@ impl ReplicatedStateMachine {
         if let Some(fragment) = self.host.take_fragment() {
             return fragment;
         }
-        self.batch_counts.output_count += self.host.services.outputs.len() as u64;
+        let outputs = self.host.services.outputs.iter();
+        self.batch_counts.output_count += outputs.map(Output::count_items).sum::<usize>() as u64;
         if !self.host.log.has_changes {
             self.host.seal_outputs();
             return Bytes::new();

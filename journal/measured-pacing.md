@@ -72,3 +72,7 @@ No local counter distinguishes 63 busy groups from a compiler. A table in shared
 
 These were measured earlier, and had been left out of 0.7.0: a batch ends at 256 KiB and a busy leader reads early ([one shard](one-shard.md)); Reno replaces BBR, and no follower is deferred
 between machines ([rounds on arrival](rounds-on-arrival.md)); small calls on Unix sockets stay in the event loop. They are in every row above.
+
+## Separate machines
+
+The question, which one machine cannot answer: each node now reads the load of its own machine, and learns its share from its peers. With few nodes on each machine, does the rule keep the latency of 0.7.0 at 206,000 and 515,000 commits a second, and where does the store saturate?

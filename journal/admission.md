@@ -194,3 +194,23 @@ and parsing that costs nearly as much as serving it. A request behind one with a
 
 A deadline counts from the time at which the socket was seen readable. The time in a socket's buffer before that is unknown, which is one reason to read a flood instead of pausing it.
 Clients do not yet stop sending first attempts to gateways that refuse most of them. That will matter once a request costs a gateway less than about 40 refusals.
+
+### Measured
+
+`bench/measure_degradation.py overload flood`, alternating with 6e7ecaff on a 32-core AMD EPYC virtual machine, three runs each. The 26 nodes share one core under overload, and two beside the flood.
+Their capacity is the median of three seconds, which varies by a third between runs, so some cells exceed 100%.
+
+| Measure | 6e7ecaff | 155afd67 |
+|---|---|---|
+| The worst second after the first, at 1.5 times the capacity | 75, 66, 74% | 149, 40, 77% |
+| At 3 times | 0, 0, 0% | 80, 66, 114% |
+| At 10 times | 0, 0, 0% | 21, 74, 20% |
+| A light client's p99 alone, ms | 25, 33, 32 | 31, 37, 23 |
+| Beside three times the capacity | 66, 60, 62 | **127, 154, 162** |
+| That flood's part of the capacity | 0, 0, 0% | 29, 91, 87% |
+
+**The targets of 80% at ten times the load, and of an undisturbed light client, are missed,** and the light client is slower than when the flood got nothing.
+In one diagnostic run the gateways' turns took 3 to 10 ms instead of 0.2, and they refused up to six requests for each result. The guess is that reading and refusing takes the cores that the leaders share with them,
+and leaves a turn only its least 0.5 ms for starts. Reading light clients first was added for that, and was not measured by itself. The next step is to refuse in the client what its gateways would refuse.
+
+On a busy machine, a client with half of the capacity that starts beside a steady one now gets 1.00 of the rate that it gets when both start together, instead of none.

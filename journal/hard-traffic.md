@@ -13,7 +13,7 @@ read and commit. Every loser tries again at once, so those two requests wait beh
 | Answer all losers of a version together | Not built: the gateways are saturated by the losers' HTTP requests, which that does not reduce |
 | A backoff in the shipped clients | Not built: the loop is the user's, and any HTTP client can write it |
 | Delay the conflicts of a key that has eight in one reply | No change, 0.12. A conflict waits for the sequencer in a batch of its own, so no reply had two |
-| **Delay them once eight commits have lost to one version** | Chosen |
+| **Delay them once eight commits have lost to one version** | 1.21, with 41 conflicts for each commit instead of 815 |
 
 A gateway answers two held conflicts of a key every 2 ms, or more if the last would wait for over 500 ms. The count is by condition, so it needs no clock, and a scenario
 with a few conflicts starts no further procedure. The cost is that a thousand clients that race once for a lock learn of their loss up to half a second later.

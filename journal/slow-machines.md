@@ -51,3 +51,22 @@ A client's probes compare mean latencies. A gateway that pauses for 20 ms in eve
 
 A client leaves a gateway above twice the median's lateness plus 8 ms, so at least half of them keep their traffic. It stays if its probes show that the others are slower still.
 Delay, loss and a saturated gateway remain with the probes and hedges.
+
+## Measured
+
+`bench/measure_degradation.py --rate 40000`, alternating with 6e7ecaff, on 7 cores of a 32-core AMD EPYC virtual machine. All processes of a machine pause for 25 ms in every 100.
+Cells are the median second's p99 in ms before the pauses, and from 2 s after they begin, in three runs. No commit failed.
+
+| Paused | 6e7ecaff | 155afd67 | Transfers | The remedy that acts |
+|---|---|---|---|---|
+| A shard's leader | 20 → 44; 21 → 40; 17 → 40 | 13 → 16; 15 → 15; 13 → 15 | 1, and none before | The leader's timer lateness |
+| The sequencer's leader | 20 → 39; 19 → 37; 19 → 38 | 14 → 15; 14 → 13; 13 → 14 | 1 | The same |
+| A gateway | 17 → 15; 19 → 16; 18 → 18 | 13 → 15; 14 → 13; 14 → 14 | 0 | None shows: the probes already detect pauses of this length |
+| A third of each kind | 16 → 46; 20 → 55; 19 → 54 | 13 → 16; 14 → 13; 15 → 15 | 3 | Both |
+
+The healthy p99 differs for other changes. The gateway's report has a gain only in the simulation, with pauses of 20 ms beside a latency of 8 to 36: without it the p99 is over 1.3 times the healthy one, and with it 1.00 times.
+`status` named the machine in each case with one, and two or three of the four in the last; it named no healthy one. The cause of those omissions was not examined. A witness runs no probe.
+
+With a delay of 12 ms each way at a leader from its election, the p50 of a put is 13 ms instead of 125. With 10% of a follower's inbound packets lost, no leader moved in 48 s. Each is one run.
+
+Not measured: the peak rate, separate machines, steal, throttling, a lossy leader on real sockets, and a processor that is slow without any pause, which no metric detects.

@@ -185,6 +185,8 @@ def offer_load(fleet: Fleet, workload: str) -> Iterator[None]:
             fleet.steps.clear()
             with fleet.time_step("no operation"):
                 time.sleep(10)
+            if generator.poll() is not None:
+                raise RuntimeError("the load generator has ended; raise --preload-seconds")
             yield
             report = json.loads(generator.communicate()[0])
         finally:
@@ -357,7 +359,7 @@ def main() -> None:
         "gateways": 4,
         "storage-nodes": 12,
     }
-    load = {"rate": 2000, "duration": 400, "key-count": 100_000, "preload-seconds": 10}
+    load = {"rate": 2000, "duration": 400, "key-count": 100_000, "preload-seconds": 20}
     for name, default in (counts | load).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()

@@ -198,6 +198,11 @@ fn restart_down_and_up_act_on_all_machines() {
                 .values()
                 .all(|pid| !pids.contains(pid))
         );
+        kill_after_line(
+            fleet.operator.create_pavane_command(&["restart"]),
+            "Restarted",
+        );
+        fleet.operator.run_pavane(&["restart"]);
         let output = fleet.operator.run_pavane(&["restart", "shard-0-0"]);
         assert_eq!(output.matches("Restarted").count(), 1, "{output}");
     });

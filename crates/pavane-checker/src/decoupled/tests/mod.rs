@@ -123,18 +123,16 @@ fn shared_message_without_an_effect_is_no_step() {
     assert_eq!(compare_protocols([11_460, 15_500].into_iter()), 2);
 }
 
-#[test]
-#[ignore = "takes minutes; run with --release"]
-fn ten_thousand_random_protocols_match_the_reference() {
-    const SEEDS: Range<u64> = 200..16_200;
-    const THREAD_COUNT: usize = 8;
+/// Requires that `compare_seeds`, on several threads, compares at least 10,000 protocols of `seeds`.
+fn run_campaign(seeds: Range<u64>, compare_seeds: fn(Vec<u64>) -> usize) {
+    const THREAD_COUNT: u64 = 8;
     let compared_count: usize = std::thread::scope(|scope| {
         let spawn = |index| {
-            scope.spawn(move || {
-                compare_protocols(SEEDS.filter(|seed| (seed / 2) as usize % THREAD_COUNT == index))
-            })
+            let seeds = (seeds.clone()).filter(|seed| seed / 2 % THREAD_COUNT == index);
+            let seeds = seeds.collect();
+            scope.spawn(move || compare_seeds(seeds))
         };
-        let threads: Vec<_> = (0..THREAD_COUNT).map(spawn).collect();
+        let threads = Vec::from_iter((0..THREAD_COUNT).map(spawn));
         threads
             .into_iter()
             .map(|thread| thread.join().expect("the protocols match"))
@@ -145,6 +143,12 @@ fn ten_thousand_random_protocols_match_the_reference() {
         compared_count >= 10_000,
         "only {compared_count} protocols were small enough"
     );
+}
+
+#[test]
+#[ignore = "takes minutes; run with --release"]
+fn ten_thousand_random_protocols_match_the_reference() {
+    run_campaign(200..16_200, |seeds| compare_protocols(seeds.into_iter()));
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 mod protocol;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use super::super::differential::Reference;
@@ -79,22 +78,7 @@ fn compiled_protocols_match_the_reference() {
 #[test]
 #[ignore = "takes minutes; run with --release"]
 fn ten_thousand_random_compiled_protocols_match_the_reference() {
-    const SEEDS: Range<u64> = 120..11_500;
-    const THREAD_COUNT: usize = 4;
-    let compared_count: usize = std::thread::scope(|scope| {
-        let spawn =
-            |index| scope.spawn(move || compare_protocols(SEEDS.skip(index).step_by(THREAD_COUNT)));
-        let threads = Vec::from_iter((0..THREAD_COUNT).map(spawn));
-        threads
-            .into_iter()
-            .map(|thread| thread.join().expect("the protocols match"))
-            .sum()
-    });
-    println!("compared {compared_count} protocols");
-    assert!(
-        compared_count >= 10_000,
-        "only {compared_count} protocols were small enough"
-    );
+    super::run_campaign(120..11_500, |seeds| compare_protocols(seeds.into_iter()));
 }
 
 #[test]

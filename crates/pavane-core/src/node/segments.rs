@@ -72,6 +72,7 @@ impl CheckedNode {
             port.has_batch(),
             port.is_running(),
             port.is_paused(),
+            port.spans_machines(),
         ];
         let limits = (
             port.get_catch_up_limit(),

@@ -33,12 +33,14 @@ Before `separate-leaders`, inert failovers and `indexed-symmetry` were added, no
 
 With default flags, the checker finds five of the seven safety mutations at 14 nodes within 3 s, and a sixth in 21 s. It does not find the seventh in 120 s: the scenario that catches it has five requests, and this one has three.
 
-With its progress check, a scenario of this size stays incomplete, and the report names the bounds that pass. The safety search is then repeated within a tenth of the time limit, which can understate it:
-at a limit of 100 s, Viewstamped Replication got "at most 1 of each budget", although decoupled search had already ended its main search with all of them.
+With its progress check, a scenario of this size stays incomplete, and the report names the bounds that pass. Unchanged, with 4 threads and 3 GiB, Viewstamped Replication ends after 10 minutes with
+`safety: complete at 14 nodes, 2 clients, and all budgets`. That safety search is a repetition within a tenth of the time limit, so it can understate: at a limit of 100 s it got "at most 1 of each budget",
+although decoupled search had already ended its main search with all of them.
 
 ## Tests of soundness
 
-The reduced search and the oracle agree on 11,122 random protocols on real nodes. The comparison detects each planted defect of a reduction.
+The reduced search and the oracle agree on 11,122 random protocols on real nodes. The comparison detects each planted defect of a reduction. Its protocols are one family, and it missed two real defects that a review then found:
+an inert step that ended a frame with a `Responder`, and a flag that the key of the memo lacked.
 
 `protocols/replicated-log/tests/contract.rs` checks the contract of `run_unreplicated` at three replicas, with two requests and up to two elections, or a recovery. The oracle lists the outcomes without the log, and the log must add none.
 It caught all three mutations that were tried: `read-without-a-majority-round`, `small-commit-quorum` and `vote-for-any-log`. Longer runs rest on the log's own scenarios.

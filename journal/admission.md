@@ -170,6 +170,7 @@ What failed in the simulation (`cargo test -p pavane-runtime --lib admission -- 
 |---|---|---|
 | The unloaded latency rises only at the least window | A service that slowed to 400 ms stayed near that window, and refused 83% | A latency that a smaller window does not lower is the new base |
 | A window that stays during a stall | 20,000 requests that waited for a later one never started, in a test of real processes | From one second on it grows with a time constant of 1 s |
+| Any standing queue that does not shrink sheds | On a starved machine, a test's single burst of 5,000 requests was refused | Only one that still has arrivals, and is long or has expiries |
 | The newest first only after `max_queue_delay` | With timeouts of 100 ms, 84% of the capacity: requests started just before their deadlines | Also after a quarter of the timeout |
 
 ### Light clients

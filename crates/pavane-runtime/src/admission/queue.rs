@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | Short | | Oldest first | Requests that would miss their deadline |
 //! | Standing | Its oldest request has waited for `max_delay`, or a quarter of its timeout | Newest first | The same |
-//! | Shedding | It stands, and has not shrunk within `CHECK_FACTOR` times `max_delay` | Either | Also those older than that, and arrivals that would wait for an update |
+//! | Shedding | It stands, is long or has expiries, and has had arrivals without shrinking for `CHECK_FACTOR` times `max_delay` | Either | Also those older than that, and arrivals that would wait for an update |
 //!
 //! Those times count only while requests complete, so the backlog of a stall drains without a refusal.
 //! Serving the newest first is adaptive LIFO (Maurer, "Fail at Scale", 2015).
@@ -20,6 +20,8 @@ use super::{QUANTUM_COST, TIMEOUT_DIVISOR, UPDATE_INTERVAL, compute_cost};
 const CHECK_FACTOR: u32 = 2;
 /// It must lose this fraction of its cost, at which it drains within 15 s.
 const MIN_SHRINK_DIVISOR: u64 = 32;
+/// A shorter queue is a burst, unless its requests expire. It costs little to keep, since the newest start first.
+const MIN_SHED_COST: u64 = 16 << 10;
 /// A rare procedure overtakes a queue whose oldest request has waited for `max_delay` divided by this.
 const DELAYED_DIVISOR: u32 = 8;
 
@@ -65,6 +67,8 @@ pub(super) struct RequestQueue<T> {
     /// While it sheds: the time of the last update that followed a refusal.
     refusal_time: Option<Duration>,
     has_refused: bool,
+    /// The `progress_time` of the last request that was queued.
+    push_time: Duration,
 }
 
 impl<T: Copy> RequestQueue<T> {
@@ -77,6 +81,7 @@ impl<T: Copy> RequestQueue<T> {
             check: None,
             refusal_time: None,
             has_refused: false,
+            push_time: Duration::ZERO,
         }
     }
 
@@ -116,6 +121,7 @@ impl<T: Copy> RequestQueue<T> {
             byte_count: payload.len(),
             progress_time,
         });
+        self.push_time = progress_time;
         self.payloads.extend_from_slice(payload);
         self.cost += compute_cost(payload.len());
         payload.len() + size_of::<Entry<T>>()
@@ -167,10 +173,12 @@ impl<T: Copy> RequestQueue<T> {
         }
         // A queue whose oldest requests have just expired stands too.
         let is_standing = self.is_standing(progress_time) || has_refused;
+        let is_excessive = (self.cost >= MIN_SHED_COST || has_refused)
+            && progress_time < self.push_time + self.max_delay;
         self.check = match self.check {
             _ if !is_standing || self.is_shedding() => None,
             Some((time, _)) if progress_time < time + self.max_delay * CHECK_FACTOR => self.check,
-            Some((_, cost)) if self.cost >= cost - cost / MIN_SHRINK_DIVISOR => {
+            Some((_, cost)) if is_excessive && self.cost >= cost - cost / MIN_SHRINK_DIVISOR => {
                 self.refusal_time = Some(progress_time);
                 None
             }

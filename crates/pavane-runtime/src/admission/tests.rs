@@ -313,6 +313,20 @@ fn backlog_of_a_stall_drains_without_a_refusal_behind_the_new_requests() {
 }
 
 #[test]
+fn burst_at_a_slow_service_is_not_refused() {
+    for (step_count, rate) in [(1, 100_000), (3000, 5)] {
+        let mut simulation = Simulation::new(1);
+        simulation.capacity = 1;
+        let first_outcomes = simulation.run_steps(step_count, &[Open(rate)]);
+        let outcomes = simulation.run_steps(5000, &[Open(0)]);
+        assert_eq!(
+            count_refusals(&first_outcomes) + count_refusals(&outcomes),
+            0
+        );
+    }
+}
+
+#[test]
 fn queued_request_never_starts_after_its_deadline() {
     let mut simulation = Simulation::new(1);
     simulation.timeout = Duration::from_millis(500);

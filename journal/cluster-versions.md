@@ -78,6 +78,15 @@ That node then exits with the old build, and serves with the new one. Release bu
 
 A group of three replicas with one absent has no majority while another restarts, so its rollout waits until that replica is replaced.
 
+The goal was no measurable cost on the commit path. It is missed by about 1% of the instructions, which Callgrind counted for the store without marks, in release builds of each commit and its parent.
+
+| Commit | Example | Instructions |
+|---|---|---|
+| f4d3178c, marks and versions | `request_cost mixed replicated` | The gateway +1.0%, the shards +1.1%, the sequencer −0.2%. `run_round` and `visit_durable` grew most |
+| fe0b7020, finalization and the age of instances | `shard_cost 20000 400 40000` | +0.05% in all |
+
+The cost of a build with marks was not measured. Until its finalization, a role with restricted fields visits all durable fields after each step.
+
 ## Not built: a check of two builds
 
 The declaration of compatible builds is still the author's claim, and the checker runs only the latest version of one build. The plan has three steps.

@@ -61,7 +61,7 @@ start, and a restart counts only then. The count must have no other reader, so t
 
 ## `step-memo`
 
-A step is a function of the node's header, its input, the roles that it accesses, and what a shared borrow of the port returns. The node reports the roles that had an input, and the replicated role if it was borrowed
+A step is a function of the node's header, its input, the roles that it accesses, what a shared borrow of the port returns, and, under `unused-nonces`, whether any role has started an instance. The node reports the roles that had an input, and the replicated role if it was borrowed
 mutably. The *view* of the port has the result of each getter, which a test enforces. Any step also tests that it has not changed the indexed conditions of other roles, so a step of the replicated role
 depends on each role with such a condition that reads the port. A restart is a function of the header and the disk, apart from its crash points.
 
@@ -268,6 +268,7 @@ So the step is omitted, and only its coverage is recorded. The simulation fails 
 | Holds a permit or a key, or calls with a key | Not inert |
 | Counts toward the `limit` of a timer or condition | Not inert |
 | Counts toward the `limit` of a request | Assumed not to matter. The first `Overloaded` refusal starts the search again without that |
+| Holds a `Responder`, whose request cannot expire meanwhile | Not inert while the node has a deferred request |
 | Takes a message that would start its part again | Not inert if the part can start by a message |
 | Has a request that a crash ends | Not inert if a monitor reads that request |
 | Counts toward `frame_limit`, or is on an old disk, in a channel or on a log | The reduction is off |
@@ -280,7 +281,8 @@ A deposed leader sends nothing. A message that it takes could have stayed undeli
 nodes have the same executions if each deposed leader stops at once, and the search does that. It records their first states.
 
 Afterwards, each of those states takes every sequence of its own actions within their budgets, and of all messages that the search has interned for its node. The search renames the members that the setup has not
-distinguished, so the messages are closed under those renamings. A sequence has at most one message for each receive of each instance, as every execution has. That includes all real runs of a deposed leader. If none
+distinguished, so the messages are closed under those renamings. A sequence has at most one message for each receive of each instance, as every execution has. An instance that a request has started has one number at every origin. A member
+of a group numbers the names that it binds itself, so the origin counts if any part of its kind starts by a message. That includes all real runs of a deposed leader. If none
 fails or reaches a new `sometimes` property, the pass stands. Otherwise, or after too many steps, the search runs again with the deposed leaders in its states, so no false violation is reported.
 
 ### Spent budgets

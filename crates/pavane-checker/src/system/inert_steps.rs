@@ -24,6 +24,8 @@ struct Process {
     frames: BTreeMap<FrameId, Frame>,
     /// Each frame whose timeout a new leader expires, with the node of that leader.
     awaited_leaders: Vec<(FrameId, usize)>,
+    /// Such a request can expire, which frees its slot and its permits, only after the frame with its responder has ended.
+    has_deferred_request: bool,
 }
 
 struct Frame {
@@ -125,7 +127,8 @@ impl SystemMachine {
         // A frame that remains could wait for one of its instance that has ended.
         let is_unobserved = |(&id, frame): (&FrameId, &Frame)| {
             target.frames.contains_key(&id)
-                || !self.is_end_observed(frame, features)
+                || !source.has_deferred_request
+                    && !self.is_end_observed(frame, features)
                     && (target.frames.keys())
                         .all(|&other| get_instance_id(other) != get_instance_id(id))
         };
@@ -227,6 +230,7 @@ impl SystemMachine {
                 fields: content.shared,
                 frames,
                 awaited_leaders,
+                has_deferred_request: node.has_deferred_request(),
             })
         })
     }

@@ -1,6 +1,6 @@
 //! What decoupled search needs to check deposed leaders apart from the other nodes.
 
-use pavane_core::{TriggerKind, encode};
+use pavane_core::{Member, TriggerKind, encode};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::SystemMachine;
@@ -81,14 +81,25 @@ impl SystemMachine {
             })
     }
 
+    /// Whether `origin` can run a name that another one has bound. As the member of a group, it gives each name that
+    /// it binds an id from its own counter, so only the origin distinguishes those of two members.
+    fn can_be_group_member(&self, origin: Member) -> bool {
+        origin.get_node_index().is_none_or(|index| {
+            let programs = self.plan.get_group(index).0.programs.iter();
+            let mut parts = programs.flat_map(|program| program.list_all_parts());
+            parts.any(|part| part.create.is_some())
+        })
+    }
+
     /// See [`Machine::identify_delivery`](crate::machine::Machine::identify_delivery).
     pub(super) fn compute_delivery_key(&self, bytes: &[u8]) -> Option<u128> {
         let key = match Envelope::decode_message(bytes) {
             Envelope::Message { message, .. } => {
                 let ((part, point), header) = (self.find_point(&message)?, &message.header);
                 // The number of a request identifies its instance, at whichever node it starts.
-                let is_numbered =
-                    self.has_request_ids() && self.has_request_roots(get_procedure_key(part), &[]);
+                let is_numbered = self.has_request_ids()
+                    && !self.can_be_group_member(header.frame.origin)
+                    && self.has_request_roots(get_procedure_key(part), &[]);
                 let origin = (!is_numbered).then_some((header.frame.origin, header.frame.nonce));
                 let sender = point.is_gather.then_some(header.sender);
                 let receive = (header.part, header.point, &header.iteration, sender);

@@ -50,7 +50,7 @@ enum InputKey {
 
 /// What the inspection of a state records.
 struct StateKeys {
-    /// The node, its header, and the view of its port.
+    /// The node, its header, the view of its port, and whether its nonce is in the id of an instance.
     shared_hash: u128,
     /// The same, with only the count of restarts from the header.
     view_hash: u128,
@@ -226,6 +226,8 @@ impl SystemMachine {
         }
         let restart_count = StateHeader::split_state(state).0.restart_count;
         let view_hash = hash_state(index, &encode(&(view, port_readers, restart_count)));
+        // A step records the use of the nonce in the header only if no role has started an instance.
+        let has_instance = self.can_keep_nonce(index) && node.has_started_instance();
         let can_restart = !self.plan.get_group(index).1.has_failovers;
         let (mut disk_hash, mut identities) = (None, Vec::new());
         let compute_key = |action: &NodeAction| match action {
@@ -253,7 +255,7 @@ impl SystemMachine {
         let header_hash = hash_state(index, header);
         let keys = StateKeys {
             action_keys: actions.iter().map(compute_key).collect(),
-            shared_hash: combine_hashes([header_hash, view_hash]),
+            shared_hash: combine_hashes([header_hash, view_hash, has_instance.into()]),
             view_hash,
             restart_hash: combine_hashes([header_hash, node.has_started_instance().into()]),
             segment_lengths: lengths.clone(),

@@ -32,6 +32,7 @@ mod permanent_failures;
 mod progress;
 mod progress_deadline;
 mod reclamation;
+mod reduction_conditions;
 mod renamings;
 mod renewed_waits;
 mod replaced_processes;

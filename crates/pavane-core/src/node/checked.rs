@@ -227,6 +227,11 @@ impl CheckedNode {
         self.list_hosts().any(|host| host.has_started_instance())
     }
 
+    /// Whether a request counts toward its `limit` after `defer`.
+    pub fn has_deferred_request(&self) -> bool {
+        (self.list_hosts()).any(|host| !host.services.deferred.is_empty())
+    }
+
     /// Sets the number of the next instance of the procedure at `request_index` in [`Node::list_requests`], and
     /// returns the previous one.
     pub fn replace_instance_number(&mut self, request_index: usize, number: u64) -> u64 {

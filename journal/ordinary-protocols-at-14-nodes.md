@@ -39,8 +39,8 @@ although decoupled search had already ended its main search with all of them.
 
 ## Tests of soundness
 
-The reduced search and the oracle agree on 11,122 random protocols on real nodes. The comparison detects each planted defect of a reduction. Its protocols are one family, and it missed two real defects that a review then found:
-an inert step that ended a frame with a `Responder`, and a flag that the key of the memo lacked.
+The reduced search and the oracle agree on 11,122 random protocols on real nodes. The comparison detects each planted defect of a reduction. Its protocols are one family, and it missed three real defects that a review then found:
+an inert step that ended a frame with a `Responder`, separate leaders whose group members bind a name, and a flag that the key of the memo lacked.
 
 `protocols/replicated-log/tests/contract.rs` checks the contract of `run_unreplicated` at three replicas, with two requests and up to two elections, or a recovery. The oracle lists the outcomes without the log, and the log must add none.
 It caught all three mutations that were tried: `read-without-a-majority-round`, `small-commit-quorum` and `vote-for-any-log`. Longer runs rest on the log's own scenarios.

@@ -59,6 +59,16 @@ pub(super) struct Metrics {
 }
 
 impl Metrics {
+    /// No value is slower than these.
+    pub const UNKNOWN: Self = Self {
+        round_trip_us: u32::MAX,
+        sync_us: u32::MAX,
+        timer_lateness_us: u32::MAX,
+        steal_permille: u32::MAX,
+        contention_permille: u32::MAX,
+        loss_permille: u32::MAX,
+    };
+
     fn list_values(&self) -> [u32; RULES.len()] {
         [
             self.round_trip_us,

@@ -14,6 +14,8 @@ use pavane::{Gauge, Gauges};
 const SLOW_PROBE_COUNT: u32 = 4;
 /// The time between a follower's probes while its leader is healthy.
 const FOLLOWER_PROBE_TICKS: u32 = 16;
+/// A new process lacks samples for this long, and those count as zero. Its timer lateness needs about 10 ticks.
+const WARM_UP_TICKS: u32 = FOLLOWER_PROBE_TICKS;
 /// The time between the probes of an idle group, each of which wakes all of its processes.
 const IDLE_PROBE_TICKS: u32 = 8;
 /// A group is idle after this time without an entry, and with fewer than [`IDLE_OUTPUT_COUNT`] outputs in a tick.
@@ -246,6 +248,9 @@ impl Leader {
             let latest_us = health.round_trips.get_latest().unwrap_or(0);
             metrics.round_trip_us = metrics.round_trip_us.max(latest_us);
             peaks.round_trip_us = peaks.round_trip_us.max(latest_us);
+            if health.role_ticks < WARM_UP_TICKS {
+                peaks = Metrics::UNKNOWN;
+            }
         }
         health.ticks_until_probe = FOLLOWER_PROBE_TICKS;
         Some(HealthReport {

@@ -242,6 +242,23 @@ fn queues_behind_the_leaders_own_load_cause_no_transfer() {
 }
 
 #[test]
+fn restarted_follower_takes_no_leadership_from_an_equal_machine() {
+    // The delays after which a new process first measures the pressure, and the lateness.
+    for (slowdown, delay_ms) in [(Disk, 0), (Contention, 250), (Lateness, 1250)] {
+        let mut cluster = start_ranked_group(3);
+        for index in [2, 1, 0] {
+            apply_slowdown(&mut cluster, index, slowdown);
+            run_load(&mut cluster, 3 * SECOND);
+        }
+        cluster.restart_node(1);
+        run_load(&mut cluster, delay_ms * TICK);
+        apply_slowdown(&mut cluster, 1, slowdown);
+        run_load(&mut cluster, 5 * SECOND);
+        assert_eq!(cluster.find_leader(), Some((1, 0)), "{slowdown:?}");
+    }
+}
+
+#[test]
 fn loaded_leader_does_not_move_for_balance() {
     let mut cluster = start_ranked_group(3);
     crash_process(&mut cluster, 0);

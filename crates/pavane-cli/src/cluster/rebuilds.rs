@@ -15,16 +15,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The state of one replica's catch-up and rebuild.
 struct Progress {
-    /// The least `log_lag_entries` so far. A follower that copies more slowly than its leader appends makes no progress.
+    /// The least `log_lag_entries` so far.
     lag_entries: u64,
+    last_index: u64,
+    /// The end of the leader's log at that lag. Old entries can be far larger than new ones, so the lag may grow until
+    /// the follower has copied them. Beyond this index, one that copies more slowly than its leader appends makes no progress.
+    target_index: u64,
     rebuild_index: Option<u64>,
     update_time: Instant,
 }
 
 impl Progress {
     fn new(report: &NodeReport) -> Self {
+        let [lag_entries, last_index] = ["log_lag_entries", "log_last_index"]
+            .map(|name| report.gauges.get(name).copied().unwrap_or(0));
         Self {
-            lag_entries: report.gauges.get("log_lag_entries").copied().unwrap_or(0),
+            lag_entries,
+            last_index,
+            target_index: last_index + lag_entries,
             rebuild_index: report.get_rebuild_index(),
             update_time: Instant::now(),
         }
@@ -41,6 +49,8 @@ impl Progress {
         };
         if has_advanced {
             *self = current;
+        } else if self.last_index < current.last_index.min(self.target_index) {
+            (self.last_index, self.update_time) = (current.last_index, current.update_time);
         }
     }
 }
@@ -115,4 +125,36 @@ pub fn wait_for_rebuilds(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::status::tests::create_reports;
+    use super::*;
+
+    #[test]
+    fn growing_lag_is_progress_only_until_the_first_missing_entries_are_copied() {
+        let create_report = |last_index, lag_entries| {
+            let mut report = create_reports().remove(0);
+            report.problem = Some("catching up: it votes".to_owned());
+            (report.gauges).insert("log_last_index".to_owned(), last_index);
+            (report.gauges).insert("log_lag_entries".to_owned(), lag_entries);
+            report
+        };
+        let mut progress = Progress::new(&create_report(0, 100));
+        let unchanged_time = Instant::now() + Duration::from_secs(3600);
+        let steps = [
+            (50, 300, true),
+            (50, 400, false),
+            (100, 500, true),
+            (150, 700, false),
+            (900, 99, true),
+        ];
+        for (last_index, lag_entries, expected) in steps {
+            progress.update_time = unchanged_time;
+            progress.record_report(&create_report(last_index, lag_entries));
+            let has_advanced = progress.update_time != unchanged_time;
+            assert_eq!(has_advanced, expected, "at index {last_index}");
+        }
+    }
 }

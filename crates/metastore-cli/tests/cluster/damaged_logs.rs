@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use metastore_api::{Write, read_log};
@@ -273,6 +273,77 @@ async fn down_fails_and_leaves_a_stalled_rewrite_of_the_only_copy_running() {
         ["shard-0-0"]
     );
     verify_stalled_stop(&cluster, &stall_path, 0, 0, &keys).await;
+}
+
+#[tokio::test]
+async fn down_fails_if_a_sync_of_the_rewrite_fails_at_any_log_level() {
+    let (cluster, stall_path) = start_only_copies(1, &[]).await;
+    cluster.run_pavane(&["kill", "shard-0-0"]);
+    let mut command = cluster.create_pavane_command(&["start", "shard-0-0"]);
+    command
+        .env(
+            "LD_PRELOAD",
+            cluster.get_directory().join("hanging_sync.so"),
+        )
+        .env("HANGING_SYNC", &stall_path)
+        .env("PAVANE_LOG", "error");
+    expect_success(command.output().unwrap());
+    commit_value(&cluster.create_client(), 0).await;
+    fs::create_dir(&stall_path).unwrap();
+    damage_value(&cluster, "shard-0-0", 0);
+
+    let mut command = cluster.create_pavane_command(&["down"]);
+    let mut down = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = (BufReader::new(down.stderr.take().unwrap()).lines()).map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("replaces damaged records")));
+    fs::create_dir(stall_path.join("failing")).unwrap();
+    wait_until(|| {
+        _ = fs::remove_dir(stall_path.join("waiting"));
+        down.try_wait().unwrap().is_some()
+    });
+    let errors = Vec::from_iter(lines).join("\n");
+    assert!(errors.contains("`shard-0-0` has lost data"), "{errors}");
+    assert!(!down.wait().unwrap().success());
+}
+
+/// A tmpfs, which is detached on drop.
+struct TemporaryMount(PathBuf);
+
+impl TemporaryMount {
+    fn create(path: PathBuf) -> Self {
+        fs::create_dir(&path).unwrap();
+        let mut command = Command::new("mount");
+        command.args(["-t", "tmpfs", "-o", "size=512m,mode=700", "tmpfs"]);
+        expect_success(command.arg(&path).output().unwrap());
+        Self(path)
+    }
+}
+
+impl Drop for TemporaryMount {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).output();
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn stop_waits_for_the_disk_space_that_a_rewrite_needs_as_root() {
+    let topology = "group = [{ kind = 'shard', replicas = 1 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }]";
+    let cluster = Cluster::create_empty();
+    let mount = TemporaryMount::create(cluster.get_directory().join("nodes"));
+    cluster.apply_topology(topology.parse().unwrap());
+    commit_value(&cluster.create_client(), 80).await;
+    let mut filler = File::create(mount.0.join("filler")).unwrap();
+    std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+    damage_value(&cluster, "shard-0-0", 80);
+
+    let output = (cluster.create_pavane_command(&["down", "--timeout", "1"])).output();
+    assert_failure(output.unwrap(), "node `shard-0-0` is left running");
+    filler.set_len(0).unwrap();
+    cluster.run_pavane(&["down"]);
+    cluster.run_pavane(&["up"]);
+    verify_damaged_value(&cluster).await;
+    cluster.run_pavane(&["down"]);
 }
 
 #[tokio::test]

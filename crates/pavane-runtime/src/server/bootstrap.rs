@@ -18,7 +18,7 @@ impl Server {
         loop {
             let result = self.run_until_stopped();
             self.report_held_events();
-            result?;
+            result.inspect_err(|error| self.log_failed_rewrite(error))?;
             let (grant, is_log_replaced) = (self.grant, self.is_log_replacement_due());
             if grant.is_none() && !is_log_replaced {
                 return Ok(self);

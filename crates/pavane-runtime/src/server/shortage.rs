@@ -127,6 +127,11 @@ impl ShortageMonitor {
 }
 
 impl Server {
+    pub(super) fn has_disk_shortage(&self) -> bool {
+        (self.shortage_monitor.as_ref())
+            .is_some_and(|monitor| monitor.own_shortage.disk != ShortageLevel::None)
+    }
+
     /// Measures this node if that is due, and passes the shortage of its group to its roles.
     pub(super) fn update_shortage(&mut self) {
         let Some(monitor) = &mut self.shortage_monitor else {

@@ -21,7 +21,7 @@ Every pass prints `never started:` with each request, timer and condition of whi
 |---|---|
 | Refuse the pass, and keep the default of 0 | Every user would first get an error, where the default now finds the violation |
 | One start that all timers share, as the default | A timer that only another one arms would never start. It is `limit_other_starts(1)`, whose cost is linear in the timers |
-| Fail for a request that no client sends, or a guard that never holds | No default hides those: the scenario's workload states the first, and the search has proved the second. The report names them |
+| Fail for a request that no client sends, or a guard that never holds | The scenario's workload states the first. The report names both, but [a default can hide the second](#open) |
 
 ## The shipped scenarios
 
@@ -56,3 +56,20 @@ These were not changed:
 **Tests.** `parity/default_budgets.rs`. The checker's other tests state the former defaults in `check_with`, so that none finds its violation through a new budget.
 
 **Cost.** A scenario with timers or timeouts that it does not name has more states, and can now fail or be incomplete. Each such timer takes one of the 16 budgets.
+
+## Open
+
+A model that wrote none of the code tested the defaults. One start is enough only for a timer that does its harm at once, on one node.
+
+| Passes without a stated omission | The report |
+|---|---|
+| A timer erases the data of each of two servers, and the invariant needs one copy. All nodes share its start | Names nothing |
+| A timer's guard or a condition holds only after the second start of another timer, or the second timeout | `never started:`, and the exit code 0 |
+
+So the search has not proved that such a guard never holds. `no_default_budget_hides_a_timer_that_runs_on_each_node` and `no_default_budget_hides_a_whole_procedure` are expected to fail.
+
+A fix needs three parts:
+
+1. Each node gets its own default start of a timer.
+2. A timer or condition that never starts makes the scenario vacuous, unless `limit_starts(name, 0)`, `omit_procedure`, `omit_timers_in` or `allow_unexercised` covers it. The shipped scenarios must then name their conditions.
+3. The result line names each default budget that has cut off a step, which only `--verbose` shows today.

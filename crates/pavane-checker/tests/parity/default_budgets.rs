@@ -12,9 +12,11 @@ const DELAY: Duration = Duration::from_secs(1);
 choreography! {
     protocol Erasing;
 
-    role Server {
+    role Server[] {
         is_erased: bool,
         erase_timer: Timer,
+        tick_count: u8,
+        parameter first_erasing_tick: u8 = 1,
         parameter is_scheduling: bool = false,
     }
     role Backup {}
@@ -23,7 +25,10 @@ choreography! {
     node backup { Backup }
 
     on timer schedule_erasure at server: Server every (DELAY) when (self.is_scheduling) {
-        server.{ self.erase_timer.set(DELAY, context); }
+        server.{ self.tick_count += 1; }
+        if server.(self.tick_count >= self.first_erasing_tick) {
+            server.{ self.erase_timer.set(DELAY, context); }
+        }
     }
 
     on timer erase at server: Server from self.erase_timer {
@@ -99,4 +104,39 @@ fn a_timeout_fires_unless_the_scenario_omits_it() {
     assert_pass_without(&scenario.clone().limit_timeouts(0), timer_names);
     assert_pass_without(&scenario.clone().limit_other_timeouts(0), timer_names);
     assert_pass_without(&scenario.omit_timers_in("Erasing"), timer_names);
+}
+
+/// An open bug: journal/bugs/unstarted-timer-passes.md.
+#[test]
+#[should_panic(expected = "passes without a stated omission")]
+fn no_default_budget_hides_a_timer_that_runs_on_each_node() {
+    let scenario = Scenario::new("two-servers")
+        .add_nodes(nodes::server(), 2)
+        .add_nodes(nodes::backup(), 1)
+        .set_parameter("is_scheduling", true)
+        .add_global_invariant(
+            "a server has the data",
+            |node| node.get_role::<Server>().map(|server| server.is_erased),
+            |flags: &[bool]| flags.contains(&false),
+        );
+    assert_erasure_by_default(scenario);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "passes without a stated omission")]
+fn no_default_budget_hides_a_whole_procedure() {
+    let scenario = create_scenario().set_parameter("is_scheduling", true);
+    assert_erasure_by_default(scenario.set_parameter("first_erasing_tick", 2));
+}
+
+/// Requires that `scenario`, which has a violation within four starts of timers, does not pass with the default budgets.
+fn assert_erasure_by_default(scenario: Scenario) {
+    assert_erasure(&scenario.clone().limit_other_starts(4));
+    let report = check_with_defaults(describe_system(), scenario, |_| {}).0;
+    assert_ne!(
+        report.result,
+        Verdict::Passed,
+        "passes without a stated omission: {report}"
+    );
 }

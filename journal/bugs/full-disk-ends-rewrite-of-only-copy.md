@@ -17,5 +17,5 @@ A failed sync exits with another error, and the notice was a warning.
 
 **Tests.** `stop_waits_for_the_disk_space_that_a_rewrite_needs_as_root` and `down_fails_if_a_sync_of_the_rewrite_fails_at_any_log_level` in `crates/metastore-cli/tests/cluster/damaged_logs.rs`.
 
-**What remains.** A failed sync still loses the data. The command misses that if the node's log is off or unwritable, or if the node is killed.
+**What remains.** A failed write or sync still loses the data. An idle node can cause one: it begins the checkpoint with its last measurement of the disk, which may have filled since. The command misses that if the node's log is off or unwritable, or if the node is killed.
 By the code, it also kills a node whose event loop blocks before it sees the signal, since that neither answers nor logs.

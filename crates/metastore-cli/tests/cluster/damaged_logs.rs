@@ -332,9 +332,24 @@ async fn stop_waits_for_the_disk_space_that_a_rewrite_needs_as_root() {
     let cluster = Cluster::create_empty();
     let mount = TemporaryMount::create(cluster.get_directory().join("nodes"));
     cluster.apply_topology(topology.parse().unwrap());
-    commit_value(&cluster.create_client(), 80).await;
+    let client = cluster.create_client();
+    for number in 0..48 {
+        let (key, value) = (number.to_string().into(), Some(create_value(number).into()));
+        (client.commit_writes(Vec::new(), vec![Write { key, value }]))
+            .await
+            .unwrap();
+    }
+    commit_value(&client, 80).await;
     let mut filler = File::create(mount.0.join("filler")).unwrap();
     std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+    // Small writes fit in the free 8 MiB, and the checkpoint of 12 MiB does not.
+    (filler.set_len(filler.metadata().unwrap().len() - (8 << 20))).unwrap();
+    // A node measures its disk only while it writes.
+    let log_path = cluster.get_directory().join("logs/shard-0-0.log");
+    wait_until(|| {
+        _ = (cluster.create_metastore_command(&["put", "small", "1"])).output();
+        (fs::read_to_string(&log_path).unwrap()).contains("that of disk Critical")
+    });
     damage_value(&cluster, "shard-0-0", 80);
 
     let output = (cluster.create_pavane_command(&["down", "--timeout", "1"])).output();

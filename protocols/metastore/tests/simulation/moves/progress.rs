@@ -68,7 +68,15 @@ fn a_move_that_cannot_catch_up_is_cancelled() {
 
 #[test]
 fn two_idle_groups_exchange_shards_at_the_same_time() {
-    let mut cluster = Cluster::start(0, &[("step_weight_limit", 2)]);
+    // With so small a `step_weight_limit`, the default pauses between the chunks would take over 10 s.
+    let parameters = [
+        ("step_weight_limit", pavane_core::ParameterValue::Integer(2)),
+        (
+            "chunk_interval",
+            pavane_core::ParameterValue::Duration(Duration::ZERO),
+        ),
+    ];
+    let mut cluster = Cluster::start_with_values(0, parameters, crate::cluster::SHARD_COUNT, 2);
     let keys = [0, 1].map(|index| crate::find_key("key", index));
     for _ in 0..100 {
         for key in keys.iter().cycle().take(20) {

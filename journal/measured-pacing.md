@@ -55,7 +55,7 @@ The price was 220 µs, a round counted as 40 calls, and `n` followed each node's
 The rule saves up to a fifth of the CPU time, and costs latency at 500,000 a second. The optimum is flat: a factor of four in the price moves the p50 by 14% and the CPU time by 18%.
 
 These runs also give the cost of a round: about 0.9 ms of CPU time in its group on tmpfs, and over 2 ms with five replicas on disk, against 6 to 11 µs for a gateway's call. So a round now counts as 120 calls, and the price is 120 µs.
-That keeps the shards' intervals within a fifth, and shortens the gateways' by half below their maximum. **Those two values and the reports below were not run at full size, and the rule not on separate machines.**
+That keeps the shards' intervals within a fifth, and shortens the gateways' by half below their maximum. **Those two values and the reports below ran at full size only on [separate machines](#separate-machines).**
 
 ## A machine that other programs load
 
@@ -76,3 +76,19 @@ between machines ([rounds on arrival](rounds-on-arrival.md)); small calls on Uni
 ## Separate machines
 
 The question, which one machine cannot answer: each node now reads the load of its own machine, and learns its share from its peers. With few nodes on each machine, does the rule keep the latency of 0.7.0 at 206,000 and 515,000 commits a second, and where does the store saturate?
+
+The layout is that of [the earlier runs](../docs/performance.md#separate-machines): 42 virtual machines with 198 cores, TLS, 1,000 nodes, 16 groups of three full replicas and two witnesses, and 10 million keys. The pause after the preload was 5 s instead of 20.
+6e7ecaff and 2f412007 alternated three times. The latter also had the fix that counts each response of a batch, and has all other changes of the commit path, so the gain is not the pacer's alone.
+Each run offered the three rates in turn, for 12 s each. Cells are medians and ranges. Every answer was verified, and none was wrong.
+
+| Offered | Build | Thousand commits/s | p50, ms | p99, ms | Runs with failed commits | Cores of gateways; shards | Stolen cores |
+|---|---|---|---|---|---|---|---|
+| 206,000 | 6e7ecaff | 205 | 31 (30–41) | 104 (91–109) | 0 | 14.5; 14.0 | 9–10 |
+| | 2f412007 | 205 | 26 (26–27) | 76 (40–91) | 0 | 10.7; 15.6 | 5–11 |
+| 515,000 | 6e7ecaff | 502 (481–502) | 49 (45–51) | 291 (183–702) | 0 | 16.1; 18.1 | 8–12 |
+| | 2f412007 | 508 (508–509) | 32 (31–35) | 113 (85–127) | 0 | 12.7; 19.0 | 7–9 |
+| 900,000 | 6e7ecaff | 595 (581–599) | 388 (295–400) | Infinite | 3 | 14.8; 20.3 | 6–10 |
+| | 2f412007 | 794 (695–813) | 88 (68–176) | 2,210 (673 to infinite) | 1 | 14.1; 23.3 | 6–7 |
+
+The latency is lower at every rate, and the saturated rate is 1.3 times as high. No target for separate machines is met. The lowest p99 at 206,000 is of the run with the least stolen time.
+The shards take more CPU time than before at the same rate. At 900,000 the log's reader lags by 7 to 11 s in both builds. Which node saturates first was not determined, and the wide layout was not run.

@@ -61,7 +61,7 @@ pub fn emit_marked_choreography(seeds: [u64; 2]) -> Option<String> {
     Some(format!("choreography! {{\n{source}}}"))
 }
 
-/// Lists up to `count` disjoint pairs of `seeds` that [`emit_marked_choreography`] merges, and that share a callee
+/// Lists up to `count` disjoint pairs of `seeds` that `emit_marked_choreography` merges, and that share a callee
 /// if any two of the remaining ones do.
 pub fn list_marked_pairs(seeds: impl Iterator<Item = u64>, count: usize) -> Vec<[u64; 2]> {
     let programs = Vec::from_iter(seeds.map(|seed| (seed, split_program(seed).1)));

@@ -21,6 +21,20 @@ shards. A protocol sees who is leaving, and says with one gauge when that group 
 | Generations of assignments | A move carries them, and a group without hashes does not answer alone |
 | Evidence of the sequencer's history | No leaving group becomes a witness |
 
+## Measurements
+
+One run of `bench/measure_fleet.py operations --machines 600 --zones 5 --groups 64 --gateways 10 --storage-nodes 400` on 32 cores, with `resizing` and `balancing` beside it from its third minute, just before ab39337d.
+The idle agents took all cores: each read all of `/proc` twenty times a second, to stop an empty list of nodes. So each load generator missed its start and exited, and `certificates renew` refused because 179 nodes did not answer.
+
+| Without load | Seconds |
+|---|---|
+| Create 605 nodes on 600 machines | 56 |
+| `restart`, killed and repeated | 137 |
+| With a million keys, from 4 groups to 7; then to 2; remove a gateway | 26; 19; 5 |
+
+The empty groups did not retire, since no commit moved the log on. After the fix, each of 7 agents of a topology with 600 machines took 0.4% of a core instead of 18%.
+The balancer has spread a load only in the simulation, where 4,000 reads a second on one of four groups are even within two minutes.
+
 ## Not done
 
 - The checker starts after a change, so that all nodes know of it. The simulation's `history_with_added_and_removed_groups_is_linearizable` covers nodes that learn late.

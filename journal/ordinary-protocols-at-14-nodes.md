@@ -29,6 +29,8 @@ At 3 and 4 nodes both pass with progress, in 8 s and 4 s, and all six of their m
 | Stripe repair | 471,457 | 68 | 241 |
 | Vertical Paxos | 766,207 | 406 | Not run |
 
+The setup of stripe repair has 60,480 placements, of which the checker [tries a sample](setup-symmetry.md). Its result is therefore not complete, and a pass needs `allow_sampled_variants()`.
+
 Before `separate-leaders`, inert failovers and `indexed-symmetry` were added, none ended within 30 s on two threads. The reductions were not measured one by one.
 
 With default flags, the checker finds five of the seven safety mutations at 14 nodes within 3 s, and a sixth in 21 s. It does not find the seventh in 120 s: the scenario that catches it has five requests, and this one has three.

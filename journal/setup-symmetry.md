@@ -11,7 +11,7 @@
 
 **Design.** The setup first runs with the first node of each class, which also counts the runs that all nodes would need. If those are at most 4,096, it runs them all,
 so no scenario that could pass before loses an end. Otherwise it adds the runs with the last node of each class. A setup promises one order of delivery, and each omitted run is a
-renaming of an explored one under another order.
+renaming of an explored one under another order. That is [only a sample](bugs/sampled-setup-passes.md), so a pass needs `allow_sampled_variants()`.
 
 Two nodes are in one class if exchanging them leaves the states of all nodes and the monitors unchanged, no message or disk mentions them, and no later step of the setup can address them.
 A chosen node leaves its class. If any step of the setup reads the id or the order of a node, it tries all nodes.

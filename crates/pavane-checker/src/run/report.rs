@@ -178,7 +178,7 @@ pub struct ScenarioReport {
     pub properties: Vec<PropertyReport>,
     /// The inputs from `context` that the code has read, and of which it got only some values.
     pub sampled_values: BTreeSet<&'static str>,
-    /// Whether the scenario has accepted samples in place of variants that the reads of the code call for.
+    /// Whether the scenario has accepted samples in place of needed variants, or of the choices in its setup.
     pub has_omitted_variants: bool,
     /// The requests, timers and conditions of which neither the setup nor the search has run a statement.
     pub unstarted_procedures: BTreeSet<String>,

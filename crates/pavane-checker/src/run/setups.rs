@@ -55,6 +55,20 @@ fn covers_renamings(machine: &SystemMachine, report: &ScenarioReport) -> bool {
     report.reductions.contains(&"symmetry") && !has_ranks && !bounds.has_bound(Bound::MemberNames)
 }
 
+/// The order of delivery in the setup can distinguish an omitted choice from those that were tried.
+fn report_sampled_setup(report: &mut ScenarioReport, scenario: &Scenario) {
+    if scenario.required_variant_count.is_some() {
+        report.has_omitted_variants = true;
+        report.sampled_values.insert("members in the setup");
+    } else {
+        report.set_incomplete(format!(
+            "`choose_member` has over {SETUP_BRANCH_LIMIT} outcomes in the setup, so it tried only the first and \
+             the last of interchangeable nodes, which show no violation; let a client send that request, or accept \
+             this with `allow_sampled_variants()`"
+        ));
+    }
+}
+
 impl Checker {
     /// Searches `scenario` with its budgets, and then with the notices of new leaders in place of the default
     /// budget of timeouts. One search with both would have the product of their states.
@@ -160,6 +174,8 @@ impl Checker {
                 "{prefix}the choices and durations in the setup have more sequences of outcomes than {SETUP_BRANCH_LIMIT}, or than \
                  the limits of time and memory allow; make fewer choices there, or let a client send that request"
             ));
+        } else if has_omitted_renamings && !is_final(&finding) {
+            report_sampled_setup(&mut finding.report, scenario);
         }
         finding
     }

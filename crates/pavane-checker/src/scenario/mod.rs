@@ -477,7 +477,8 @@ impl Scenario {
         self
     }
 
-    /// Like `require_variants(0)`, unless the scenario has set a count.
+    /// Like `require_variants(0)`, unless the scenario has set a count. Both accept a sample of the members that a
+    /// large setup chooses.
     pub fn allow_sampled_variants(mut self) -> Self {
         self.required_variant_count.get_or_insert(0);
         self

@@ -64,10 +64,36 @@ fn symmetric_ends_are_searched_once() {
     for (storage_count, holder_count) in [(4, 3), (9, 6), (13, 13)] {
         let report = assert_passes(
             describe_system(),
-            create_scenario(storage_count, holder_count),
+            create_scenario(storage_count, holder_count).allow_sampled_variants(),
         );
         assert_eq!(report.state_count, single.state_count, "{report}");
+        assert_eq!(report.has_omitted_variants, storage_count > 4, "{report}");
     }
+}
+
+#[test]
+fn a_sample_of_the_choices_is_no_complete_pass() {
+    let create_polling_scenario = |storage_count| {
+        create_scenario(storage_count, 4)
+            .add_setup(Setup::request("manager", poll::Request {}))
+            .add_node_invariant("the first replier is not the second holder", |node| {
+                (node.get_role::<Manager>()).is_none_or(|manager| {
+                    manager.holders.len() < 2 || manager.first_replier != Some(manager.holders[1])
+                })
+            })
+    };
+    assert_fails(
+        describe_system(),
+        create_polling_scenario(5),
+        ViolationKind::Invariant,
+    );
+    let scenario = create_polling_scenario(13);
+    assert_incomplete(describe_system(), scenario.clone(), "only the first and");
+    let text = assert_passes(describe_system(), scenario.allow_sampled_variants()).to_string();
+    assert!(
+        text.contains("passed, sampled") && text.contains("members in the setup"),
+        "{text}"
+    );
 }
 
 #[test]

@@ -98,6 +98,21 @@ fn groups_and_gateways_are_added_and_removed_under_load() {
 }
 
 #[test]
+fn a_group_is_not_added_on_a_machine_that_has_not_joined() {
+    let mut fleet = Fleet::start_topology(&format_sizes(&[1, 2, 3], 1, 1), &[1, 2, 3]);
+    let [small, large] = [1, 2].map(|group_count| format_sizes(&[1, 2, 3, 4], group_count, 1));
+    let expected_text = "would be on machine `m4`, which has not joined";
+    expect_refusal(fleet.create_apply_command(&large, &[]), expected_text);
+    fleet.apply_topology(&small, &["--no-wait"]);
+    expect_refusal(fleet.create_apply_command(&large, &[]), expected_text);
+
+    fleet.start_agent(4);
+    fleet.wait_for_status(|status| has_state(status, 4, "alive"));
+    fleet.apply_topology(&large, &[]);
+    assert!(has_node_on(&fleet.query_status(), 4));
+}
+
+#[test]
 fn one_machine_changes_its_groups_and_restores_them() {
     let mut fleet = Fleet {
         operator: Cluster::create_empty(),

@@ -70,3 +70,29 @@ and each machine's p99 for the stage in the gateway was 12, 147 and 428 ms.
 
 Machines are busy, and commits mostly wait. The waits are intervals, which exist because a turn and a round cost so much CPU time. So each loop gets less to do ([the gateway](gateway-cost.md)),
 the intervals [follow the load](measured-pacing.md), and a commit takes a round less.
+
+## After the first changes
+
+770c8558 has [the cheaper gateway](gateway-cost.md) and [shard](shard-rounds.md), [the new pacer](measured-pacing.md) and [admission](admission.md), and still three rounds. It ran alternately with 6e7ecaff on the same type of machine,
+three times each. Cells give every run, in order. No answer was wrong, the host stole at most 0.1 cores, and commits failed only beyond saturation. The stages were not timed again.
+
+```sh
+bench/measure_commit_path.py packed:disk:206000:60 packed:tmpfs:400000+:6 wide:disk:206000:25
+```
+
+| | 6e7ecaff | 770c8558 | Target |
+|---|---|---|---|
+| Packed, disk, 206,000/s: p50, ms | 23.4, 22.2, 22.8 | 20.8, 20.4, 21.4 | 14 |
+| The same: p99 | 60, 206, 44 | 66, 46, 59 | 50 |
+| Wide, disk, 206,000/s: p50 | 64, 56, 56 | 49, 52, 50 | |
+| The same: p99 | 372, 112, 124 | 129, 255, 139 | 150 |
+| The same: elections | 0, 0, 0 | **2, 0, 1** | 0 |
+| Packed, tmpfs, steps of 6 s: p99 at 500,000/s | 645, 51, 54 | 31, 30, 34 | |
+| The same at 625,000/s | Saturated | 49, 46, 122 | 50 at 800,000/s |
+| The highest rate, in thousands | 465, 497, 502 | 772, 724, 745 | |
+| Server CPU for a commit at that rate, µs | 46, 39, 44 | 28, 31, 30 | 20 |
+| Goodput at about 1.3 times that rate | 99% or more | **68, 90, 69%** | 80% |
+
+- The store saturates 1.5 times higher. On disk the p99 has not changed beyond the spread of the runs: it follows the p99 of a bare sync, and the bytes written are the same, 283 MB/s.
+- At 206,000/s a commit still takes 57 to 62 µs, against 62 to 65, because the pacer shortens its intervals while cores are idle.
+- The two rows in bold are regressions, and neither is diagnosed. In the two worse overloads, the generator's CPU time for each commit rose from 8 to 21 µs, and the gateways' from 12 to 18, which suggests that refusals and their retries take the cores.
